@@ -17,7 +17,8 @@ The second has one restored disk and network faults, and must lose nothing. Goin
 | Ask other nodes how far they saw B's journal | They hear of it only now and then. That can prove a disk old, but never current |
 | Let B, as it stops cleanly, leave its last position with the others | Both hold that word, so each could go on with B's next run, and B can be restored in between. Left with one only, it is a new kind of vote, and no help after a kill |
 
-**Why the third is left.** Two of three members are down, so the one left may lack acknowledged writes. It can only be prevented, by giving a drained node's seats to others before it stops. That copies all of a cluster's data in each upgrade, and is impossible with three nodes. An operator who wants it can use five replicas, or `decommission`.
+**Why the third is left.** A drained node that still runs votes and acknowledges, so a fault then stalls nothing
+(`aDrainedMemberThatRunsStillMakesAQuorum`). Once it is stopped, two of three members are down, so the one left may lack acknowledged writes. It can only be prevented, by giving a drained node's seats to others before it stops. That copies all of a cluster's data in each upgrade, and is impossible with three nodes. An operator who wants it can use five replicas, or `decommission`.
 
 **What was tried for the third.**
 

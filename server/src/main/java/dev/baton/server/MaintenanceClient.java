@@ -9,6 +9,7 @@ import dev.baton.core.api.UpgradeStatus;
 import dev.baton.server.admin.AdminRoute;
 import dev.baton.server.admin.Bodies;
 import dev.baton.server.admin.MaintenanceApi.Advance;
+import dev.baton.server.admin.MaintenanceApi.Decommission;
 import dev.baton.server.admin.MaintenanceApi.Halt;
 import dev.baton.server.admin.MaintenanceApi.Level;
 import dev.baton.server.admin.MaintenanceApi.Nodes;
@@ -34,8 +35,24 @@ public final class MaintenanceClient {
     return client.ask(AdminRoute.CHECK_STOP, Bodies.write(new Nodes(nodes)), StopCheck.class);
   }
 
-  public void decommission(List<Integer> nodes) throws AdminException {
-    client.call(AdminRoute.DECOMMISSION, Bodies.write(new Nodes(nodes)));
+  public void beginDecommission(List<Integer> nodes) throws AdminException {
+    decommission(nodes, "begin");
+  }
+
+  public void finishDecommission(List<Integer> nodes) throws AdminException {
+    decommission(nodes, "finish");
+  }
+
+  /** An earlier build knows no steps, and takes both in one request. */
+  private void decommission(List<Integer> nodes, String step) throws AdminException {
+    try {
+      client.call(AdminRoute.DECOMMISSION, Bodies.write(new Decommission(nodes, step)));
+    } catch (AdminException failure) {
+      if (!"unknown field 'step'".equals(failure.getMessage())) {
+        throw failure;
+      }
+      client.call(AdminRoute.DECOMMISSION, Bodies.write(new Nodes(nodes)));
+    }
   }
 
   public void raiseFeatureLevel(int level) throws AdminException {

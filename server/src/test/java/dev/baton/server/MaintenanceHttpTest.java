@@ -24,6 +24,7 @@ class MaintenanceHttpTest {
           DRAIN         | {"nodes": []}
           DRAIN         | {"nodes": ["1001"]}
           DECOMMISSION  | {"node": 1001}
+          DECOMMISSION  | {"nodes": [1001], "step": "end"}
           RAISE_LEVEL   | {"level": -1}
           START_UPGRADE | {"driver": "a"}
           HALT_UPGRADE  | {"driver": "a", "reason": "two\\nlines"}

@@ -19,7 +19,12 @@ public record NodeDuties(Admin admin, Deadline deadline, Consumer<String> onProg
   public void decommission(List<Integer> nodes) throws AdminException, InterruptedException {
     await(
         realm -> {
-          realm.decommission(nodes);
+          realm.beginDecommission(nodes);
+          return List.of();
+        });
+    await(
+        realm -> {
+          realm.finishDecommission(nodes);
           return List.of();
         });
   }

@@ -180,6 +180,7 @@ public final class Lifecycle {
           } else if (Replies.isOk(reply) || (waitedMs > CATALOG_PATIENCE_MS && mayUseOwnCopy())) {
             enter(NodeState.Stage.SERVING);
             onServing.run();
+            enlistIfNeeded();
           } else {
             host.scheduler().after(RETRY_MS, () -> checkCatalog(admittedAtMs));
           }
@@ -191,11 +192,27 @@ public final class Lifecycle {
     }
   }
 
+  /** A node that began to serve with the catalog out of reach may have yet to tell its build. */
+  private void enlistIfNeeded() {
+    NodeInfo self = host.directory().selfInfo();
+    if (stage() == NodeState.Stage.SERVING && !catalog.content().isEnlisted(self)) {
+      catalog.change(
+          CatalogChange.newBuilder().setEnlist(self),
+          reply -> {
+            if (reply.getStatus() == Status.REFUSED) {
+              host.observer().refused(reply.getReason());
+            } else if (!Replies.isOk(reply)) {
+              host.scheduler().after(RETRY_MS, this::enlistIfNeeded);
+            }
+          });
+    }
+  }
+
   private boolean mayUseOwnCopy() {
     Route route = host.routes().get(PartitionId.CATALOG);
     return route != null
         && !route.getLeg().getCluster().equals(host.cluster())
-        && catalog.content().isEnlisted(host.directory().selfInfo());
+        && catalog.content().vouchesFor(host.directory().selfInfo());
   }
 
   private NodeState.Stage stage() {

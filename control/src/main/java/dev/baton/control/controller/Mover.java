@@ -1,6 +1,7 @@
 package dev.baton.control.controller;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Move;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -154,7 +156,7 @@ final class Mover {
       // The steps of the survey before went on while this one was taken.
       if (isUnderWay(item, scope.move())) {
         left.shadowing.add(item);
-      } else if (ofBusiest && !busiestPace.allows()) {
+      } else if ((ofBusiest && !busiestPace.allows()) || isCatalogTooEarly(item, left)) {
         left.heldBack.add(item);
       } else if (plan(item, scope.move(), placer)) {
         pace.spend(item.id(), host.routes().all().size());
@@ -168,6 +170,10 @@ final class Mover {
         left.hasUnplanned()
             ? host.scheduler().after(MovePace.STEP_MS, () -> step(left, placer))
             : null;
+  }
+
+  private static boolean isCatalogTooEarly(Survey.Item item, Backlog left) {
+    return item.id().equals(PartitionId.CATALOG) && !left.heldBack.isEmpty();
   }
 
   private void refill(MovePace which, Move move, int nodes, int leftOut) {
@@ -192,12 +198,20 @@ final class Mover {
           move,
           fresh -> {
             isCounting = false;
-            counts = fresh;
+            counts = withLastOfTheSilent(move, fresh);
             countedMoveId = move.getId();
             countedAtMs = host.scheduler().nowMs();
           });
     }
     return ageMs < 6 * RECOUNT_MS;
+  }
+
+  /** One late answer must not open the gate. A node that is down leads and takes nothing. */
+  private Map<Integer, NodeCount> withLastOfTheSilent(Move move, Map<Integer, NodeCount> fresh) {
+    var all = new TreeMap<>(countedMoveId >= move.getFirstId() ? counts : Map.of());
+    all.keySet().removeIf(node -> !host.directory().isUp(node));
+    all.putAll(fresh);
+    return all;
   }
 
   private boolean isGated(Move move, List<Survey.Item> items) {

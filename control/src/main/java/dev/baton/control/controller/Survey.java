@@ -13,6 +13,7 @@ import dev.baton.core.state.CatalogContent;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -84,6 +85,13 @@ public final class Survey {
     add(last, PartitionId.CATALOG, Topic.getDefaultInstance(), routes);
     Stream<List<Item>> ofTopics = topics.stream().map(topic -> ofTopic(topic, routes));
     return Stream.concat(ofTopics, Stream.of(last)).flatMap(List::stream).iterator();
+  }
+
+  /** Tells the partitions that exist now from those that are created later. */
+  public static Predicate<PartitionId> existing(CatalogContent catalog) {
+    var partitions = new HashMap<Integer, Integer>();
+    catalog.topics().all().forEach(it -> partitions.put(it.getNumber(), it.getFirstLegsCount()));
+    return id -> !id.isData() || id.index() < partitions.getOrDefault(id.topic(), 0);
   }
 
   /** A cluster's control partition, which the catalog does not show because it never moves. */

@@ -28,6 +28,7 @@ public final class TargetHeap {
 
   private final List<NodeInfo> targets;
   private final List<HeapCount> sources;
+  private final long silentSources;
   private final Map<Integer, NodeCount> counts;
 
   public TargetHeap(NodeDirectory directory, Move move, Map<Integer, NodeCount> counts) {
@@ -38,6 +39,10 @@ public final class TargetHeap {
             .filter(this::hasCounted)
             .map(this::countOf)
             .toList();
+    silentSources =
+        directory.nodesOf(move.getFrom()).stream()
+            .filter(node -> !hasCounted(node) && directory.isUp(node.getId()))
+            .count();
   }
 
   /** False if either cluster is silent, or runs a build that does not count its heap. */
@@ -47,7 +52,9 @@ public final class TargetHeap {
 
   public Optional<Closure> shortage() {
     var shares = new TargetShares(targets);
-    long bytes = sources.stream().mapToLong(HeapCount::getUnsentReplicaBytes).sum();
+    long counted = sources.stream().mapToLong(HeapCount::getUnsentReplicaBytes).sum();
+    // A node that gave no count is taken to lead as much as the others.
+    long bytes = counted + counted * silentSources / Math.max(1, sources.size());
     return targets.stream()
         .filter(this::hasCounted)
         .flatMap(node -> shortage(node, shares.of(node, bytes)).stream())
@@ -56,7 +63,7 @@ public final class TargetHeap {
 
   private Optional<Closure> shortage(NodeInfo node, long shareBytes) {
     long heapBytes = countOf(node).getHeapBytes();
-    boolean isEqual = targets.size() >= sources.size();
+    boolean isEqual = targets.size() >= sources.size() + silentSources;
     for (HeapCount source : sources) {
       if (source.getHeapBytes() <= heapBytes) {
         continue;

@@ -32,13 +32,14 @@ final class HeapTally {
   }
 
   /** For a partition that this node leads, and that will have so many members on the target. */
-  void addLeaving(
-      Survey.Item item,
-      Content content,
-      GroupShard.@Nullable Coordinator coordinator,
-      int members) {
+  void addUnsent(Content content, GroupShard.@Nullable Coordinator coordinator, int members) {
     count.setUnsentReplicaBytes(
         count.getUnsentReplicaBytes() + bytesOf(content) * members + bytesOf(coordinator));
+  }
+
+  /** Every member does this, as the leader may not answer. */
+  void weighLeaving(
+      Survey.Item item, Content content, GroupShard.@Nullable Coordinator coordinator) {
     long bytes = bytesOf(content) + bytesOf(coordinator);
     if (bytes > count.getLargestStateBytes()) {
       count.setLargestStateBytes(bytes).setPartitionOfLargestState(item.name());

@@ -69,9 +69,23 @@ public final class Inquiries {
         });
   }
 
-  /** The same for a move's controller, which must not be held up long by a slow node. */
+  /**
+   * The same for a move's controller, which must not be held up long by a slow node. It waits
+   * longer if the whole source is slow.
+   */
   public void countForGate(Move move, Consumer<Map<Integer, NodeCount>> done) {
-    count(move, false, GATE_PATIENCE_MS, done);
+    count(
+        move,
+        false,
+        GATE_PATIENCE_MS,
+        counts -> {
+          if (host.directory().nodesOf(move.getFrom()).stream()
+              .anyMatch(node -> counts.containsKey(node.getId()))) {
+            done.accept(counts);
+          } else {
+            count(move, false, 10 * GATE_PATIENCE_MS, done);
+          }
+        });
   }
 
   /** Gives the stats of those of the nodes that answer in time. */

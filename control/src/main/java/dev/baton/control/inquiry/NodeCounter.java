@@ -160,9 +160,14 @@ public final class NodeCounter {
         calls.localService(replica.id()) instanceof ShardService shard ? shard.coordinator() : null;
     if (!out.scope.isToTake(item)) {
       heap.addStaying(replica.state().content(), coordinator);
-    } else if (replica.leadership() != null) {
+      return;
+    }
+    if (replica.mayTakePart()) {
+      heap.weighLeaving(item, replica.state().content(), coordinator);
+    }
+    if (replica.leadership() != null) {
       int members = out.target.replicas(item.id(), topic.getReplicas());
-      heap.addLeaving(item, replica.state().content(), coordinator, members);
+      heap.addUnsent(replica.state().content(), coordinator, members);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Census.Account;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Slices;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +45,14 @@ final class Hazards {
     gather(this::ofStopping, done);
   }
 
-  void ofRemoving(Consumer<List<String>> done) {
+  /** A partition that is newer than the check may have no leader yet, and need not have one. */
+  void ofRemoving(Predicate<PartitionId> checked, Consumer<List<String>> done) {
     gather(
         account ->
             namesAny(account.item().route())
                 ? Optional.of("are still on nodes " + nodes)
-                : Optional.of(UNCONFIRMED).filter(_ -> account.leader() == null),
+                : Optional.of(UNCONFIRMED)
+                    .filter(_ -> account.leader() == null && checked.test(account.item().id())),
         done);
   }
 

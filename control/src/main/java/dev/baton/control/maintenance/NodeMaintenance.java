@@ -12,6 +12,7 @@ import dev.baton.core.api.UpgradeStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
@@ -28,6 +29,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** One node's {@link Maintenance}. */
 public final class NodeMaintenance implements Maintenance {
@@ -92,13 +94,37 @@ public final class NodeMaintenance implements Maintenance {
     informed(
         done,
         () -> {
-          if (nodes.stream().allMatch(node -> host.directory().duties().of(node) == Duty.REMOVED)) {
-            done.accept(Replies.OK);
-          } else if (nodes.stream().allMatch(host.directory().duties()::isLeaving)) {
+          if (areLeaving(nodes)) {
             remove(nodes, done);
           } else {
             Reply begun = Replies.of(Status.NOT_YET, "nodes " + nodes + " have begun to leave");
             beginToLeave(nodes, reply -> done.accept(Replies.isOk(reply) ? begun : reply));
+          }
+        });
+  }
+
+  @Override
+  public void beginDecommission(List<Integer> nodes, Consumer<Reply> done) {
+    informed(
+        done,
+        () -> {
+          if (areLeaving(nodes)) {
+            done.accept(Replies.OK);
+          } else {
+            beginToLeave(nodes, done);
+          }
+        });
+  }
+
+  @Override
+  public void finishDecommission(List<Integer> nodes, Consumer<Reply> done) {
+    informed(
+        done,
+        () -> {
+          if (areLeaving(nodes)) {
+            remove(nodes, done);
+          } else {
+            done.accept(Replies.refused("the decommission of nodes " + nodes + " was called off"));
           }
         });
   }
@@ -160,6 +186,10 @@ public final class NodeMaintenance implements Maintenance {
         });
   }
 
+  private boolean areLeaving(List<Integer> nodes) {
+    return nodes.stream().allMatch(host.directory().duties()::isLeaving);
+  }
+
   /** The catalog does not know where topics are. The version shuts out a new topic or move. */
   private void beginToLeave(List<Integer> nodes, Consumer<Reply> done) {
     MaintenanceChange.Builder change = assign(nodes, Duty.LEAVING);
@@ -193,7 +223,12 @@ public final class NodeMaintenance implements Maintenance {
 
   /** The version shuts out a topic that was placed on the nodes during the check. */
   private void remove(List<Integer> nodes, Consumer<Reply> done) {
+    if (nodes.stream().allMatch(node -> host.directory().duties().of(node) == Duty.REMOVED)) {
+      done.accept(Replies.OK);
+      return;
+    }
     long version = catalog.version();
+    Predicate<PartitionId> checked = Survey.existing(catalog.content());
     judge(
         nodes,
         survey ->
@@ -203,7 +238,7 @@ public final class NodeMaintenance implements Maintenance {
                 .or(() -> nodes.stream().flatMap(node -> survey.workOf(node).stream()).findFirst())
                 .stream()
                 .toList(),
-        Hazards::ofRemoving,
+        (hazards, next) -> hazards.ofRemoving(checked, next),
         reasons -> {
           if (reasons.isEmpty()) {
             write(assign(nodes, Duty.REMOVED).setCheckedVersion(version), done);

@@ -7,6 +7,7 @@ import dev.baton.control.inquiry.Inquiries;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
@@ -19,16 +20,20 @@ import dev.baton.core.state.CatalogContent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Decides whether a cluster may be switched off for good.
  *
  * <p>Routes can be old, yet the check is safe. A partition that has recorded the move refuses every
- * earlier plan, and the catalog takes the retirement only if no topic or move has changed since.
+ * earlier plan, and the catalog takes the retirement only if nothing since can have brought one
+ * back.
  */
 final class Retirement {
   private static final long POLL_MS = 50;
   private static final int POLLS = 40;
+  private static final int DATA_CHECKS = 6;
+  private static final long BETWEEN_DATA_CHECKS_MS = 250;
 
   private final Host host;
   private final CatalogCopy catalog;
@@ -59,7 +64,12 @@ final class Retirement {
         CatalogChange.Retire.newBuilder().setCluster(cluster).setCheckedVersion(catalog.version());
     Consumer<Reply> recorded = Replies.then(_ -> awaitNodes(cluster, POLLS, done), done);
     Runnable record = () -> catalog.change(CatalogChange.newBuilder().setRetire(retire), recorded);
-    checkData(cluster, accept, () -> checkClients(cluster, record, done), done);
+    checkData(
+        cluster,
+        accept,
+        Survey.existing(catalog.content()),
+        DATA_CHECKS,
+        Replies.then(_ -> checkClients(cluster, record, done), done));
   }
 
   private Reply checkMove(String cluster) {
@@ -80,14 +90,35 @@ final class Retirement {
         "first move everything away: baton move start --from " + cluster + " --to OTHER");
   }
 
+  /**
+   * A partition that has just been created has yet to record the move, and there may always be such
+   * a one. So those that exist are given a moment, and later ones are left to the catalog.
+   */
   private void checkData(
-      String cluster, List<Risk> accept, Runnable passed, Consumer<Reply> failed) {
+      String cluster,
+      List<Risk> accept,
+      Predicate<PartitionId> checked,
+      int triesLeft,
+      Consumer<Reply> done) {
     var remains = new Remains(cluster);
     Slices.run(
         host.scheduler(),
         Survey.lazily(catalog.content(), host.routes()),
-        remains::add,
-        () -> Replies.then(_ -> passed.run(), failed).accept(remains.verdict(accept)));
+        item -> {
+          if (checked.test(item.id())) {
+            remains.add(item);
+          }
+        },
+        () -> {
+          if (remains.unreleased > 0 && remains.unreleased == remains.untold && triesLeft > 1) {
+            host.scheduler()
+                .after(
+                    BETWEEN_DATA_CHECKS_MS,
+                    () -> checkData(cluster, accept, checked, triesLeft - 1, done));
+          } else {
+            done.accept(remains.verdict(accept));
+          }
+        });
   }
 
   /** What the partitions still have of the cluster, or had there and lack now. */
@@ -97,6 +128,7 @@ final class Retirement {
     private final Replication replication = new Replication(host.directory(), catalog.content());
     private final List<Survey.Item> weakened = new ArrayList<>();
     private int unreleased;
+    private int untold;
     private boolean someStay;
 
     Remains(String cluster) {
@@ -109,6 +141,7 @@ final class Retirement {
       }
       someStay |= !item.topic().getDeleting() && !scope.selects(item);
       unreleased += scope.phase(item.route()) == MoveScope.Phase.RELEASED ? 0 : 1;
+      untold += scope.isOnSource(item) || scope.isKnownTo(item.route()) ? 0 : 1;
       if (replication.lostByMoving(item).isPresent()) {
         weakened.add(item);
       }

@@ -34,6 +34,12 @@ public interface Maintenance {
   /** Starts to empty the nodes. {@code OK} only when they may be switched off for good. */
   void decommission(List<Integer> nodes, Consumer<Reply> done);
 
+  /** The first half of {@link #decommission}: {@code OK} once the nodes are leaving. */
+  void beginDecommission(List<Integer> nodes, Consumer<Reply> done);
+
+  /** The second half, for a caller that repeats it. It is refused after an {@link #undrain}. */
+  void finishDecommission(List<Integer> nodes, Consumer<Reply> done);
+
   /** Refused unless every node of the realm supports the level. There is no way back. */
   void raiseFeatureLevel(int level, Consumer<Reply> done);
 

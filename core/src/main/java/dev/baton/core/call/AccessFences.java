@@ -115,7 +115,7 @@ public record AccessFences(
 
   private boolean hasReachedFence() {
     return isInForce()
-        && catalog.content().isEnlisted(host.directory().selfInfo())
+        && catalog.content().vouchesFor(host.directory().selfInfo())
         && catalog.version() >= requireNonNull(replicas.control()).accessFence();
   }
 

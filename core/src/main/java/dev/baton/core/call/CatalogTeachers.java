@@ -15,8 +15,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Nobody feeds a copy of the catalog while its cluster is away. A node that was down before that,
- * or has a new disk, would not know the topics that it keeps. So it asks its own cluster's nodes.
+ * Nobody feeds a copy of the catalog while that has no quorum within reach. A node that was down
+ * before that, or has a new disk, would not know the topics that it keeps. So it asks its own
+ * cluster's nodes.
  */
 public record CatalogTeachers(Host host, Replicas replicas) {
   private static final long ASK_EVERY_MS = 500;
@@ -30,7 +31,7 @@ public record CatalogTeachers(Host host, Replicas replicas) {
     Route route = host.routes().get(PartitionId.CATALOG);
     if (route == null) {
       askAnyPeer(PeerMessage.newBuilder().setRouteRequest(RouteRequest.getDefaultInstance()));
-    } else if (!route.getLeg().getCluster().equals(host.cluster()) && !canFeedUs(route)) {
+    } else if (!canFeedUs(route)) {
       askForFacts();
     }
   }

@@ -73,7 +73,7 @@ final class Handoff {
       List<Integer> successors = replica.election().successors();
       wanted = successors.isEmpty() ? null : renewalLedBy(successors.getFirst());
     }
-    if (wanted == null && replica.id().isData() && cannotServe()) {
+    if (wanted == null && hasClients() && cannotServe()) {
       wanted =
           replica.election().successors().stream()
               .filter(node -> stageOf(node) == NodeState.Stage.SERVING)
@@ -107,6 +107,10 @@ final class Handoff {
         host.scheduler().after(MINORITY_WAIT_MS + 1, this::wakeIfWaiting);
       }
     }
+  }
+
+  private boolean hasClients() {
+    return replica.id().isData() || replica.id().topic() == PartitionId.GROUPS_TOPIC;
   }
 
   /** A node that lacks the catalog can win an election, but has no Kafka port. */

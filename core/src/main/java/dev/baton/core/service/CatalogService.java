@@ -50,6 +50,7 @@ final class CatalogService implements Service {
   /** How many proposals that have yet to commit alter each subject, by their effects. */
   private final Map<Integer, Map<UUID, Integer>> proposed = new HashMap<>();
 
+  private long proposedVersions;
   private long proposedBytes;
   private long proposedPartitions;
 
@@ -99,7 +100,7 @@ final class CatalogService implements Service {
       Request amended =
           change.hasAccess() && !isContested(subjects, effect)
               ? keepingSuccessors(catalog, request)
-              : request;
+              : withCheckRenewed(catalog, request, effect);
       propose(amended, subjects, effect, growth, done);
     }
   }
@@ -131,6 +132,33 @@ final class CatalogService implements Service {
         .anyMatch(other -> !other.equals(effect));
   }
 
+  /**
+   * The fold voids a check after any change at all, so steady changes of topics would starve it.
+   * One whose subjects have not changed holds for the version that it will be folded into too.
+   */
+  private Request withCheckRenewed(CatalogContent catalog, Request request, UUID effect) {
+    CatalogChange change = request.getWrite().getCatalogChange();
+    List<Integer> subjects = RecentChanges.checked(change);
+    long checked =
+        change.hasRetire()
+            ? change.getRetire().getCheckedVersion()
+            : change.getMaintenance().getCheckedVersion();
+    if (subjects.isEmpty()
+        || checked > catalog.version()
+        || catalog.recent().mayHaveChanged(subjects, effect, checked)
+        || isContested(subjects, effect)) {
+      return request;
+    }
+    Request.Builder amended = request.toBuilder();
+    CatalogChange.Builder renewed = amended.getWriteBuilder().getCatalogChangeBuilder();
+    if (change.hasRetire()) {
+      renewed.getRetireBuilder().setCheckedVersion(catalog.version() + proposedVersions);
+    } else {
+      renewed.getMaintenanceBuilder().setCheckedVersion(catalog.version() + proposedVersions);
+    }
+    return amended.build();
+  }
+
   private static Request keepingSuccessors(CatalogContent catalog, Request request) {
     Request.Builder amended = request.toBuilder();
     CatalogChange.Builder change = amended.getWriteBuilder().getCatalogChangeBuilder();
@@ -142,12 +170,15 @@ final class CatalogService implements Service {
       Request request, List<Integer> subjects, UUID effect, long growth, Consumer<Reply> done) {
     subjects.forEach(it -> countProposed(it, effect, 1));
     int partitions = newPartitions(request.getWrite().getCatalogChange());
+    int versions = request.getWrite().getCatalogChange().hasAction() ? 0 : 1;
+    proposedVersions += versions;
     proposedBytes += growth;
     proposedPartitions += partitions;
     log.handle(
         request,
         reply -> {
           subjects.forEach(it -> countProposed(it, effect, -1));
+          proposedVersions -= versions;
           proposedBytes -= growth;
           proposedPartitions -= partitions;
           done.accept(reply);

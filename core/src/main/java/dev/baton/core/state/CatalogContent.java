@@ -103,6 +103,21 @@ public final class CatalogContent implements Content {
     return node.equals(nodes.get(node.getId()));
   }
 
+  /**
+   * Also true of a node that has changed its build since, unless for one of a lower feature level.
+   * Only that could be passed by a raise of the level.
+   */
+  public boolean vouchesFor(NodeInfo node) {
+    NodeInfo known = nodes.get(node.getId());
+    return known != null
+        && node.getMaxFeatureLevel() >= known.getMaxFeatureLevel()
+        && node.equals(
+            known.toBuilder()
+                .setBuild(node.getBuild())
+                .setMaxFeatureLevel(node.getMaxFeatureLevel())
+                .build());
+  }
+
   public Collection<NodeInfo> nodes() {
     return Collections.unmodifiableCollection(nodes.values());
   }

@@ -24,7 +24,7 @@ public final class MaintenanceTable {
   /** A driver that has been silent for this long may be replaced. The old one is then refused. */
   public static final long DRIVER_GONE_MS = 8_000;
 
-  private static final int MIN_NODES = 3;
+  static final int MIN_NODES = 3;
 
   private final CatalogContent catalog;
   private final Map<Integer, Duty> duties;

@@ -3,13 +3,19 @@ package dev.baton.core.state;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Duty;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.MaintenanceChange;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 public final class RecentChanges {
   private static final int MAX_SUBJECTS = 10_000;
   private static final int MAX_REPLIES = 2_000;
+
+  /** Who may keep partitions, and where they are to go. */
+  private static final int LAYOUT = "layout".hashCode();
+
+  /** A topic that needs more nodes than a cluster must keep anyway. */
+  private static final int WIDE_TOPIC = "wide topic".hashCode();
 
   private record Folded(long version, Reply reply) {}
 
@@ -73,7 +85,37 @@ public final class RecentChanges {
   public List<Integer> altered(CatalogChange change) {
     List<Integer> subjects = named(change);
     change.getAccess().getSweptPrincipalsList().forEach(it -> subjects.add(sweepOf(it)));
+    subjects.addAll(
+        switch (change.getChangeCase()) {
+          case CREATE_TOPIC ->
+              seats(change.getCreateTopic(), change.getCreateTopic().getFirstLegsList());
+          case GROW_TOPIC ->
+              seats(
+                  topics.get(change.getGrowTopic().getTopic()),
+                  change.getGrowTopic().getFirstLegsList());
+          case JOIN, ENLIST, SET_MOVE, RETIRE, ABANDON, MAINTENANCE -> List.of(LAYOUT);
+          case CONFIGURE_TOPIC, DELETE_TOPIC, PURGE_TOPIC, ACCESS, ACTION, CHANGE_NOT_SET ->
+              List.of();
+        });
     return subjects;
+  }
+
+  /**
+   * The subjects on which the check before a retirement or a decommission rests. Other changes,
+   * such as a topic on other nodes, leave its verdict true. It is empty for any other change.
+   */
+  public static List<Integer> checked(CatalogChange change) {
+    if (change.hasRetire()) {
+      return List.of(LAYOUT, seatsIn(change.getRetire().getCluster()));
+    }
+    MaintenanceChange.Assign assign = change.getMaintenance().getAssign();
+    if (!change.getMaintenance().hasCheckedVersion() || assign.getNodesCount() == 0) {
+      return List.of();
+    }
+    return assign.getDuty() == Duty.REMOVED
+        ? Stream.concat(Stream.of(LAYOUT), assign.getNodesList().stream().map(it -> seatsOn(it)))
+            .toList()
+        : List.of(LAYOUT, WIDE_TOPIC);
   }
 
   /** The subjects whose later alteration the change would undo. */
@@ -139,6 +181,26 @@ public final class RecentChanges {
     change.getRemoveAclsList().forEach(acl -> names.add("acl " + acl.toByteString().hashCode()));
     change.getAddAclsList().forEach(acl -> names.add("acl " + acl.toByteString().hashCode()));
     return names;
+  }
+
+  private static Set<Integer> seats(@Nullable Topic topic, List<Leg> firstLegs) {
+    var subjects = new LinkedHashSet<Integer>();
+    if (topic == null || topic.getReplicas() > MaintenanceTable.MIN_NODES) {
+      subjects.add(WIDE_TOPIC);
+    }
+    for (Leg leg : firstLegs) {
+      subjects.add(seatsIn(leg.getCluster()));
+      leg.getMembersList().forEach(member -> subjects.add(seatsOn(member.getNode())));
+    }
+    return subjects;
+  }
+
+  private static int seatsIn(String cluster) {
+    return ("seats in " + cluster).hashCode();
+  }
+
+  private static int seatsOn(int node) {
+    return ("seats on " + node).hashCode();
   }
 
   private static int sweepOf(String principal) {

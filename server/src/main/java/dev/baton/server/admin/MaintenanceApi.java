@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 public final class MaintenanceApi {
   public record Nodes(List<Integer> nodes) {}
 
+  public record Decommission(List<Integer> nodes, String step) {}
+
   public record Level(int level) {}
 
   public record Advance(String driver, boolean restarting) {}
@@ -42,8 +44,14 @@ public final class MaintenanceApi {
         yield done -> core.checkStop(nodes, report(done), reply(done));
       }
       case DECOMMISSION -> {
-        List<Integer> nodes = nodes(body);
-        yield done -> core.decommission(nodes, reply(done));
+        var fields = new RequestFields(body, "nodes", "step");
+        List<Integer> nodes = fields.ids("nodes", MAX_NODES);
+        yield switch (fields.text("step")) {
+          case "" -> done -> core.decommission(nodes, reply(done));
+          case "begin" -> done -> core.beginDecommission(nodes, reply(done));
+          case "finish" -> done -> core.finishDecommission(nodes, reply(done));
+          default -> throw new IllegalArgumentException("step must be begin or finish");
+        };
       }
       case RAISE_LEVEL -> {
         int level = (int) new RequestFields(body, "level").count("level", Integer.MAX_VALUE);

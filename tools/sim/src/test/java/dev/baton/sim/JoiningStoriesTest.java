@@ -5,10 +5,14 @@ import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +100,80 @@ class JoiningStoriesTest extends OperatorStories {
 
     scenario.runUntil("it serves", () -> absent.process().isServing());
     assertThat(absent.process().broker().catalog().topic("later")).isNotNull();
+  }
+
+  @Test
+  void itHandsOnGroupShardsToo() {
+    start(3, 3);
+    finish(start(new MoveRequest(OLD, NEW, List.of(), 0, 0)));
+    Machine blank = realm.cluster(NEW).getLast();
+    wires.alter(
+        (_, to, it) -> to == blank.id() && it.getPartition() == PartitionId.CATALOG.packed(),
+        it -> it.toBuilder().clearKind().build());
+    blank.wipe();
+    blank.start();
+    scenario.runFor(12_000);
+
+    realm.cluster(NEW).getFirst().kill();
+    scenario.runFor(3_000);
+
+    assertThat(blank.process().isServing()).isFalse();
+    assertThat(IntStream.range(0, PartitionId.GROUP_SHARDS))
+        .noneMatch(it -> scenario.leader(new PartitionId(PartitionId.GROUPS_TOPIC, it)) == blank);
+  }
+
+  @Test
+  void aNodeIsAlsoTaughtInTheCatalogsOwnCluster() {
+    start(11, 0);
+    List<Machine> keepers = new ArrayList<>(scenario.followers(PartitionId.CATALOG));
+    keepers.add(scenario.leader(PartitionId.CATALOG));
+    Machine absent = realm.allBut(keepers).getLast();
+    Wires.Mend cut = isolate(absent);
+    scenario.runFor(3_000);
+    scenario.createTopic("later", 1);
+    scenario.runFor(1_000);
+    keepers.subList(0, 3).forEach(Machine::kill);
+    scenario.runFor(3_000);
+
+    cut.mend();
+    scenario.runFor(10_000);
+
+    assertThat(absent.process().broker().catalog().topic("later")).isNotNull();
+  }
+
+  @Test
+  void aNodeThatIsUpgradedInACutServesAndEnlistsLater() {
+    start(3, 3);
+    Machine upgraded = realm.cluster(NEW).getLast();
+    Wires.Mend cut = wires.cut(realm.cluster(OLD), realm.cluster(NEW));
+    upgraded.kill();
+    upgraded.install("next", FeatureLevel.LATEST + 1);
+    upgraded.start();
+
+    scenario.runUntil("it serves", () -> upgraded.process().isServing());
+
+    long version = upgraded.process().broker().catalog().version();
+    cut.mend();
+    scenario.runFor(10_000);
+    assertThat(upgraded.process().broker().catalog().version()).isEqualTo(version + 1);
+  }
+
+  @Test
+  void oneThatHasGoneBackToALowerLevelWaitsForTheCatalog() {
+    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.FENCES));
+    Machine older = realm.cluster(NEW).getLast();
+    older.kill();
+    older.install("next", FeatureLevel.LATEST);
+    older.start();
+    scenario.runUntil("it serves", () -> older.process().isServing());
+    wires.cut(realm.cluster(OLD), realm.cluster(NEW));
+    older.kill();
+    older.install("earlier", FeatureLevel.FENCES);
+    older.start();
+
+    scenario.runFor(30_000);
+
+    assertThat(older.process().isServing()).isFalse();
   }
 
   private long leads(Machine machine) {

@@ -16,10 +16,12 @@ import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Plan;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -459,6 +461,33 @@ class SlowNodeStoriesTest extends MaintenanceStories {
 
     assertThatAllButItMoveAtThePace(busy);
     assertThat(leads(busy)).as("its own partitions go slowly").isPositive();
+  }
+
+  @Test
+  void theCatalogIsStillPlannedLast() {
+    startBusy(5, 3, 60);
+    var planned = new LinkedHashSet<PartitionId>();
+    wires.drop(
+        (_, _, message) -> {
+          Plan plan = message.getCall().getRequest().getWrite().getPlan();
+          if (plan.getTarget().getCluster().equals(NEW)) {
+            planned.add(PartitionId.unpack(message.getPartition()));
+          }
+          return false;
+        });
+
+    var request = new MoveRequest(OLD, NEW, List.of(), 20, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    scenario.runFor(700);
+    keepWorking(scenario.followers(PartitionId.CATALOG).getLast(), () -> 400, 10);
+    scenario.runUntil("it is planned", () -> planned.contains(PartitionId.CATALOG));
+
+    scenario.runFor(10_000);
+
+    assertThat(planned)
+        .containsAll(scenario.clients().partitions())
+        .last()
+        .isEqualTo(PartitionId.CATALOG);
   }
 
   @Test

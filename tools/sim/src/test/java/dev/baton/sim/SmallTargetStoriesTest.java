@@ -62,6 +62,41 @@ class SmallTargetStoriesTest extends OperatorStories {
     awaitOpenOn(NEW);
   }
 
+  @Test
+  void aLeaderThatGivesNoCountDoesNotHideItsPartition() {
+    start(Layout.roomy(3, 3), 1);
+    shrinkTarget(MIB);
+    scenario.clients().padBatches(1);
+    scenario.schedule(partition, Collections.nCopies(20_000, 86_400_000L));
+    scenario.runFor(1_000);
+    withholdCounts(leader());
+
+    assertThat(start(moveOf()).getReason()).contains("of heap for the state of orders-0");
+  }
+
+  @Test
+  void aClosedGateStaysClosedWhenTheSourceStopsCounting() {
+    start(Layout.roomy(3, 3), 1);
+    shrinkTarget(MIB);
+    realm.cluster(NEW).forEach(Machine::kill);
+    assertThat(start(moveOf())).matches(Replies::isOk);
+    scenario.clients().padBatches(1);
+    scenario.schedule(partition, Collections.nCopies(20_000, 86_400_000L));
+    realm.cluster(NEW).forEach(Machine::start);
+    scenario.runFor(10_000);
+
+    realm.cluster(OLD).forEach(this::withholdCounts);
+    scenario.runFor(30_000);
+
+    assertThat(isOn(OLD)).isTrue();
+  }
+
+  private void withholdCounts(Machine machine) {
+    wires.alter(
+        (from, _, message) -> from == machine.id() && message.getFinding().hasCount(),
+        message -> message.toBuilder().clearKind().build());
+  }
+
   private void shrinkTarget(long heapBytes) {
     realm.limitHeap(heapBytes);
     for (Machine machine : realm.cluster(NEW)) {

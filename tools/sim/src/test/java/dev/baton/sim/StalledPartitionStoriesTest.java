@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Entry;
 import dev.baton.sim.world.Machine;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults after which a partition waits, as going on could lose what was acknowledged. */
@@ -22,6 +25,20 @@ class StalledPartitionStoriesTest extends MaintenanceStories {
     restarted.start();
 
     assertThatItServes();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainedMemberThatRunsStillMakesAQuorum(boolean leaderFails) {
+    start(3, 0);
+    Machine drained = follower(0);
+    drain(drained);
+    awaitSafeToStop(drained);
+
+    (leaderFails ? leader() : realm.allBut(List.of(leader(), drained)).getFirst()).kill();
+
+    assertThatItServes();
+    scenario.write(partition, 5);
   }
 
   @Test
