@@ -3,7 +3,7 @@
 **Found by** a model developer, by reading, and then shown in the simulator.
 
 **How it showed.** While two clients created topics one after another, each try of `decommission` ended with "the catalog changed during the
-check". `retire` did not get so far: some new partition had always yet to record the move.
+check". `retire` did not get so far: some new partition had always yet to record the move. On real nodes, with 15 topics a second, `retire` failed and `decommission` still got through.
 
 **Cause.** The fold takes a removal only at the very version of the catalog that was checked. And both checks counted partitions that were
 created while they ran.

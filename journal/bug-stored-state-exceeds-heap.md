@@ -26,6 +26,12 @@ heap stay. Large shards that a node takes over together load a few at a time.
 acknowledged, so none may be dropped, and the fold reads them at every entry. They would have to be paged from the disk,
 which was not attempted. [A move](bug-move-kills-smaller-target.md) no longer brings that about.
 
+Such a node used to die with a bare `OutOfMemoryError`. Its replay now notices when a full collection leaves the heap nearly full, folds
+nothing more, weighs the rest of the journal, and exits with the heap that it needs (`ReplayHeap`). The figure is an estimate, of twice the
+state. A node whose state takes over three quarters of its heap starts, and logs the same advice. Each check can cost a start one full
+collection, and only if the heap is that full. State that comes from peers, or one checkpoint that is too large to read, still ends in the bare error.
+
 **Tests.** `SmallHeapIT.aNodeServesWithMoreGroupsInItsLogThanItCanLoad` and
 `CommitTableTest.aSnapshotToEncodeHasEveryCommitAndNoCopyOfThem`.
+`SmallHeapIT.aNodeWhoseStateDoesNotFitNamesAHeapThatWillDo` starts the node with the named heap, and reads every offset back.
 `SmallHeapIT.aNodeStartsWithMoreStateThanItsLimitsWouldLetIn` is expected to fail.

@@ -16,6 +16,7 @@ import dev.baton.storage.NodeStorage;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +74,13 @@ record Recovery(
                 storage.folder(),
                 new Coordinators(Long.getLong("baton.sweepMs")),
                 observer));
-    storage.replay(node::recover);
+    var heap = new ReplayHeap(node::recover);
+    storage.replay(heap, heap::fits);
+    Optional<String> objection = heap.objection();
+    if (objection.isPresent()) {
+      throw new IOException(objection.get());
+    }
+    heap.warnIfTight();
     storage.watchSpace(node::setDiskSpace);
     LOG.info(
         "Replayed {} bytes of journal in {} ms, as disk {} and incarnation {}",

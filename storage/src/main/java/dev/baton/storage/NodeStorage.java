@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -120,6 +121,11 @@ public final class NodeStorage implements AutoCloseable {
    * @throws DamagedJournalException if durable records are lost
    */
   public void replay(Consumer<JournalRecord> consumer) throws IOException {
+    replay(consumer, () -> true);
+  }
+
+  /** The same for a consumer that may give up. If it has, the only thing left to do is to close. */
+  public void replay(Consumer<JournalRecord> consumer, BooleanSupplier tookAll) throws IOException {
     try {
       journal.replay(
           record -> {
@@ -134,8 +140,10 @@ public final class NodeStorage implements AutoCloseable {
           "%s in %s is damaged: %s".formatted(identity.journalFolder(), disk, damage.getMessage()),
           damage);
     }
-    stores.start(journal::resume);
-    stores.current().alsoCheck(() -> identity.mend(disk));
+    if (tookAll.getAsBoolean()) {
+      stores.start(journal::resume);
+      stores.current().alsoCheck(() -> identity.mend(disk));
+    }
   }
 
   /**

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -77,6 +79,39 @@ class SmallHeapIT {
       value = "all of a node's offsets are in its heap, and none may be dropped",
       withExceptions = AssertionError.class)
   void aNodeStartsWithMoreStateThanItsLimitsWouldLetIn() throws Exception {
+    commitLargeOffsets(700);
+    stopAndSetHeap("256m");
+
+    realm.local("start", 1001);
+
+    realm.awaitHealthy();
+  }
+
+  @Test
+  void aNodeWhoseStateDoesNotFitNamesAHeapThatWillDo() throws Exception {
+    commitLargeOffsets(400);
+    stopAndSetHeap("128m");
+    Path folder = Path.of(realm.node(1001).data()).getParent();
+
+    assertThatThrownBy(() -> realm.local("start", 1001)).isInstanceOf(AssertionError.class);
+
+    String log = Files.readString(folder.resolve("node.log"));
+    Matcher advice =
+        Pattern.compile("does not fit in a heap of 128 MiB.*(-Xmx\\d{3}m)").matcher(log);
+    assertThat(advice.find()).as(log).isTrue();
+    Files.writeString(folder.resolve("jvm.options"), advice.group(1));
+    realm.local("start", 1001);
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", realm.bootstrap("main")))) {
+      for (int group = 0; group < 400; group++) {
+        var offsets = admin.listConsumerGroupOffsets("group-" + group);
+        assertThat(offsets.partitionsToOffsetAndMetadata().get()).hasSize(100);
+      }
+    }
+    realm.kill(1001);
+  }
+
+  /** Each group takes 400 kB. */
+  private void commitLargeOffsets(int groups) throws Exception {
     realm.up("main", 1, "--heap", "4g");
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", realm.bootstrap("main")))) {
       admin.createTopics(List.of(new NewTopic(TOPIC, 100, (short) 1))).all().get();
@@ -85,15 +120,10 @@ class SmallHeapIT {
           IntStream.range(0, 100)
               .boxed()
               .collect(toMap(i -> new TopicPartition(TOPIC, i), _ -> offset));
-      for (int group = 0; group < 700; group++) {
+      for (int group = 0; group < groups; group++) {
         admin.alterConsumerGroupOffsets("group-" + group, offsets).all().get();
       }
     }
-    stopAndSetHeap("256m");
-
-    realm.local("start", 1001);
-
-    realm.awaitHealthy();
   }
 
   private void stopAndSetHeap(String size) throws IOException, InterruptedException {
