@@ -13,6 +13,6 @@ its next loss of power.
 
 **Cost.** One small file, which earlier releases ignore.
 
-**What is left.** The file is written in the background. A node that is admitted and crashes within that one sync has forgotten.
+The file is written in the background. A node that crashes within that sync [is told again](bug-witness-forgets-furthest-position.md).
 
 **Test.** `RecoveryStoriesTest.aRestartDoesNotEndTheWaitAndNoneAfterTheRecoveryBeginsIt`.

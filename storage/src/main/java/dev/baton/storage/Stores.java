@@ -12,6 +12,7 @@ import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.segments.SegmentFiles;
 import dev.baton.storage.store.BufferedStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -48,8 +49,8 @@ final class Stores implements DataFolder {
 
   private final Set<RecordStore> proved = new LinkedHashSet<>();
   private final ScrubMark scrubMark;
-  private final List<Long> runsSinceTurnBack = new ArrayList<>();
-  private volatile long[] runsToSave = {};
+  private final TurnBackMark turnBackMark;
+  private volatile TurnBackMark turnBackToSave = TurnBackMark.NONE;
   private StoreOwner owner;
 
   Stores(Disk disk, long diskId, StoreFormat format, StorageSettings settings, Workers workers)
@@ -81,14 +82,12 @@ final class Stores implements DataFolder {
             .loadIfSound(disk, SCRUB_FILE)
             .map(fields -> new ScrubMark(PartitionId.unpack(fields.getLong()), fields.getLong()))
             .orElse(ScrubMark.START);
-    FileKind.TURN_BACK
-        .loadIfSound(disk, TURN_BACK_FILE)
-        .ifPresent(
-            fields -> {
-              while (fields.hasRemaining()) {
-                runsSinceTurnBack.add(fields.getLong());
-              }
-            });
+    turnBackMark =
+        FileKind.TURN_BACK
+            .loadIfSound(disk, TURN_BACK_FILE)
+            .filter(ByteBuffer::hasRemaining)
+            .map(Stores::readTurnBack)
+            .orElse(TurnBackMark.NONE);
   }
 
   BufferedStore current() {
@@ -143,14 +142,14 @@ final class Stores implements DataFolder {
   }
 
   @Override
-  public List<Long> runsSinceTurnBack() {
-    return runsSinceTurnBack;
+  public TurnBackMark turnBackMark() {
+    return turnBackMark;
   }
 
   @Override
-  public void saveRunsSinceTurnBack(List<Long> incarnations) {
-    runsToSave = incarnations.stream().mapToLong(it -> it).toArray();
-    workers.inBackground(this::writeRuns);
+  public void saveTurnBackMark(TurnBackMark mark) {
+    turnBackToSave = mark;
+    workers.inBackground(this::writeTurnBack);
   }
 
   @Override
@@ -168,8 +167,20 @@ final class Stores implements DataFolder {
   }
 
   /** Background tasks keep no order, so each writes the latest. */
-  private synchronized void writeRuns() throws IOException {
-    FileKind.save(disk, TURN_BACK_FILE, FileKind.TURN_BACK.header(runsToSave));
+  private synchronized void writeTurnBack() throws IOException {
+    TurnBackMark mark = turnBackToSave;
+    var fields = ByteBuffer.allocate((1 + mark.runs().size()) * Long.BYTES).putLong(mark.lead());
+    mark.runs().forEach(fields::putLong);
+    FileKind.save(disk, TURN_BACK_FILE, FileKind.TURN_BACK.header(fields.flip()));
+  }
+
+  private static TurnBackMark readTurnBack(ByteBuffer fields) {
+    long lead = fields.getLong();
+    var runs = new ArrayList<Long>();
+    while (fields.hasRemaining()) {
+      runs.add(fields.getLong());
+    }
+    return new TurnBackMark(lead, runs);
   }
 
   private String unusedName() throws IOException {

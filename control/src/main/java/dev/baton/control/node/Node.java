@@ -174,8 +174,9 @@ public final class Node {
             config.heapBytes());
     replicas = new Replicas(host, config.relaySettings(), new FromReplicas());
     checkpointer = new Checkpointer(host, replicas, config.checkpointBytes());
-    diskWatch = new DiskWatch(scheduler, host.journal(), directory, peers, host.observer());
     turnBack = new TurnBack(scheduler, directory, peers, routes, ports.folder());
+    diskWatch =
+        new DiskWatch(scheduler, host.journal(), directory, peers, turnBack, host.observer());
     calls = new Calls(host);
     unsequenced = new UnsequencedWrites(host, calls);
     shared = new SharedState(host, replicas, calls);

@@ -20,6 +20,7 @@ public final class DiskWatch {
   private final Journal journal;
   private final NodeDirectory directory;
   private final Peers peers;
+  private final TurnBack turnBack;
   private final Observer observer;
 
   /** Counted in checks rather than time, so that a paused process does not blame its disk. */
@@ -30,16 +31,18 @@ public final class DiskWatch {
       Journal journal,
       NodeDirectory directory,
       Peers peers,
+      TurnBack turnBack,
       Observer observer) {
     this.directory = directory;
     this.scheduler = scheduler;
     this.journal = journal;
     this.peers = peers;
+    this.turnBack = turnBack;
     this.observer = observer;
   }
 
   public void start() {
-    peers.setStartPosition(journal.position());
+    turnBack.setStartPosition(journal.position());
     check();
   }
 
@@ -87,7 +90,7 @@ public final class DiskWatch {
   }
 
   private void onAnswered(long position) {
-    directory.setNodeState(directory.nodeState().toBuilder().setDurablePosition(position));
+    turnBack.setDurablePosition(position);
     checksWaited = 0;
     peers.setAside(false);
   }

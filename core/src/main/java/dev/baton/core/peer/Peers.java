@@ -15,6 +15,7 @@ import dev.baton.core.proto.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +67,7 @@ public final class Peers {
   private IntPredicate needed = _ -> false;
   private long beats;
   private long startedAtMs = Long.MAX_VALUE;
-  private long startPosition = Long.MAX_VALUE;
-  private Runnable onTurnedBack = () -> {};
+  private LongConsumer onEarlierPosition = _ -> {};
 
   private boolean aside;
   private boolean dire;
@@ -169,14 +169,9 @@ public final class Peers {
     directory.links().stream().filter(Link::isHeard).forEach(this::flushSoon);
   }
 
-  /** Where the journal ended when this run began. See {@link JournalWitness}. */
-  void setStartPosition(long position) {
-    startPosition = position;
-  }
-
-  /** Runs at most once, when a peer has heard of more journal than that. */
-  void whenTurnedBack(Runnable action) {
-    onTurnedBack = action;
+  /** Hears what each peer's {@link JournalWitness} says of this disk. */
+  void onEarlierPosition(LongConsumer action) {
+    onEarlierPosition = action;
   }
 
   /** While a node stands aside, all its links are down at both ends. */
@@ -236,10 +231,7 @@ public final class Peers {
     link.clock.onEnvelope(envelope, scheduler.nowMs());
     directory.setNodeState(link, envelope.getNodeState());
     link.witness.note(from, envelope.getNodeState());
-    if (envelope.getEarlierPosition() > startPosition) {
-      startPosition = Long.MAX_VALUE;
-      onTurnedBack.run();
-    }
+    onEarlierPosition.accept(envelope.getEarlierPosition());
     update(link, lost, resetByPeer);
     link.outbox.confirm(envelope.getConfirmsSequence());
     publishLoadIfOverdue();

@@ -2,6 +2,7 @@ package dev.baton.core.peer;
 
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.DataFolder;
+import dev.baton.core.port.DataFolder.TurnBackMark;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeState;
@@ -9,9 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Remembers that a {@link JournalWitness} has seen this disk further on. Witnesses tell only the
- * first run after that, so later ones have it from the disk. The disk counts as lost in each leg
- * that names an earlier run, until no leg does.
+ * Remembers that a {@link JournalWitness} has seen this disk further on. The disk counts as lost in
+ * each leg that names an earlier run, until no leg does.
+ *
+ * <p>From then on it adds a lead to the positions that it tells, which puts them past all that any
+ * witness has seen. The lead is saved with the runs. So a later run either has both, or starts far
+ * behind and is told again: after a crash that came before the save, or on another old disk.
  */
 public final class TurnBack {
   private static final long CHECK_MS = 5_000;
@@ -19,12 +23,18 @@ public final class TurnBack {
   /** A leg that names an older one than these only waits for a needless recovery. */
   private static final int MAX_RUNS = 32;
 
+  /** Another witness may have seen more of the journal than the one that tells. */
+  private static final long LEAP = 1L << 40;
+
   private final Scheduler scheduler;
   private final NodeDirectory directory;
   private final Peers peers;
   private final RouteTable routes;
   private final DataFolder folder;
   private boolean checking;
+  private long lead;
+  private long startPosition;
+  private long durablePosition;
 
   public TurnBack(
       Scheduler scheduler,
@@ -40,17 +50,36 @@ public final class TurnBack {
   }
 
   public void start() {
-    List<Long> runs = folder.runsSinceTurnBack();
+    lead = folder.turnBackMark().lead();
+    List<Long> runs = folder.turnBackMark().runs();
     if (!runs.isEmpty()) {
       note(runs.subList(Math.max(0, runs.size() - MAX_RUNS), runs.size()));
     }
-    peers.whenTurnedBack(() -> note(List.of()));
+  }
+
+  /** Where the journal ended when this run began. */
+  void setStartPosition(long position) {
+    startPosition = position;
+    peers.onEarlierPosition(this::onEarlierPosition);
+  }
+
+  void setDurablePosition(long position) {
+    durablePosition = position;
+    directory.setNodeState(directory.nodeState().toBuilder().setDurablePosition(lead + position));
+  }
+
+  private void onEarlierPosition(long position) {
+    if (position > lead + startPosition) {
+      lead = position + LEAP;
+      setDurablePosition(durablePosition);
+      note(List.of());
+    }
   }
 
   private void note(List<Long> earlierRuns) {
     var runs = new ArrayList<>(earlierRuns);
     runs.add(directory.self().getIncarnation());
-    folder.saveRunsSinceTurnBack(runs);
+    folder.saveTurnBackMark(new TurnBackMark(lead, runs));
     directory.setNodeState(
         directory.nodeState().toBuilder().clearRunsSinceTurnBack().addAllRunsSinceTurnBack(runs));
     peers.announceNodeState();
@@ -72,7 +101,7 @@ public final class TurnBack {
     if (checking) {
       scheduler.after(CHECK_MS, this::check);
     } else {
-      folder.saveRunsSinceTurnBack(List.of());
+      folder.saveTurnBackMark(new TurnBackMark(lead, List.of()));
     }
   }
 

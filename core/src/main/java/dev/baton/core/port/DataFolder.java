@@ -18,6 +18,16 @@ public interface DataFolder {
     public static final ScrubMark START = new ScrubMark(new PartitionId(0, 0), 0);
   }
 
+  /**
+   * What is left of a peer's having seen this disk further on.
+   *
+   * @param lead is added to the journal's positions when peers are told of them
+   * @param runs the incarnations that have run since, oldest first
+   */
+  record TurnBackMark(long lead, List<Long> runs) {
+    public static final TurnBackMark NONE = new TurnBackMark(0, List.of());
+  }
+
   /** The stores are the same for the whole of a run. */
   List<SetAside> setAside();
 
@@ -30,11 +40,11 @@ public interface DataFolder {
   /** Notes, in the background, whose records the store holds. */
   void enterRealm(long realmId);
 
-  /** As earlier runs have left it: those since a peer saw this disk further on, oldest first. */
-  List<Long> runsSinceTurnBack();
+  /** The mark that earlier runs have left. */
+  TurnBackMark turnBackMark();
 
-  /** Saves them in the background. */
-  void saveRunsSinceTurnBack(List<Long> incarnations);
+  /** Saves it in the background. */
+  void saveTurnBackMark(TurnBackMark mark);
 
   /** The mark that earlier runs have left. */
   ScrubMark scrubMark();
