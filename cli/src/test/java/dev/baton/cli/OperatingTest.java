@@ -9,6 +9,7 @@ import dev.baton.core.api.Losses;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.api.UpgradeStatus;
 import dev.baton.server.admin.AdminRoute;
 import java.io.IOException;
@@ -225,9 +226,23 @@ class OperatingTest {
   }
 
   @Test
+  void norIsAnythingGivenUpThroughReleasedBuildsAlone() {
+    List<String> abandons =
+        node.on(AdminRoute.ABANDON, new Answer(200, new Losses("new", true, false, List.of())));
+    node.on(AdminRoute.PLAN_RECOVERY, new Answer(200, new RecoveryPlan(true, false, List.of())));
+
+    run("abandon", "new", "--accept-loss").assertFailsWith("start the nodes with this build");
+    run("recover", "--accept-loss").assertFailsWith("start the nodes with this build");
+
+    assertThat(abandons).isEmpty();
+  }
+
+  @Test
   void aBlankNodesReferralDoesNotHideWhatTheSurvivorSays() throws IOException {
+    node.takesCensus = true;
     node.on(AdminRoute.PLAN_RECOVERY, Answer.notYet("node 7 has no copy: ask one that has"));
     try (var survivor = new ScriptedNode()) {
+      survivor.takesCensus = true;
       survivor.on(AdminRoute.PLAN_RECOVERY, Answer.notYet("nodes [9] may hold the best copies"));
       String both = node.address() + "," + survivor.address();
 
@@ -251,6 +266,7 @@ class OperatingTest {
 
   @Test
   void aClusterThatOnlyTheSurvivorsCannotReachIsNotAbandoned() throws IOException {
+    node.takesCensus = true;
     List<String> rounds =
         node.on(
             AdminRoute.ABANDON,
@@ -267,6 +283,7 @@ class OperatingTest {
 
   @Test
   void aSurvivorAtALostNodesAddressDoesNotPassForIt() {
+    node.takesCensus = true;
     node.on(
         AdminRoute.ABANDON,
         new Answer(200, new Losses("new", false, false, List.of())),

@@ -51,6 +51,10 @@ public final class AdminClient {
   private static final Set<AdminRoute> FOR_CERTAIN_NODES =
       Set.of(AdminRoute.INIT, AdminRoute.PLAN_RECOVERY, AdminRoute.RECOVER, AdminRoute.ABANDON);
 
+  /** A node of a released build would give lost offsets to new records. */
+  private static final Set<AdminRoute> FOR_UPGRADED_NODES =
+      Set.of(AdminRoute.PLAN_RECOVERY, AdminRoute.RECOVER, AdminRoute.ABANDON);
+
   private static final Pattern REFERRAL = Pattern.compile("[:;] ask ");
 
   /** A node of a released build would judge these by its own routes and links. */
@@ -207,8 +211,8 @@ public final class AdminClient {
     AdminException failure = null;
     int opinions = 0;
     boolean judged = false;
-    // A released build would give lost offsets to new records.
-    boolean needsUpgraded = route == AdminRoute.ABANDON;
+    boolean needsUpgraded = FOR_UPGRADED_NODES.contains(route);
+    Address passedOver = null;
     if (needsUpgraded || VERDICTS.contains(route)) {
       search.preferCensus();
     }
@@ -217,7 +221,8 @@ public final class AdminClient {
       if (node == null) {
         break;
       }
-      if ((judged || (needsUpgraded && search.anyTakesCensus())) && !search.takesCensus(node)) {
+      if ((judged || needsUpgraded) && !search.takesCensus(node)) {
+        passedOver = node;
         continue;
       }
       Response answer;
@@ -248,6 +253,13 @@ public final class AdminClient {
       // An upgrade's "not yet" is no failure, and it must be able to go back from a faulty build.
       judged |=
           VERDICTS.contains(route) && route != AdminRoute.ADVANCE_UPGRADE && answer.takesCensus();
+    }
+    if (passedOver != null && !search.anyTakesCensus() && needsUpgraded) {
+      throw new AdminException(
+          Kind.REFUSED,
+          passedOver
+              + " runs an earlier release, which could use lost offsets again:"
+              + " start the nodes with this build, or ask one that runs it");
     }
     throw failure != null
         ? failure
