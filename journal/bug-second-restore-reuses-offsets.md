@@ -7,7 +7,7 @@
 second recovery had the same disks and the same order as the first. Only the clock differed.
 
 **Fix.** Each leap has a time: the middle of all nodes' clocks, in seconds since 2025. If most clocks are not within a minute of that, the
-command waits. If it is not past every leap that a disk knows of, or is past 2075, the time leaps by itself, by as much as 10^12 offsets.
+command waits. If it is over a minute behind a leap that a disk knows of, or is past 2075, the time leaps by itself, by as much as 10^12 offsets.
 
 | Counter | Goes to | It passes a forgotten leap unless |
 |---|---|---|
@@ -23,8 +23,8 @@ cannot go by the clock, since the last release multiplies their numbers by 10^12
 **Cost.** Offsets are larger, and a plan can only say "or later". A gap used to hold 10^12 lost records, and now holds 5 million for each
 second since the last leap, or since 2025. The best copy's node must run this build. A node's block has a quarter fewer producer ids at worst.
 
-**What is left.** If the clocks go back with the disks, nothing differs between the two recoveries. And a leap by the last release, after going
-back to it, runs days ahead of the clock, so a recovery with no copy in those days resumes below it.
+**What is left.** If the clocks go back with the disks, nothing differs between the two recoveries. A leap by the last release
+[runs ahead of the clock](bug-leap-ahead-of-the-clock.md).
 
 **Tests.** `RecoveryStoriesTest.aRecoveryFromABackupPassesThoseThatTheBackupLacks`, `soDoesItsLeaderEpochThoughOneClockIsBehind`,
 `aRecoveryWithNoCopyPassesTheLastWhateverAllClocksSay` and `nothingIsRecoveredWhileMostClocksDiffer`.

@@ -2,6 +2,7 @@ package dev.baton.control.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.control.salvage.Leaps;
 import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
@@ -175,6 +176,9 @@ public final class ClusterBootstrap {
 
   private void foundControl(long realmId, int clusterNumber, Consumer<Reply> done) {
     var state = ControlState.newBuilder().setRealmId(realmId).setClusterNumber(clusterNumber);
+    if (clusterNumber > 0) {
+      state.setNextProducerBlock(Leaps.firstProducerBlock(host.scheduler().wallClockMs()));
+    }
     replicas.create(ledFromHere(PartitionId.control(host.cluster())).setControl(state).build());
     host.journal().whenDurable(() -> done.accept(Replies.OK));
   }

@@ -16,7 +16,7 @@ import java.util.Optional;
  * <p>A leap must pass every earlier one, even if all disks have gone back to before it. Only the
  * clock does not go back with them. So each leap has a time, and the counters that clients see go
  * to where they would be had they risen with the clock, faster than they ever do. A clock that is
- * not past every leap that the disks know of is wrong or was, so the time then leaps by itself.
+ * well behind a leap that the disks know of is wrong or was, so the time then leaps by itself.
  *
  * <p>Legs leap by a fixed step, since earlier releases work out their gaps from the leg's number.
  *
@@ -32,6 +32,7 @@ public final class Leaps {
   public static final long OFFSETS_PER_SECOND = 5_000_000;
 
   private static final long OFFSET = 1_000_000_000_000L;
+  private static final long OFFSET_S = OFFSET / OFFSETS_PER_SECOND;
   private static final long INDEX = 1L << 40;
   private static final int COUNT = 1_000;
 
@@ -45,6 +46,9 @@ public final class Leaps {
   private static final long EPOCH_S = 1_735_689_600;
 
   private static final long MAX_TIME_S = 50L * 365 * 24 * 3_600;
+
+  /** Clocks that agree may still differ by this much, and two leaps may come in one second. */
+  private static final long CLOCK_SPREAD_S = 60;
 
   /** Every start of a node takes a block. */
   private static final int PRODUCER_BLOCKS = 10_000;
@@ -71,7 +75,9 @@ public final class Leaps {
   public static long timeS(Route route, CatalogContent catalog, long wallClockMs) {
     long knownS = Math.max(timeOf(route), mark(catalog, HIGHEST_TIME));
     long nowS = wallClockMs / 1_000 - EPOCH_S;
-    return knownS < nowS && nowS < MAX_TIME_S ? nowS : knownS + OFFSET / OFFSETS_PER_SECOND;
+    return knownS - CLOCK_SPREAD_S < nowS && nowS < MAX_TIME_S
+        ? Math.max(nowS, knownS + 1)
+        : knownS + OFFSET_S;
   }
 
   /** Earlier releases have added up to n times 10^12 in their n-th leap, so it passes that too. */
@@ -121,6 +127,15 @@ public final class Leaps {
     return first.build();
   }
 
+  /**
+   * A linked cluster's first block of producer ids. A catalog that has gone back to a backup gives
+   * it the number of one that it has forgotten, whose producers may still run.
+   */
+  public static long firstProducerBlock(long wallClockMs) {
+    long nowS = wallClockMs / 1_000 - EPOCH_S;
+    return 0 < nowS && nowS < MAX_TIME_S ? nowS / SECONDS_PER_BLOCK : 0;
+  }
+
   static long index(long index, long leaps, long timeS) {
     return timeS << TIME_SHIFT > index ? timeS << TIME_SHIFT : index + leaps * INDEX;
   }
@@ -159,8 +174,19 @@ public final class Leaps {
     }
   }
 
+  /** Marks the route of a leap, unless its order came from an earlier release. */
+  static Route.Builder timed(Route.Builder route, long timeS) {
+    return timeS == 0 ? route : route.setTimedLeg(route.getLeg().getNumber());
+  }
+
+  /**
+   * The time to which the partition's offsets may have leapt. An earlier release adds to them
+   * whatever the clock says: in its n-th leap, less than n + 1 times 10^12.
+   */
   private static long timeOf(Route route) {
-    return route.getVersion() >> TIME_SHIFT;
+    long leg = route.getLeg().getNumber();
+    long untimed = route.getTimedLeg() == 0 ? 0 : (leg - route.getTimedLeg()) / LEG;
+    return (route.getVersion() >> TIME_SHIFT) + untimed * (leg / LEG + 1) * OFFSET_S;
   }
 
   /** Every survivor has a copy of these, so their legs are never forgotten. */

@@ -64,6 +64,7 @@ public final class RecoveredState {
           .setVersion(index)
           .setLeaderEpoch(Leaps.epoch(epoch, leaps, leg.getLeapTimeS()))
           .setRecovered(true);
+      Leaps.timed(first.getRouteBuilder(), leg.getLeapTimeS());
     }
     return first.build();
   }
@@ -114,7 +115,7 @@ public final class RecoveredState {
         .setTerm(Ballot.FIRST_TERM)
         .setIndex(committed.getIndex() + 1);
     long index = Leaps.index(reached, leaps, timeS);
-    return next.setRoute(route().setVersion(index)).setIndex(index).build();
+    return next.setRoute(Leaps.timed(route(), timeS).setVersion(index)).setIndex(index).build();
   }
 
   private Route.Builder route() {

@@ -76,6 +76,7 @@ public final class SalvagedState {
     Route.Builder route = next.getRouteBuilder().setVersion(index).clearPlanned().clearCopyFirst();
     route.setLeaderEpoch(Leaps.epoch(route.getLeaderEpoch(), leaps, timeS));
     route.getLegBuilder().setNumber(leg);
+    Leaps.timed(route, timeS);
     if (next.hasData()) {
       DataState.Builder data = next.getDataBuilder();
       data.getCrossingsBuilder(data.getCrossingsCount() - 1).setSalvaged(true);

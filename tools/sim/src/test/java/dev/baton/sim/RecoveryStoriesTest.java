@@ -23,10 +23,12 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Scheduled;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Trim;
+import dev.baton.core.state.CatalogContent;
 import dev.baton.sim.check.RecoveryKeepsWhatIsLeft;
 import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.TopicAdmin;
@@ -740,6 +742,63 @@ class RecoveryStoriesTest extends Stories {
     assertThat(produce(0).getOffset()).isEqualTo(gapEnd);
   }
 
+  @Test
+  void norDoesACrashThatComesBeforeTheNodesHaveSavedWhatTheyWereTold() throws IOException {
+    begin(5, 3);
+    List<Batch> saved = turnBackBehindALaggard(2);
+    List<Machine> restored = List.copyOf(lostDisks.keySet());
+    runRestored(restored);
+
+    for (Machine machine : restored) {
+      MemoryDisk crashed = machine.drive().backup();
+      crashed.delete("turn-back");
+      lostDisks.put(machine, crashed);
+    }
+
+    demandThatARestoreWaitsForARecovery(restored, saved);
+  }
+
+  /** They are further on than the first snapshots have come since, and behind the lost disks. */
+  @Test
+  void norDoLaterSnapshotsThatAreTriedNext() {
+    begin(5, 3);
+    List<Machine> restored = List.of(leader(), follower(0));
+    restored.forEach(it -> lostDisks.put(it, it.drive().backup()));
+    Map<Machine, MemoryDisk> early = Map.copyOf(lostDisks);
+    write(300);
+    List<Batch> saved = turnBackBehindALaggard(2);
+    Map<Machine, MemoryDisk> late = Map.copyOf(lostDisks);
+    lostDisks.putAll(early);
+    runRestored(restored);
+
+    lostDisks.putAll(late);
+
+    demandThatARestoreWaitsForARecovery(restored, saved);
+  }
+
+  @Test
+  void norDoSnapshotsThatAreTriedAfterEmptyDisks() {
+    begin(5, 3);
+    List<Batch> saved = turnBackBehindALaggard(2);
+    List<Machine> restored = List.copyOf(lostDisks.keySet());
+    Map<Machine, MemoryDisk> snapshots = Map.copyOf(lostDisks);
+    lostDisks.replaceAll((machine, _) -> new MemoryDisk(machine.id()));
+    runRestored(restored);
+
+    lostDisks.putAll(snapshots);
+
+    demandThatARestoreWaitsForARecovery(restored, saved);
+  }
+
+  /** They are off again once they have had time to be admitted. */
+  private void runRestored(List<Machine> restored) {
+    restored.forEach(it -> check.diskLost(it.id()));
+    restored.forEach(this::restore);
+    realm.heal();
+    scenario.runFor(5_000);
+    restored.forEach(Machine::powerOff);
+  }
+
   /** Two members take writes that the third misses. Those with no snapshot are emptied. */
   private List<Batch> turnBackBehindALaggard(int snapshots) {
     write(2);
@@ -834,6 +893,52 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
+  void andAfterOneWhoseClocksHadNotPassedTheLast() throws IOException {
+    MemoryDisk backup = beginWithABackup();
+    goBackTo(backup);
+    realm.machines().forEach(it -> it.skewWallClock(-20_000));
+    lose(scenario.followers(partition));
+    scenario.recoverLostDisks();
+    long offset = produce(0).getOffset();
+    realm.machines().forEach(it -> it.skewWallClock(0));
+
+    goBackTo(backup);
+
+    assertThat(produce(0).getOffset()).isGreaterThan(offset);
+  }
+
+  /** The last release adds to the offset and to the leg, whatever the clock says. */
+  @Test
+  void aLeapPassesOneThatAnEarlierReleaseHasPutAheadOfTheClock() {
+    begin(3, 0);
+    lose(scenario.followers(partition));
+    long end = recover() + 1;
+    Route.Builder lost = route().toBuilder().setVersion(route().getVersion() + (1L << 40));
+    long leg = route().getLeg().getNumber() + Leaps.LEG;
+    lost.getLegBuilder().setNumber(leg);
+    long resumedAt = (Math.round((double) end / LEAST_GAP_END) + leg / Leaps.LEG) * LEAST_GAP_END;
+
+    var catalog = CatalogContent.empty();
+    long timeS = Leaps.timeS(lost.build(), catalog, realm.wallClockMs() + HOUR_MS);
+
+    assertThat(Leaps.resumeOffset(0, leg + Leaps.LEG, timeS))
+        .isGreaterThan(resumedAt + LEAST_GAP_END / 4);
+  }
+
+  /**
+   * The second realm is the first after a restore to before the link, and a turn of the counter.
+   */
+  @Test
+  void aClusterThatIsLinkedInAForgottenOnesPlaceGivesOtherProducerIds() {
+    begin(3, 3);
+    List<Long> forgotten = newProducerIds(NEW);
+
+    begin(Layout.of(3, 3), it -> it.machines().forEach(machine -> machine.skewWallClock(1L << 26)));
+
+    assertThat(newProducerIds(NEW)).doesNotContainAnyElementsOf(forgotten);
+  }
+
+  @Test
   void nobodyIsSentToANodeOfAnEarlierRelease() {
     begin(3, 3);
     Machine absent = realm.cluster(NEW).getFirst();
@@ -914,6 +1019,12 @@ class RecoveryStoriesTest extends Stories {
 
   private List<Long> newProducerIds() {
     return realm.serving().stream().map(it -> it.broker().nextProducerId().orElseThrow()).toList();
+  }
+
+  private List<Long> newProducerIds(String cluster) {
+    return realm.cluster(cluster).stream()
+        .map(it -> it.process().broker().nextProducerId().orElseThrow())
+        .toList();
   }
 
   /** Gives the offset at which the list says that the partition goes on. */
