@@ -933,7 +933,7 @@ class RecoveryStoriesTest extends Stories {
     begin(3, 3);
     List<Long> forgotten = newProducerIds(NEW);
 
-    begin(Layout.of(3, 3), it -> it.machines().forEach(machine -> machine.skewWallClock(1L << 26)));
+    begin(Layout.of(3, 3), it -> it.timeline().runFor(1L << 26));
 
     assertThat(newProducerIds(NEW)).doesNotContainAnyElementsOf(forgotten);
   }
