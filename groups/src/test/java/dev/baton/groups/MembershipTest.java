@@ -164,6 +164,17 @@ final class MembershipTest extends RealmFixture {
     assertThat(beat(staying(member)).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
   }
 
+  /** A recovery can lose a running group. Clients take Kafka's answer for that to be fatal. */
+  @Test
+  void aKip848MemberOfAGroupThatIsNotKnownIsToldToJoin() {
+    var member = new ConsumerGroupHeartbeatResponseData().setMemberId("m").setMemberEpoch(3);
+    assertThat(beat(staying(member)).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+
+    assertThat(client.commit(Member.NONE, 1)).isEqualTo(Errors.NONE);
+
+    assertThat(beat(staying(member)).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+  }
+
   @Test
   void aKip848MemberKeepsItsEpochOnANodeWhoseCatalogLags() {
     realm.three.lagging = true;

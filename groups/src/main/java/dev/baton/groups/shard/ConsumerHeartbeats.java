@@ -90,6 +90,10 @@ final class ConsumerHeartbeats {
       RegexCost.of(member.subscribedTopicRegex());
     }
     Group group = kafka.group(request.groupId());
+    if (request.memberEpoch() > 0 && !(group instanceof ConsumerGroup)) {
+      // A recovery may have lost it. Kafka would say that it is not found, which ends a client.
+      throw Errors.UNKNOWN_MEMBER_ID.exception("The group has no such member.");
+    }
     if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
       kafka.budget().requireForNewcomer();
       if (group instanceof ClassicGroup classic && !hasChosenProtocol(classic)) {
