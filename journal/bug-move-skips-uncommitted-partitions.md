@@ -39,8 +39,8 @@ Groups of two, while 240 partitions each got a first record during three drains.
 - Leaving a node out of Sarama's Metadata, which moves it with no rejoin. By its source that also closes the connection of a producer, which 1.45 does not survive.
 - Closing kafkajs's fetch, which makes it refresh with no rejoin. By its source it crashes if that happens at every broker that it knows.
 
-**What remains.** There is no place for a consumer that has not fetched for a minute (Sarama: 15 s), or if the old leader is down or runs an earlier build. Nor for Sarama if the
-partition has changed its leader in the last 2 s, so its rejoin waits up to 8 s for leaders to settle. The Go libraries read ahead, and can still skip what they had only queued.
+**What remains.** A consumer that is paused or reads ahead has no true place: see [the next fix](bug-paused-member-skips.md). Sarama has none of its own if the
+partition has changed its leader in the last 2 s, so its rejoin waits up to 8 s for leaders to settle.
 `KnownClientFailuresTest.aMemberThatCommitsNothingIsNotMadeToRejoin` is expected to fail.
 
 **Cost.** A Sarama member that commits nothing holds a drain for 10 to 18 s, and `retire` for 60. These libraries' fetches take a lock for each partition, and a rejoin

@@ -13,4 +13,7 @@ got its partition back with a commit of 1,005. It was told that the end was 1,00
 **Cost.** For 135 s after a change, Sarama's OffsetFetch takes a call for each partition with a commit too. A namesake with no commit
 that is between two fetches just then, and behind that offset, skips to it if it rejoins. An optional field between nodes.
 
+**Admin clients.** Their OffsetFetch raised those places too, as a model tester saw in the source. The coordinator now says whether anybody of that host and client id has
+joined the group in the last 30 s, and nothing is raised or owed for an outsider (`RejoinTest.aSaramaAdminThatReadsAnotherGroupsCommitMovesNoPlace`).
+
 **Test.** `RejoinTest.itIsToldNoEndBelowWhatAnotherMemberHasCommittedMeanwhile`.

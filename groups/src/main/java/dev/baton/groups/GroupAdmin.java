@@ -15,6 +15,7 @@ import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.RequestContext;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;
+import dev.baton.groups.shard.StartingPoints;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -57,6 +58,7 @@ final class GroupAdmin {
   private final OffsetCleaner cleaner;
   private final Committers committers;
   private final OffsetStore store;
+  private final StartingPoints starts;
 
   /** The groups without members that the sweep has yet to look for offsets of, one at a time. */
   private final Queue<String> unchecked = new ArrayDeque<>();
@@ -71,7 +73,9 @@ final class GroupAdmin {
       OffsetCleaner cleaner,
       Committers committers,
       OffsetStore store,
+      StartingPoints starts,
       long sweepIntervalMs) {
+    this.starts = starts;
     this.sweepIntervalMs = sweepIntervalMs;
     this.store = store;
     this.broker = broker;
@@ -238,6 +242,7 @@ final class GroupAdmin {
   /** Deletes the groups that have neither members nor offsets. */
   private void sweepWithCurrentCatalog() {
     cleaner.dropAll();
+    starts.sweep();
     committers.forgetDeletedTopics(broker.catalog());
     boolean idle = unchecked.isEmpty();
     for (String group : groupsIn(List.of("Empty"))) {

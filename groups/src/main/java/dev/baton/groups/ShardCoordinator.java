@@ -22,6 +22,7 @@ import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.Membership;
 import dev.baton.groups.shard.Sequencer;
 import dev.baton.groups.shard.ShardLog;
+import dev.baton.groups.shard.StartingPoints;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -69,12 +70,14 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     sequencer = new Sequencer(shard);
     var store = new OffsetStore(shard, log);
     var committers = new Committers(log, topicIndex, store, sequencer);
-    membership = new Membership(shard, log, kafka, sequencer);
+    var starts = new StartingPoints(shard, log, kafka);
+    membership = new Membership(shard, log, kafka, sequencer, starts);
     writer = new OffsetWriter(broker, log, kafka, topicIndex, store, sequencer, committers);
-    reader = new OffsetReader(broker, log, kafka, topicIndex, store);
+    reader = new OffsetReader(broker, log, kafka, topicIndex, store, starts);
     var cleaner = new OffsetCleaner(shard, log, topicIndex, store);
     admin =
-        new GroupAdmin(broker, log, kafka, topicIndex, cleaner, committers, store, sweepIntervalMs);
+        new GroupAdmin(
+            broker, log, kafka, topicIndex, cleaner, committers, store, starts, sweepIntervalMs);
     kafka.load(shard, this::start);
   }
 

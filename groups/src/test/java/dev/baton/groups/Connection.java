@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Sender;
 import dev.baton.groups.proto.Origin;
+import dev.baton.groups.proto.Standing;
 import dev.baton.groups.request.AnswerRoom;
 import dev.baton.groups.request.Asker;
 import dev.baton.groups.request.ClientCall;
@@ -60,6 +61,8 @@ final class Connection {
 
   long sparedMs;
   boolean mayBeForced;
+  boolean rejoinsToFollow;
+  Standing standing = Standing.getDefaultInstance();
   Set<Integer> newBrokers = Set.of();
   AnswerRoom room = new AnswerRoom(64 << 20, 64 << 20);
 
@@ -140,7 +143,13 @@ final class Connection {
     var future = new CompletableFuture<R>();
     node.api.handle(
         client,
-        new Asker(new End(), sparedMs, room, newBrokers, mayBeForced),
+        new Asker(
+            new End(),
+            sparedMs,
+            room,
+            newBrokers,
+            mayBeForced,
+            rejoinsToFollow ? it -> standing = it : null),
         new RequestHeader(call.key(), call.version(), "app", 0),
         parsed,
         response -> {

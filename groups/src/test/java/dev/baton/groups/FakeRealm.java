@@ -26,6 +26,7 @@ final class FakeRealm {
   final List<FakeNode> shedding = new ArrayList<>();
   long catalogVersion;
   int partitionEpoch;
+  long endOffset;
   long partitionsOpenAtMs = Long.MIN_VALUE;
   boolean catalogDown;
   boolean partitionsDown;
@@ -75,6 +76,9 @@ final class FakeRealm {
     }
     if (partitionsFull && request.hasWrite()) {
       return Replies.refused("full");
+    }
+    if (request.hasBarrier() && !partitionsDown && partition.index() != downIndex) {
+      return Reply.newBuilder().setOffset(endOffset).build();
     }
     return partitionsDown || partition.index() == downIndex
         ? Replies.of(Status.NO_LEADER)

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 /** A group shard whose appends and barriers take a millisecond, and a succession of terms on it. */
 final class FakeShard {
   private final int index;
-  private final SequencedMap<ByteString, ByteString> state = new LinkedHashMap<>();
+  final SequencedMap<ByteString, ByteString> state = new LinkedHashMap<>();
   private Term current;
   private int epoch;
   int appends;

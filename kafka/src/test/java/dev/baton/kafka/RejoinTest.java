@@ -1,5 +1,6 @@
 package dev.baton.kafka;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.baton.kafka.Samples.TOPIC;
 import static dev.baton.kafka.Samples.batch;
 import static dev.baton.kafka.Samples.fetch;
@@ -9,6 +10,7 @@ import static dev.baton.kafka.Samples.write;
 import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.groups.proto.Standing;
 import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.common.IsolationLevel;
@@ -37,6 +39,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A consumer has waited at offset 1, with no commit, and a record has come since. */
 class RejoinTest extends OnFakeRealm {
   private RawClient consumer;
+
+  /** What the coordinator adds to its answers. */
+  private Standing standing = Standing.getDefaultInstance();
 
   @BeforeEach
   void writeOne() throws IOException {
@@ -249,6 +254,110 @@ class RejoinTest extends OnFakeRealm {
     assertThat(bytesIn(consumer.call(fetch(1), 11, FetchResponseData.class))).isPositive();
   }
 
+  @ParameterizedTest
+  @CsvSource({"kafkajs,3,1,1", "kafkajs,3,0,2", "kafka-go,1,0,1", "ungreeting kafka-go,1,0,1", "aiokafka,3,1,2", "sarama,4,0,1"})
+  void aPausedMemberIsGivenWhereItStarted(String library, int version, byte level, long end)
+      throws IOException {
+    write(client, 0, batch(1));
+    realm.move(TOPIC, 0);
+    startedAt(1, /* groupCommits= */ false);
+    rejoin(-1);
+
+    try (var paused = new RawClient(realm.fresh, "app")) {
+      greetAs(library, paused);
+      assertThat(end(paused, IsolationLevel.forId(level), version)).isEqualTo(end);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kafkajs,11,3,1,true,0", "kafkajs,11,3,1,false,1", "kafka-go,10,1,0,false,0"})
+  void aPlaceCountsOnlyIfAllBeforeItMayHaveBeenHandledWithNoCommit(
+      String library, int fetchVersion, int version, byte level, boolean groupCommits, long end)
+      throws IOException {
+    greetAs(library, consumer);
+    var fetch = fetch(1).setMaxWaitMs(700).setIsolationLevel(level);
+    consumer.call(fetch, fetchVersion, FetchResponseData.class);
+    write(client, 0, batch(1));
+    realm.moveGroups();
+    startedAt(0, groupCommits);
+    rejoin(-1);
+
+    assertThat(end(consumer, IsolationLevel.forId(level), version)).isEqualTo(end);
+  }
+
+  @Test
+  void noStartMakesASaramaNamesakeDropItsCommit() throws IOException {
+    greetAs("sarama", consumer);
+    write(client, 0, batch(1));
+    realm.moveGroups();
+    tell(consumer, 1);
+    startedAt(0, /* groupCommits= */ true);
+    rejoin(-1);
+
+    assertThat(end(consumer, IsolationLevel.READ_UNCOMMITTED, 4)).isOne();
+  }
+
+  @Test
+  void aSaramaAdminThatReadsAnotherGroupsCommitMovesNoPlace() throws IOException {
+    greetAs("sarama", consumer);
+    waitThere(READ_COMMITTED);
+    realm.moveGroups();
+    rejoin(-1);
+
+    standing = Standing.newBuilder().setOutsider(true).build();
+    try (var admin = new RawClient(realm.old, "app")) {
+      greetAs("sarama", admin);
+      tell(admin, 2);
+    }
+
+    assertThat(end(consumer, IsolationLevel.READ_UNCOMMITTED, 4)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "neither a fetch nor a look-up of the end names a group",
+      withExceptions = AssertionError.class)
+  void aPausedMemberThatNeverCommitsIsToldFromItsNamesake() throws IOException {
+    waitThere(READ_COMMITTED);
+    realm.moveGroups();
+    startedAt(0, /* groupCommits= */ false);
+    rejoin(-1);
+
+    assertThat(end(realm.old, "app", READ_COMMITTED)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "kafka-go fetches alike whether it has handled a record or only queued it",
+      withExceptions = AssertionError.class)
+  void aMemberThatNeverCommitsGetsNothingTwice() throws IOException {
+    greetAs("kafka-go", consumer);
+    consumer.call(fetch(1).setMaxWaitMs(700), 10, FetchResponseData.class);
+    realm.moveGroups();
+    startedAt(0, /* groupCommits= */ false);
+    rejoin(-1);
+
+    assertThat(end(consumer, IsolationLevel.READ_UNCOMMITTED, 1)).isOne();
+  }
+
+  private void startedAt(long offset, boolean groupCommits) {
+    var start =
+        Standing.Start.newBuilder()
+            .setTopic(realm.topics.get(TOPIC).getNumber())
+            .setOffset(offset)
+            .setGroupCommits(groupCommits);
+    standing = Standing.newBuilder().setRejoined(true).addStarts(start).build();
+  }
+
+  private static void greetAs(String library, RawClient by) throws IOException {
+    switch (library) {
+      case "sarama" -> by.call(hello(library), 3, ApiVersionsResponseData.class);
+      case "ungreeting kafka-go" -> {}
+      case "kafkajs" -> by.call(new ApiVersionsRequestData(), 2, ApiVersionsResponseData.class);
+      default -> by.call(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
+    }
+  }
+
   private static int bytesIn(FetchResponseData answer) {
     return Samples.partitions(answer).getFirst().records().sizeInBytes();
   }
@@ -284,6 +393,10 @@ class RejoinTest extends OnFakeRealm {
             .setName(TOPIC)
             .setPartitions(List.of(new OffsetFetchResponsePartition().setCommittedOffset(commit)));
     realm.answerGroupsWith(new OffsetFetchResponseData().setTopics(List.of(told)), 4);
+    realm.run(
+        () ->
+            realm.old.groupReply =
+                realm.old.groupReply.toBuilder().setStanding(standing.toByteString()).build());
     member.call(new OffsetFetchRequestData(), 4, OffsetFetchResponseData.class);
   }
 

@@ -13,6 +13,7 @@ import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;
+import dev.baton.groups.shard.StartingPoints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,12 +23,14 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
@@ -51,13 +54,16 @@ public final class OffsetReader {
   private final KafkaShard kafka;
   private final GroupTopicIndex topicIndex;
   private final OffsetStore store;
+  private final StartingPoints starts;
 
   public OffsetReader(
       Broker broker,
       ShardLog log,
       KafkaShard kafka,
       GroupTopicIndex topicIndex,
-      OffsetStore store) {
+      OffsetStore store,
+      StartingPoints starts) {
+    this.starts = starts;
     this.broker = broker;
     this.log = log;
     this.kafka = kafka;
@@ -98,10 +104,26 @@ public final class OffsetReader {
                   pending.refuseAsTooLarge();
                 } else {
                   var response = new OffsetFetchResponse.Builder(results);
-                  pending.answer(response.build(pending.version()).data());
+                  answer(pending, reads, response.build(pending.version()).data());
                 }
               });
         });
+  }
+
+  private void answer(PendingRequest pending, List<GroupRead> reads, ApiMessage response) {
+    if (!pending.origin().getRejoinsToFollow()
+        || reads.size() != 1
+        || reads.getFirst().error != Errors.NONE) {
+      pending.answer(response);
+      return;
+    }
+    GroupRead read = reads.getFirst();
+    starts.find(
+        pending,
+        read.asked.groupId(),
+        read.entry,
+        read.uncommitted(),
+        standing -> pending.answer(response, standing));
   }
 
   private boolean namesKnownPartitions(PendingRequest pending, OffsetFetchRequestGroup group) {
@@ -178,6 +200,10 @@ public final class OffsetReader {
     private final GroupTopics entry;
     private final OffsetFetchResponseGroup response;
     private final List<Slot> slots = new ArrayList<>();
+
+    /** Those of topics on which the group has never committed, which need no read. */
+    private final List<Slot> unread = new ArrayList<>();
+
     private final Set<OffsetFetchResponsePartitions> found =
         Collections.newSetFromMap(new IdentityHashMap<>());
     private Errors error = Errors.NONE;
@@ -232,10 +258,18 @@ public final class OffsetReader {
         results.partitions().add(result);
         if (topic == null && OffsetFetchRequest.useTopicIds(pending.version())) {
           result.setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
-        } else if (topic != null && committed && TopicIds.has(topic, index)) {
-          slots.add(new Slot(new PartitionId(topic.getNumber(), index), result));
+        } else if (topic != null && TopicIds.has(topic, index)) {
+          (committed ? slots : unread)
+              .add(new Slot(new PartitionId(topic.getNumber(), index), result));
         }
       }
+    }
+
+    List<PartitionId> uncommitted() {
+      return Stream.concat(slots.stream(), unread.stream())
+          .filter(slot -> slot.result().committedOffset() < 0)
+          .map(Slot::partition)
+          .toList();
     }
 
     void run(Consumer<OffsetFetchResponseGroup> done) {

@@ -1,7 +1,10 @@
 package dev.baton.groups.request;
 
 import dev.baton.core.api.Sender;
+import dev.baton.groups.proto.Standing;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the port knows of one request.
@@ -10,10 +13,16 @@ import java.util.Set;
  *     as the port has a better way to shed it
  * @param newBrokers the nodes that its Metadata left out a moment ago
  * @param mayBeForced whether a change of leader or coordinator may have made the client rejoin
+ * @param standing null unless its library may have to do so. It is called before the answer
  */
 public record Asker(
-    Sender sender, long sparedMs, AnswerRoom room, Set<Integer> newBrokers, boolean mayBeForced) {
+    Sender sender,
+    long sparedMs,
+    AnswerRoom room,
+    Set<Integer> newBrokers,
+    boolean mayBeForced,
+    @Nullable Consumer<Standing> standing) {
   public Asker(Sender sender, long sparedMs, AnswerRoom room) {
-    this(sender, sparedMs, room, Set.of(), false);
+    this(sender, sparedMs, room, Set.of(), false, null);
   }
 }

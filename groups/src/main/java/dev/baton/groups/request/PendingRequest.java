@@ -9,6 +9,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.proto.Origin;
+import dev.baton.groups.proto.Standing;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.ApiException;
@@ -38,6 +39,9 @@ public final class PendingRequest {
 
     /** Gives the response, and the moment of a refusal if some of the request may have been old. */
     void answered(ApiMessage response, @Nullable Token refusedAsLate);
+
+    /** Comes just before the answer to an OffsetFetch, if the origin has asked for it. */
+    void learned(Standing standing);
 
     /** Nothing was done. The request may come again if its client still waits after this token. */
     void doubted(Token now);
@@ -168,17 +172,32 @@ public final class PendingRequest {
     return call.version();
   }
 
+  public void answer(ApiMessage response, Standing standing) {
+    if (caller != null) {
+      caller.learned(standing);
+      answer(response);
+    } else {
+      requireNonNull(remote)
+          .done()
+          .accept(replyWith(response).setStanding(standing.toByteString()).build());
+    }
+  }
+
   public void answer(ApiMessage response) {
     if (caller != null) {
       // Kafka's other responses may share parts with its state, or not fit the wire.
       caller.answered(
           call.isRoutine() ? response : call.decodeResponse(encode(response)), refusedAsLate);
-      return;
+    } else {
+      requireNonNull(remote).done().accept(replyWith(response).build());
     }
+  }
+
+  private Reply.Builder replyWith(ApiMessage response) {
     var reply =
         Reply.newBuilder().setGroup(encode(response)).setRefusedAsLate(refusedAsLate != null);
     reply.getCommitBuilder().setToken(requireNonNull(remote).tokens().get());
-    remote.done().accept(reply.build());
+    return reply;
   }
 
   public ApiMessage failure(ApiException cause) {

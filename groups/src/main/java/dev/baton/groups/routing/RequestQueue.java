@@ -3,14 +3,17 @@ package dev.baton.groups.routing;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.Origin;
+import dev.baton.groups.proto.Standing;
 import dev.baton.groups.request.Asker;
 import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.request.FencedCommits;
@@ -124,6 +127,9 @@ public final class RequestQueue implements PendingRequest.Caller {
     if (asker.mayBeForced()) {
       call = call.from(call.origin().toBuilder().setMayBeForced(true).build());
     }
+    if (asker.standing() != null && !call.isRoutine()) {
+      call = call.from(call.origin().toBuilder().setRejoinsToFollow(true).build());
+    }
     var job = new Job(call, asker, done);
     if (current == null) {
       start(job);
@@ -150,6 +156,19 @@ public final class RequestQueue implements PendingRequest.Caller {
     } else {
       Consumer<ApiMessage> done = part -> job.done().accept(fenced.complete(part));
       repeat(new Job(call.with(fenced.request()), job.asker(), done));
+    }
+  }
+
+  @Override
+  public void learned(Standing standing) {
+    requireNonNull(requireNonNull(current).asker().standing()).accept(standing);
+  }
+
+  private static Standing standingIn(Reply reply) {
+    try {
+      return Standing.parseFrom(reply.getStanding());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("A coordinator has sent what it cannot have written", e);
     }
   }
 
@@ -237,6 +256,9 @@ public final class RequestQueue implements PendingRequest.Caller {
             locator.onAnswered(shard);
             Token token = reply.getCommit().getToken();
             locator.tokens(shard).hear(token, broker.scheduler().nowMs());
+            if (!reply.getStanding().isEmpty()) {
+              learned(standingIn(reply));
+            }
             answered(
                 call.decodeResponse(reply.getGroup()), reply.getRefusedAsLate() ? token : null);
           } else if (reply.getRefusedAsLate()) {

@@ -1,5 +1,6 @@
 package dev.baton.groups.shard;
 
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.baton.core.api.GroupShard;
@@ -48,13 +49,20 @@ public final class Membership {
   private final ShardLog log;
   private final KafkaShard kafka;
   private final Sequencer sequencer;
+  private final StartingPoints starts;
   private final ConsumerHeartbeats consumers;
   private final MemberSessions memberSessions;
 
   /** Joins and syncs that wait for other members. */
   private final Map<Seat, PendingRequest> parked = new LinkedHashMap<>();
 
-  public Membership(GroupShard shard, ShardLog log, KafkaShard kafka, Sequencer sequencer) {
+  public Membership(
+      GroupShard shard,
+      ShardLog log,
+      KafkaShard kafka,
+      Sequencer sequencer,
+      StartingPoints starts) {
+    this.starts = starts;
     this.sequencer = sequencer;
     this.shard = shard;
     this.log = log;
@@ -87,6 +95,12 @@ public final class Membership {
         sequencer.requireSentInThisTerm(pending);
       }
     }
+    if (request.groupInstanceId() != null
+        && kafka.group(request.groupId()) instanceof ClassicGroup group
+        && group.isPendingMember(request.memberId())) {
+      // That id was given to a member with no instance id, and Kafka's code would throw.
+      throw Errors.UNKNOWN_MEMBER_ID.exception();
+    }
     kafka.budget().requireForChange(ShardBudget.bytesOf(request.protocols()));
     if (kafka.asksMembersFirst(request)) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
@@ -96,6 +110,7 @@ public final class Membership {
             ? ForcedJoins.answer(kafka.group(request.groupId()), request)
             : null;
     if (asBefore != null) {
+      starts.onJoin(pending.origin(), request.groupId(), request.memberId());
       var answer = new JoinGroupResponse(asBefore, pending.version()).data();
       park(pending, request.groupId(), request.memberId(), completedFuture(answer));
       return;
@@ -103,6 +118,7 @@ public final class Membership {
     var response = new CompletableFuture<JoinGroupResponseData>();
     long earlierBytes = ShardBudget.bytesOf(kafka.group(request.groupId()), request.memberId());
     kafka.join(pending.context(), request, response);
+    starts.onJoin(pending.origin(), request.groupId(), request.memberId());
     if (!response.isDone() || response.join().errorCode() == Errors.NONE.code()) {
       String member =
           request.memberId().isEmpty()
@@ -130,6 +146,7 @@ public final class Membership {
     if (ForcedJoins.assignsOtherPartitions(kafka.group(request.groupId()), request)) {
       kafka.startRebalance(request.groupId());
     }
+    starts.onSync(pending.origin(), request.groupId());
     var response = new CompletableFuture<SyncGroupResponseData>();
     kafka.write(groups -> groups.classicGroupSync(pending.context(), request, response));
     park(pending, request.groupId(), request.memberId(), response);

@@ -88,6 +88,11 @@ public final class ShardBudget {
     require(shard.state().size() < MAX_KEYS && usedBytes() < shard.heapLimitBytes());
   }
 
+  /** For what groups can do without, which must leave room for newcomers. */
+  boolean hasRoomToSpare() {
+    return shard.state().size() < MAX_KEYS / 2 && usedBytes() < shard.heapLimitBytes() / 2;
+  }
+
   /** For a member that may bring more metadata. It is refused only as a last resort. */
   void requireForChange(long bytes) {
     require(bytes <= BYTES_PER_TIMER || usedBytes() / 2 < shard.heapLimitBytes());

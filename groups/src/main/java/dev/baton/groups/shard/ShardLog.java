@@ -33,6 +33,7 @@ public final class ShardLog {
   static final ByteString ROSTER_HEAD_PREFIX = ByteString.fromHex("ff08");
   static final ByteString ROSTER_MEMBER_PREFIX = ByteString.fromHex("ff09");
   static final ByteString ROSTER_TOPICS_PREFIX = ByteString.fromHex("ff0a");
+  static final ByteString ENDS_PREFIX = ByteString.fromHex("ff0b");
   private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");
 
   private record Waiter(long appends, @Nullable PendingRequest pending, Runnable action) {}

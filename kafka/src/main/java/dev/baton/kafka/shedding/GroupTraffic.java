@@ -4,6 +4,8 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
+import dev.baton.groups.proto.Standing;
+import dev.baton.groups.proto.StandingOrBuilder;
 import dev.baton.groups.request.AnswerRoom;
 import dev.baton.groups.request.Asker;
 import dev.baton.groups.routing.CoordinatorLocator;
@@ -93,7 +95,8 @@ public final class GroupTraffic {
     }
     long sparedMs = followsByCommits(profile) ? commitAwaitedMs(nowMs) : sparedMs(profile, nowMs);
     AnswerRoom room = AnswerRooms.small();
-    var asker = askerOf(exchange, sparedMs, room);
+    var standing = Standing.newBuilder();
+    var asker = askerOf(exchange, sparedMs, room, standing);
     GroupClient sender = client.groupClient();
     RequestHeader header = exchange.header().toKafka();
     exchange.<Answer>ask(
@@ -119,7 +122,7 @@ public final class GroupTraffic {
               && profile.has(Trait.RETRIES_BY_FIRST_PARTITION)) {
             failWhole(results);
           }
-          tell(exchange, request, response);
+          tell(exchange, request, response, standing);
           if (answer.mustReconnect()) {
             client.closeAfterAnswers();
           } else if (request instanceof OffsetCommitRequestData commit) {
@@ -156,7 +159,8 @@ public final class GroupTraffic {
       exchange.finish();
       return;
     }
-    var asker = askerOf(exchange, 0, room);
+    var standing = Standing.newBuilder();
+    var asker = askerOf(exchange, 0, room, standing);
     GroupClient sender = client.groupClient().apart();
     RequestHeader header = exchange.header().toKafka();
     exchange.<ApiMessage>ask(
@@ -175,16 +179,18 @@ public final class GroupTraffic {
                 unread.cancel();
                 release.run();
               });
-          tell(exchange, request, response);
+          tell(exchange, request, response, standing);
         });
   }
 
-  private void tell(Exchange exchange, ApiMessage request, ApiMessage response) {
+  private void tell(
+      Exchange exchange, ApiMessage request, ApiMessage response, StandingOrBuilder standing) {
     if (response instanceof OffsetFetchResponseData commits) {
       ClientLibrary library = exchange.client().profile().library();
       rejoins.beforeTelling(
-          exchange.client(),
+          exchange,
           commits,
+          standing,
           () -> exchange.answer(OffsetFetchErrors.adapt(library, request, commits)));
     } else if (request instanceof HeartbeatRequestData beat && isSentAway(response)) {
       rejoins.beforeSendingAway(
@@ -208,14 +214,17 @@ public final class GroupTraffic {
         : CoordinatorLocator.SHED_PATIENCE_MS;
   }
 
-  private Asker askerOf(Exchange exchange, long sparedMs, AnswerRoom room) {
+  private Asker askerOf(
+      Exchange exchange, long sparedMs, AnswerRoom room, Standing.Builder standing) {
     Set<Integer> newBrokers =
         exchange.header().apiKey() == ApiKeys.LIST_GROUPS
             ? broker.newBrokers(CoordinatorLocator.KEEP_LISTING_MS)
             : Set.of();
     ClientProfile profile = exchange.client().profile();
     boolean forced = profile.hasRejoined() && rejoins.mayBeForced(profile);
-    return new Asker(exchange, sparedMs, room, newBrokers, forced);
+    boolean mayRejoin = profile.has(Trait.REJOINS_TO_FOLLOW);
+    return new Asker(
+        exchange, sparedMs, room, newBrokers, forced, mayRejoin ? standing::mergeFrom : null);
   }
 
   private static boolean followsByCommits(ClientProfile profile) {

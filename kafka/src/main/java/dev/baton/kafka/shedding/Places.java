@@ -2,6 +2,7 @@ package dev.baton.kafka.shedding;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Request;
+import dev.baton.kafka.shedding.OwedStarts.Kind;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientProfile;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ public final class Places {
   private static final long GIVEN_UP_MS = 15_000;
 
   /** From being told that it has no commit until it has asked for the end, retries included. */
-  private static final long OWED_MS = 10_000;
+  static final long OWED_MS = 10_000;
 
   /** For how long new fetches get no records once a member is about to be made to rejoin. */
   private static final long HUSH_MS = 1_000;
@@ -51,6 +52,7 @@ public final class Places {
 
   private final LongSupplier nowMs;
   private final long maxPlaces;
+  private final OwedStarts starts;
 
   /** Those that were used longest ago are first, and so is each list's oldest. */
   private final SequencedMap<Key, List<Place>> places = new LinkedHashMap<>();
@@ -66,6 +68,7 @@ public final class Places {
   public Places(LongSupplier nowMs, long heapBytes) {
     this.nowMs = nowMs;
     this.maxPlaces = heapBytes / HEAP_BYTES_PER_PLACE;
+    starts = new OwedStarts(nowMs, maxPlaces);
   }
 
   /** All that a consumer's connections have in common, on any node. */
@@ -143,7 +146,14 @@ public final class Places {
   public OptionalLong answer(Request.Barrier question, PartitionId partition) {
     if (question.getHasRejoined()) {
       owe(question.getPlaceOf(), partition);
+      if (question.hasStartedAt()) {
+        Kind kind = question.getGroupCommits() ? Kind.UNREAD : Kind.PERHAPS_READ;
+        starts.add(question.getPlaceOf(), partition, kind, question.getStartedAt());
+      }
       return OptionalLong.empty();
+    }
+    if (question.hasStartIfReadTo()) {
+      return starts.lowest(question.getPlaceOf(), partition, question.getStartIfReadTo());
     }
     if (question.getWillRejoin()) {
       hush(question.getPlaceOf());
@@ -151,6 +161,7 @@ public final class Places {
     }
     if (question.hasToldCommit()) {
       raise(new Key(question.getPlaceOf(), partition), question.getToldCommit());
+      starts.add(question.getPlaceOf(), partition, Kind.COMMIT, question.getToldCommit());
       return OptionalLong.empty();
     }
     if (question.hasWentOnFrom()) {

@@ -1,11 +1,16 @@
 package dev.baton.kafka.shedding;
 
+import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
+
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import dev.baton.groups.proto.Standing;
+import dev.baton.groups.proto.StandingOrBuilder;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
@@ -13,6 +18,7 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LongSummaryStatistics;
@@ -20,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a member's place when a change of leader or coordinator makes it rejoin its group.
@@ -29,6 +36,10 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
  * would skip what came meanwhile. The rule: a member that rejoins after a change, and is told that
  * it has no commit, is given for the end the {@linkplain Places place} at which it waited. Only one
  * that starts at the end goes by that answer, so no node has to know how a group starts.
+ *
+ * <p>A member that is paused has no place, and one that reads ahead has one past its position. So
+ * its coordinator also knows {@linkplain OwedStarts where it started}, and it is given that if its
+ * group commits what it reads, or if no place can be trusted.
  */
 public final class Rejoins {
   /** Longer than a member's heartbeats are forwarded before it is made to rejoin. */
@@ -44,6 +55,9 @@ public final class Rejoins {
   private static final long HANDLING_MS = 200;
 
   private static final short KAFKAJS_FETCH_VERSION = 11;
+
+  /** By which it asks both for commits and for the end. */
+  private static final short KAFKA_GO_VERSION = 1;
 
   /** The highest that kafkajs knows. kafka-go asks by a lower one. */
   private static final short LAST_LOOKUP_VERSION = 3;
@@ -72,22 +86,33 @@ public final class Rejoins {
   }
 
   /** Runs the step once the nodes that the member may ask for an end know what it is owed. */
-  public void beforeTelling(Client client, OffsetFetchResponseData commits, Runnable step) {
+  public void beforeTelling(
+      Exchange asked, OffsetFetchResponseData commits, StandingOrBuilder standing, Runnable step) {
+    if (standing.getOutsider()) {
+      step.run();
+      return;
+    }
     var gather = new Gather();
+    Client client = asked.client();
     ClientProfile profile = client.profile();
     // Sarama joins by another connection. A new group of its own has no place in any case.
-    boolean owes = (profile.hasRejoined() || goesByConnection(client)) && mayBeForced(profile);
+    boolean owes =
+        (profile.hasRejoined() || standing.getRejoined() || goesByConnection(client))
+            && mayBeForced(profile);
     // What a namesake is owed outlasts the time in which a rejoin counts as forced.
     boolean checksCommit =
-        goesByConnection(client)
-            && isWithin(AFTER_CHANGE_MS + OWN_PLACE_MS, leaders.lastChangeMs());
+        (goesByConnection(client) || (profile.hasShownNothing() && asked.version() > KAFKA_GO_VERSION)) && isWithin(AFTER_CHANGE_MS + OWN_PLACE_MS, leaders.lastChangeMs());
     if (owes || checksCommit) {
       String name = Places.nameOf(client);
+      var starts = new HashMap<PartitionId, Standing.Start>();
+      standing
+          .getStartsList()
+          .forEach(it -> starts.put(new PartitionId(it.getTopic(), it.getIndex()), it));
       offsetsIn(commits)
           .forEach(
               (partition, commit) -> {
                 if (commit < 0 && owes) {
-                  tellLeaders(partition, question(name).setHasRejoined(true), gather);
+                  tellLeaders(partition, hasRejoined(name, starts.get(partition)), gather);
                 } else if (commit >= 0 && checksCommit) {
                   tellLeaders(partition, question(name).setToldCommit(commit), gather);
                 }
@@ -108,7 +133,7 @@ public final class Rejoins {
     var gather = new Gather();
     var news = question(Places.nameOf(client)).setWillRejoin(true);
     for (int node : metadataCache.serving().keySet()) {
-      ask(node, about, news, gather, _ -> {});
+      tell(node, about, news, gather);
     }
     gather.then(() -> broker.scheduler().after(HANDLING_MS, step));
   }
@@ -150,7 +175,7 @@ public final class Rejoins {
       for (int node : formerLeaders(partition)) {
         if (node != broker.self().getId()) {
           var news = question(Places.nameOf(client)).setWentOnFrom(offset);
-          ask(node, partition, news, new Gather(), _ -> {});
+          tell(node, partition, news, new Gather());
         }
       }
     }
@@ -160,42 +185,43 @@ public final class Rejoins {
   public void findEnd(
       Exchange lookup, int isolationLevel, PartitionId partition, Reply log, LongConsumer done) {
     Client client = lookup.client();
-    if (goesByConnection(client)) {
-      long sinceMs = broker.scheduler().nowMs() - OWN_PLACE_MS;
-      long place = places.own(client, partition, sinceMs).orElse(log.getOffset());
-      done.accept(Math.clamp(place, log.getStartOffset(), log.getOffset()));
-      return;
-    }
-    if (!client.profile().has(Trait.REJOINS_TO_FOLLOW) || lookup.version() > LAST_LOOKUP_VERSION) {
+    if (!goesByConnection(client)
+        && (!client.profile().has(Trait.REJOINS_TO_FOLLOW)
+            || lookup.version() > LAST_LOOKUP_VERSION)) {
       done.accept(log.getOffset());
       return;
     }
-    int level = levelOf(client, isolationLevel);
-    String name = Places.nameOf(client);
-    var offsets = new LongSummaryStatistics();
-    offsets.accept(log.getOffset());
-    var gather = new Gather();
-    places.owed(name, level, partition, Rejoins::mayComeBack).ifPresent(offsets);
-    for (int node : formerLeaders(partition)) {
-      ask(node, partition, question(name).setIsolationLevel(level), gather, offsets);
-    }
-    gather.then(
-        () -> {
-          long offset = Math.max(log.getStartOffset(), offsets.getMin());
-          places.offered(client, level, partition, offset);
-          done.accept(offset);
-        });
+    new Search(lookup, isolationLevel, partition, log, done).askForPlaces();
+  }
+
+  private static boolean isByKafkaGo(Exchange lookup) {
+    ClientProfile profile = lookup.client().profile();
+    return lookup.version() == KAFKA_GO_VERSION
+        && (profile.mayBeKafkaGo() || profile.hasShownNothing());
+  }
+
+  /** Neither aiokafka nor kafkajs's admin client is to get a member's start. */
+  private static boolean mayBeAMembers(Exchange lookup, int isolationLevel) {
+    return isByKafkaGo(lookup)
+        || goesByConnection(lookup.client())
+        || (isolationLevel == READ_COMMITTED.id() && !lookup.client().profile().mayBeKafkaGo());
   }
 
   private void tellLeaders(PartitionId partition, Request.Barrier.Builder news, Gather gather) {
+    leadersOf(partition).forEach(node -> tell(node, partition, news, gather));
+  }
+
+  private Set<Integer> leadersOf(PartitionId partition) {
     var nodes = new HashSet<>(formerLeaders(partition));
     Route route = broker.route(partition);
     if (route != null) {
       nodes.add(route.getLeader());
     }
-    for (int node : nodes) {
-      ask(node, partition, news, gather, _ -> {});
-    }
+    return nodes;
+  }
+
+  private void tell(int node, PartitionId partition, Request.Barrier.Builder news, Gather gather) {
+    ask(node, partition, news, gather, _ -> {}, () -> {});
   }
 
   private void ask(
@@ -203,10 +229,12 @@ public final class Rejoins {
       PartitionId partition,
       Request.Barrier.Builder question,
       Gather gather,
-      LongConsumer found) {
+      LongConsumer found,
+      Runnable answered) {
     Request.Barrier barrier = question.setBehindWritesAt(node).build();
     if (node == broker.self().getId()) {
       places.answer(barrier, partition).ifPresent(found);
+      answered.run();
       return;
     }
     broker.call(
@@ -216,6 +244,9 @@ public final class Rejoins {
             reply -> {
               if (Replies.isOk(reply)) {
                 found.accept(reply.getOffset());
+              }
+              if (Replies.isOk(reply) || reply.getStatus() == Status.NOT_FOUND) {
+                answered.run();
               }
             }));
   }
@@ -257,6 +288,13 @@ public final class Rejoins {
     return Request.Barrier.newBuilder().setPlaceOf(name);
   }
 
+  private static Request.Barrier.Builder hasRejoined(String name, Standing.@Nullable Start start) {
+    var news = question(name).setHasRejoined(true);
+    return start == null
+        ? news
+        : news.setStartedAt(start.getOffset()).setGroupCommits(start.getGroupCommits());
+  }
+
   /** aiokafka greets as kafka-go does, and fetches as kafkajs does. It follows with no rejoin. */
   private static boolean mayRejoin(Exchange fetch) {
     ClientProfile profile = fetch.client().profile();
@@ -280,5 +318,76 @@ public final class Rejoins {
    */
   private static int levelOf(Client client, int isolationLevel) {
     return client.profile().mayBeKafkaGo() || goesByConnection(client) ? 0 : isolationLevel;
+  }
+
+  /** One look-up of the end, which asks the partition's leaders for places and then for starts. */
+  private final class Search {
+    private final Client client;
+    private final String name;
+    private final int level;
+    private final boolean getsStart;
+    private final boolean readsAhead;
+    private final PartitionId partition;
+    private final Reply log;
+    private final LongConsumer done;
+    private final Set<Integer> others;
+    private final Set<Integer> answered = new HashSet<>();
+    private final LongSummaryStatistics waitedAt = new LongSummaryStatistics();
+    private final LongSummaryStatistics offsets = new LongSummaryStatistics();
+
+    Search(
+        Exchange lookup, int isolationLevel, PartitionId partition, Reply log, LongConsumer done) {
+      client = lookup.client();
+      name = Places.nameOf(client);
+      level = levelOf(client, isolationLevel);
+      getsStart = mayBeAMembers(lookup, isolationLevel);
+      readsAhead = isByKafkaGo(lookup);
+      this.partition = partition;
+      this.log = log;
+      this.done = done;
+      others = leadersOf(partition);
+      others.remove(broker.self().getId());
+      offsets.accept(log.getOffset());
+    }
+
+    void askForPlaces() {
+      var gather = new Gather();
+      var question = question(name).setIsolationLevel(level);
+      places.owed(name, level, partition, Rejoins::mayComeBack).ifPresent(waitedAt);
+      for (int node : others) {
+        ask(node, partition, question, gather, waitedAt, () -> answered.add(node));
+      }
+      gather.then(this::askForStarts);
+    }
+
+    private void askForStarts() {
+      // kafka-go drops what it has read ahead, so its place may be past its position.
+      long readTo =
+          waitedAt.getCount() == 0 || readsAhead ? 0 : waitedAt.getMin();
+      if (goesByConnection(client)) {
+        var own = places.own(client, partition, broker.scheduler().nowMs() - OWN_PLACE_MS);
+        own.ifPresent(offsets);
+        readTo = own.orElse(readTo);
+      } else {
+        offsets.combine(waitedAt);
+      }
+      // A leader that has failed took its places with it. That must not replay a whole generation.
+      var question =
+          question(name).setStartIfReadTo(answered.equals(others) ? readTo : Long.MAX_VALUE);
+      var gather = new Gather();
+      if (getsStart) {
+        answered.add(broker.self().getId());
+        answered.forEach(node -> ask(node, partition, question, gather, offsets, () -> {}));
+      }
+      gather.then(this::answer);
+    }
+
+    private void answer() {
+      long offset = Math.max(log.getStartOffset(), offsets.getMin());
+      if (!goesByConnection(client)) {
+        places.offered(client, level, partition, offset);
+      }
+      done.accept(offset);
+    }
   }
 }

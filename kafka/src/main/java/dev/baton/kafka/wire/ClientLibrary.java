@@ -306,6 +306,7 @@ public enum ClientLibrary {
     return switch (key) {
       case METADATA -> version == 7;
       case FETCH -> version == 10;
+      case LIST_OFFSETS -> version == 4;
       case JOIN_GROUP -> version == 3;
       case HEARTBEAT -> version == 2;
       default -> false;

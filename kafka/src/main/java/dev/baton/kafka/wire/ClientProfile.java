@@ -188,6 +188,11 @@ public final class ClientProfile {
         || (library == ClientLibrary.UNKNOWN && apiVersionsVersion == 0);
   }
 
+  /** As do kafka-go before its first fetch, and an old Sarama, with a client id of their own. */
+  public boolean hasShownNothing() {
+    return library == ClientLibrary.UNKNOWN && apiVersionsVersion < 0;
+  }
+
   /** A batch with a producer id does not show which library wrote it. */
   public boolean mayBeKafkajsProducer() {
     return isOldProducer()

@@ -1,0 +1,236 @@
+package dev.baton.groups.shard;
+
+import static java.util.Objects.requireNonNull;
+import static org.apache.kafka.coordinator.group.classic.ClassicGroupState.STABLE;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.Gather;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.proto.GroupTopics;
+import dev.baton.groups.proto.Origin;
+import dev.baton.groups.proto.Standing;
+import dev.baton.groups.proto.TopicEnds;
+import dev.baton.groups.request.PendingRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+
+/**
+ * Where each partition ended when a generation of a group began, for the libraries that a change of
+ * leader or coordinator makes rejoin.
+ *
+ * <p>A member that has no commit asks for the end only after it has been told so. The ends are
+ * logged before that, so none lies past the member's position. That holds however long it is
+ * paused, and whichever nodes lead or restart meanwhile.
+ */
+public final class StartingPoints {
+  /** From a member's sync until it has asked for all its commits, which Sarama does one by one. */
+  private static final long ASKING_MS = 30_000;
+
+  private static final int MAX_RECENT = 4_096;
+  private static final long UNKNOWN = -1;
+
+  private record Key(int topic, String group) {
+    static Key parse(String text) {
+      String[] parts = text.split(" ", 2);
+      return new Key(Integer.parseInt(parts[0]), parts[1]);
+    }
+
+    ByteString encode() {
+      return ShardLog.ENDS_PREFIX.concat(ByteString.copyFromUtf8(topic + " " + group));
+    }
+  }
+
+  private final GroupShard shard;
+  private final Broker broker;
+  private final ShardLog log;
+  private final KafkaShard kafka;
+  private final long termSinceMs;
+
+  /** By a hash of group, host and client id, as an OffsetFetch names no member. Oldest first. */
+  private final SequencedMap<Long, Long> syncedAtMs = new LinkedHashMap<>();
+
+  /** The same for joins that kept their generation. */
+  private final SequencedMap<Long, Long> rejoinedAtMs = new LinkedHashMap<>();
+
+  /** Who waits for the partitions of a topic to give their ends. */
+  private final Map<Key, List<Runnable>> waiting = new HashMap<>();
+
+  private final Map<Key, TopicEnds> unlogged = new HashMap<>();
+
+  public StartingPoints(GroupShard shard, ShardLog log, KafkaShard kafka) {
+    this.shard = shard;
+    this.broker = shard.broker();
+    this.log = log;
+    this.kafka = kafka;
+    termSinceMs = broker.scheduler().nowMs();
+  }
+
+  /** Call it once the group has had the join. */
+  public void onJoin(Origin origin, String name, String member) {
+    if (origin.getRejoinsToFollow()
+        && kafka.group(name) instanceof ClassicGroup group
+        && group.isInState(STABLE)
+        && group.hasMember(member)) {
+      note(rejoinedAtMs, origin, name);
+    }
+  }
+
+  public void onSync(Origin origin, String group) {
+    if (origin.getRejoinsToFollow()) {
+      note(syncedAtMs, origin, group);
+    }
+  }
+
+  /** For an OffsetFetch that finds no commit on those partitions. It may be handed back instead. */
+  public void find(
+      PendingRequest pending,
+      String group,
+      GroupTopics committed,
+      List<PartitionId> partitions,
+      Consumer<Standing> done) {
+    Origin origin = pending.origin();
+    // The join may have gone to the last coordinator.
+    boolean rejoined =
+        isRecent(rejoinedAtMs, origin, group) || (origin.getMayBeForced() && isRecent(termSinceMs));
+    if (!rejoined && !isRecent(termSinceMs) && !isRecent(syncedAtMs, origin, group)) {
+      done.accept(Standing.newBuilder().setOutsider(true).build());
+      return;
+    }
+    long generation = generationOf(group);
+    var standing = Standing.newBuilder().setRejoined(rejoined);
+    var known = new HashMap<Key, List<Long>>();
+    var gather = new Gather();
+    for (PartitionId partition : generation == 0 ? List.<PartitionId>of() : partitions) {
+      var key = new Key(partition.topic(), group);
+      List<Long> ends = known.computeIfAbsent(key, _ -> endsOf(key, generation));
+      if (endOf(ends, partition.index()) == UNKNOWN) {
+        gather.partStarted();
+        learn(key, generation, gather::partDone);
+      } else if (rejoined) {
+        standing
+            .addStartsBuilder()
+            .setTopic(partition.topic())
+            .setIndex(partition.index())
+            .setOffset(ends.get(partition.index()))
+            .setGroupCommits(committed.getTopicsList().contains(partition.topic()));
+      }
+    }
+    gather.then(() -> log.afterWrites(pending, () -> done.accept(standing.build())));
+  }
+
+  /** Drops those of past generations. */
+  public void sweep() {
+    var write = KeyedWrite.newBuilder();
+    ShardLog.forEachUnder(
+        shard,
+        ShardLog.ENDS_PREFIX,
+        (text, _) -> {
+          Key key = Key.parse(text);
+          if (endsOf(key, generationOf(key.group())).isEmpty()
+              || broker.catalog().topic(key.topic()) == null) {
+            write.addPairsBuilder().setKey(key.encode());
+          }
+        });
+    // One at a time, as a group's name may be long.
+    write.getPairsList().forEach(it -> log.append(KeyedWrite.newBuilder().addPairs(it), () -> {}));
+  }
+
+  /** Takes the whole topic at once, so that a generation costs one write for it. */
+  private void learn(Key key, long generation, Runnable done) {
+    Topic topic = broker.catalog().topic(key.topic());
+    if (waiting.containsKey(key)) {
+      waiting.get(key).add(done);
+      return;
+    } else if (topic == null || !kafka.budget().hasRoomToSpare()) {
+      done.run();
+      return;
+    }
+    waiting.put(key, new ArrayList<>(List.of(done)));
+    List<Long> known = endsOf(key, generation);
+    var ends = TopicEnds.newBuilder().setGeneration(generation);
+    var gather = new Gather();
+    for (int next = 0; next < topic.getFirstLegsCount(); next++) {
+      int index = next;
+      ends.addOffsets(endOf(known, index));
+      if (ends.getOffsets(index) == UNKNOWN) {
+        broker.call(
+            new PartitionId(key.topic(), index),
+            Requests.BARRIER,
+            gather.part(it -> ends.setOffsets(index, Replies.isOk(it) ? it.getOffset() : UNKNOWN)));
+      }
+    }
+    gather.then(
+        () -> {
+          if (!ends.getOffsetsList().equals(known)) {
+            store(key, ends.build());
+          }
+          requireNonNull(waiting.remove(key)).forEach(Runnable::run);
+        });
+  }
+
+  private void store(Key key, TopicEnds ends) {
+    unlogged.put(key, ends);
+    var write = KeyedWrite.newBuilder();
+    write.addPairsBuilder().setKey(key.encode()).setValue(ends.toByteString());
+    log.append(write, () -> unlogged.remove(key, ends));
+  }
+
+  private List<Long> endsOf(Key key, long generation) {
+    TopicEnds ends = unlogged.get(key);
+    if (ends == null) {
+      ByteString logged = shard.state().getOrDefault(key.encode(), ByteString.EMPTY);
+      ends = ShardLog.parse(TopicEnds.parser(), logged);
+    }
+    return ends.getGeneration() == generation ? ends.getOffsetsList() : List.of();
+  }
+
+  private static long endOf(List<Long> ends, int index) {
+    return index < ends.size() ? ends.get(index) : UNKNOWN;
+  }
+
+  /**
+   * Zero unless the group is a stable classic one. Its members count too: a static one restarts in
+   * the same generation, and a new group of that name has the same numbers again.
+   */
+  private long generationOf(String name) {
+    if (!(kafka.group(name) instanceof ClassicGroup group && group.isInState(STABLE))) {
+      return 0;
+    }
+    long members = group.allMemberIds().stream().mapToLong(String::hashCode).sum();
+    return (members << 32) + group.generationId();
+  }
+
+  private void note(SequencedMap<Long, Long> times, Origin origin, String group) {
+    times.putLast(nameOf(origin, group), broker.scheduler().nowMs());
+    while (times.size() > MAX_RECENT || !isRecent(times.firstEntry().getValue())) {
+      times.pollFirstEntry();
+    }
+  }
+
+  private boolean isRecent(Map<Long, Long> times, Origin origin, String group) {
+    Long atMs = times.get(nameOf(origin, group));
+    return atMs != null && isRecent(atMs);
+  }
+
+  private boolean isRecent(long atMs) {
+    return broker.scheduler().nowMs() - atMs <= ASKING_MS;
+  }
+
+  private static long nameOf(Origin origin, String group) {
+    var hash = Hashing.xxh3_64().hashStream().putString(group);
+    return hash.putString(origin.getClientHost()).putString(origin.getClientId()).getAsLong();
+  }
+}
