@@ -1,6 +1,5 @@
 package dev.baton.kafka;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.baton.kafka.Samples.TOPIC;
 import static dev.baton.kafka.Samples.batch;
 import static dev.baton.kafka.Samples.fetch;
@@ -35,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A consumer has waited at offset 1, with no commit, and a record has come since. */
 class RejoinTest extends OnFakeRealm {
@@ -255,7 +255,14 @@ class RejoinTest extends OnFakeRealm {
   }
 
   @ParameterizedTest
-  @CsvSource({"kafkajs,3,1,1", "kafkajs,3,0,2", "kafka-go,1,0,1", "ungreeting kafka-go,1,0,1", "aiokafka,3,1,2", "sarama,4,0,1"})
+  @CsvSource({
+    "kafkajs,3,1,1",
+    "kafkajs,3,0,2",
+    "kafka-go,1,0,1",
+    "ungreeting kafka-go,1,0,1",
+    "aiokafka,3,1,2",
+    "sarama,4,0,1"
+  })
   void aPausedMemberIsGivenWhereItStarted(String library, int version, byte level, long end)
       throws IOException {
     write(client, 0, batch(1));

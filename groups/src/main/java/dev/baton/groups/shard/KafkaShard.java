@@ -75,6 +75,7 @@ public final class KafkaShard {
 
   private static final int KEYS_PER_TURN = 128;
   private static final String JOIN_TIMER = "join-";
+  private static final String SYNC_TIMER = "sync-";
   private static final long LEAST_IDLE_JOIN_MS = 1_000;
   private static final long LOG_INTERVAL_MS = 10_000;
 
@@ -421,6 +422,11 @@ public final class KafkaShard {
     for (CoordinatorRecord record : result.records()) {
       if (record.key() instanceof GroupMetadataKey key) {
         budget.onLogged(key.group());
+        if (record.value() == null && !(group(key.group()) instanceof ClassicGroup)) {
+          // Kafka leaves these running, and they would strike a later classic group of that name.
+          tasks.cancel(JOIN_TIMER + key.group());
+          tasks.cancel(SYNC_TIMER + key.group());
+        }
       } else if (record.key() instanceof ConsumerGroupMemberMetadataKey key) {
         budget.onLogged(key.groupId());
         if (record.value() == null) {

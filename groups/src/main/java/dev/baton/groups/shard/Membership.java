@@ -1,6 +1,5 @@
 package dev.baton.groups.shard;
 
-import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.baton.core.api.GroupShard;
@@ -94,12 +93,6 @@ public final class Membership {
         // A dead process's join would fence the one that has taken its place.
         sequencer.requireSentInThisTerm(pending);
       }
-    }
-    if (request.groupInstanceId() != null
-        && kafka.group(request.groupId()) instanceof ClassicGroup group
-        && group.isPendingMember(request.memberId())) {
-      // That id was given to a member with no instance id, and Kafka's code would throw.
-      throw Errors.UNKNOWN_MEMBER_ID.exception();
     }
     kafka.budget().requireForChange(ShardBudget.bytesOf(request.protocols()));
     if (kafka.asksMembersFirst(request)) {

@@ -101,7 +101,9 @@ public final class Rejoins {
             && mayBeForced(profile);
     // What a namesake is owed outlasts the time in which a rejoin counts as forced.
     boolean checksCommit =
-        (goesByConnection(client) || (profile.hasShownNothing() && asked.version() > KAFKA_GO_VERSION)) && isWithin(AFTER_CHANGE_MS + OWN_PLACE_MS, leaders.lastChangeMs());
+        (goesByConnection(client)
+                || (profile.hasShownNothing() && asked.version() > KAFKA_GO_VERSION))
+            && isWithin(AFTER_CHANGE_MS + OWN_PLACE_MS, leaders.lastChangeMs());
     if (owes || checksCommit) {
       String name = Places.nameOf(client);
       var starts = new HashMap<PartitionId, Standing.Start>();
@@ -362,8 +364,7 @@ public final class Rejoins {
 
     private void askForStarts() {
       // kafka-go drops what it has read ahead, so its place may be past its position.
-      long readTo =
-          waitedAt.getCount() == 0 || readsAhead ? 0 : waitedAt.getMin();
+      long readTo = waitedAt.getCount() == 0 || readsAhead ? 0 : waitedAt.getMin();
       if (goesByConnection(client)) {
         var own = places.own(client, partition, broker.scheduler().nowMs() - OWN_PLACE_MS);
         own.ifPresent(offsets);
