@@ -200,6 +200,20 @@ final class LateRequestTest extends RealmFixture {
   void deletionsSpareNewerCommits() {
     shard.handOff(realm.two);
     new Connection(realm.two).commit(Member.NONE, 500);
+
+    var abandoned = new Connection(realm.one);
+    abandoned.hungUp = true;
+    client.hungUp = true;
+
+    var deleted = abandoned.ask(offsetDeletion(), OffsetDeleteResponseData.class);
+
+    // Java's admin client repeats a deletion only after an error for the whole of it.
+    assertThat(deleted.errorCode()).isEqualTo(NOT_COORDINATOR);
+    assertThat(client.deleteGroup()).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(client.committed()).isEqualTo(500);
+  }
+
+  private static OffsetDeleteRequestData offsetDeletion() {
     var delete = new OffsetDeleteRequestData().setGroupId(GROUP);
     delete
         .topics()
@@ -207,17 +221,7 @@ final class LateRequestTest extends RealmFixture {
             new OffsetDeleteRequestTopic()
                 .setName(TOPIC)
                 .setPartitions(List.of(new OffsetDeleteRequestPartition())));
-
-    var abandoned = new Connection(realm.one);
-    abandoned.hungUp = true;
-    client.hungUp = true;
-
-    var deleted = abandoned.ask(delete, OffsetDeleteResponseData.class);
-
-    assertThat(deleted.topics().find(TOPIC).partitions().find(0).errorCode())
-        .isEqualTo(NOT_COORDINATOR);
-    assertThat(client.deleteGroup()).isEqualTo(Errors.NOT_COORDINATOR);
-    assertThat(client.committed()).isEqualTo(500);
+    return delete;
   }
 
   @Test
@@ -321,6 +325,24 @@ final class LateRequestTest extends RealmFixture {
           .isEqualTo(Errors.NONE);
       assertThat(admin.committed()).isEqualTo(run % 2 == 0 ? 0 : -1);
     }
+  }
+
+  @Test
+  void itDoesSoIfTheCoordinatorChangesWhileItIsProbed() {
+    var admin = Connection.ofLibrdkafka(realm.one);
+    var consumer = Connection.ofLibrdkafka(realm.one);
+    Member member = consumer.join();
+    consumer.commit(member, 100);
+    consumer.leave(member);
+
+    var reset = admin.sendCommit(Member.NONE, 0);
+    realm.clock.advance(100);
+    assertThat(reset).isNotDone();
+    shard.handOff(realm.two);
+    realm.clock.advance(1_000);
+
+    assertThat(reset).isCompletedWithValue(Errors.NONE);
+    assertThat(admin.committed()).isZero();
   }
 
   @Test

@@ -212,6 +212,14 @@ public final class Committers {
         && (pending.isLocal() || !inThisTerm || origin.getConfirmedCounter() > changed);
   }
 
+  /** Whether the origin can still be asked. A confirmation holds only in the term that asked. */
+  public boolean canConfirm(PendingRequest pending) {
+    Origin origin = pending.origin();
+    return origin.getCanConfirm()
+        || (origin.getConfirmedCounter() > 0
+            && origin.getConfirmedEpoch() < sequencer.term().epoch());
+  }
+
   /** Has the request's origin find out whether its client still waits. */
   public void doubt(PendingRequest pending) {
     pending.doubt(sequencer.next());

@@ -33,6 +33,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.group.CommitPartitionValidator;
@@ -44,6 +45,9 @@ public final class OffsetWriter {
 
   /** For a commit that is refused for good. No client repeats one after this code, or rejoins. */
   public static final Errors REFUSED = Errors.INVALID_COMMIT_OFFSET_SIZE;
+
+  private static final Set<Errors> TRY_AGAIN =
+      Set.of(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.NOT_COORDINATOR);
 
   private static final Set<Status> HAD_NO_ROOM = Set.of(Status.REFUSED, Status.OVERLOADED);
 
@@ -248,7 +252,7 @@ public final class OffsetWriter {
           write.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
         } else if (!committers.mayReplace(group, write.last, pending, generation(), identity)) {
           boolean byAdmin = isByAdmin(write, write.last, identity);
-          if (byAdmin && pending.origin().getCanConfirm()) {
+          if (byAdmin && committers.canConfirm(pending)) {
             committers.doubt(pending);
             return;
           } else if (!byAdmin || !committers.isConfirmed(group, write.last, pending)) {
@@ -555,6 +559,10 @@ public final class OffsetWriter {
       void refuse(Errors error) {
         result.setErrorCode(error.code());
         last = null;
+        // Admin clients repeat a deletion only after an error for the whole of it.
+        if (response instanceof OffsetDeleteResponseData deletion && TRY_AGAIN.contains(error)) {
+          deletion.setErrorCode(error.code());
+        }
       }
     }
   }

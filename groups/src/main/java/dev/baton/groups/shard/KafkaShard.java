@@ -329,7 +329,7 @@ public final class KafkaShard {
 
   ConsumerGroupHeartbeatResponseData heartbeat(
       RequestContext context, ConsumerGroupHeartbeatRequestData request) {
-    regexes.setAsker(context);
+    prepareRegexes(context, request.groupId());
     return write(_ -> groups.consumerGroupHeartbeat(context, request));
   }
 
@@ -337,9 +337,17 @@ public final class KafkaShard {
       RequestContext context,
       JoinGroupRequestData request,
       CompletableFuture<JoinGroupResponseData> response) {
-    regexes.setAsker(context);
+    prepareRegexes(context, request.groupId());
     rosters.touch(request.groupId(), request.groupInstanceId() != null);
     write(_ -> groups.classicGroupJoin(context, request, response, true));
+  }
+
+  private void prepareRegexes(RequestContext context, String group) {
+    regexes.setAsker(context);
+    List<CoordinatorRecord> redated = regexes.redate(group);
+    if (!redated.isEmpty()) {
+      commit(new CoordinatorResult<>(redated), KeyedWrite.newBuilder());
+    }
   }
 
   /**

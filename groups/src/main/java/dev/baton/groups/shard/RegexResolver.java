@@ -25,6 +25,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ResolvedRegularExpression;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +144,26 @@ final class RegexResolver implements CoordinatorExecutor<CoordinatorRecord> {
   /** Says whose request Kafka is about to handle. */
   void setAsker(RequestContext asker) {
     this.asker = asker;
+  }
+
+  /**
+   * Records that make a group's expressions due, if a clock that was ahead has dated them. Kafka
+   * would resolve none until that date.
+   */
+  List<CoordinatorRecord> redate(String name) {
+    if (!(groups.apply(name) instanceof ConsumerGroup group)
+        || group.lastResolvedRegularExpressionRefreshTimeMs() <= broker.scheduler().wallClockMs()) {
+      return List.of();
+    }
+    return group.resolvedRegularExpressions().entrySet().stream()
+        .map(
+            it ->
+                GroupCoordinatorRecordHelpers.newConsumerGroupRegularExpressionRecord(
+                    name,
+                    it.getKey(),
+                    new ResolvedRegularExpression(
+                        it.getValue().topics(), it.getValue().version(), 0)))
+        .toList();
   }
 
   @Override
