@@ -3,8 +3,10 @@ package dev.baton.kafka;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.Invariants;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.NodeStats;
+import dev.baton.core.proto.Request;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.login.SaslSettings;
@@ -108,7 +110,10 @@ public final class KafkaListener implements AutoCloseable {
       var port = new Port(broker, server, bind);
       protocolLoop.execute(() -> publisher.onStarved(port::pause));
       protocolLoop.execute(
-          () -> broker.setIntake((writer, done) -> afterUnreadWrites(services, writer, done)));
+          () ->
+              broker.setIntake(
+                  (partition, question, done) ->
+                      afterUnreadWrites(services, partition, question, done)));
       protocolLoop.execute(() -> broker.setPlaces(shared.places()::answer));
       return new KafkaListener(protocolLoop, publisher, services, acceptor, port, stalls);
     } catch (UncheckedIOException e) {
@@ -155,12 +160,16 @@ public final class KafkaListener implements AutoCloseable {
   }
 
   private static void afterUnreadWrites(
-      Map<EventLoop, ClientServices> services, int writer, Runnable done) {
+      Map<EventLoop, ClientServices> services,
+      PartitionId partition,
+      Request.Barrier question,
+      Runnable done) {
     var gather = new Gather();
     services.forEach(
         (loop, own) -> {
           gather.partStarted();
-          TaskQueue.offer(loop, () -> own.unreadWrites().await(writer, gather::partDone));
+          TaskQueue.offer(
+              loop, () -> own.unreadWrites().await(partition, question, gather::partDone));
         });
     gather.then(done);
   }

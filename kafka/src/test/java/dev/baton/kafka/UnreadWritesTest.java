@@ -2,103 +2,174 @@ package dev.baton.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Request;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An old leader's port is asked whether it has passed on all of a producer's batches. */
 class UnreadWritesTest extends OnFakeRealm {
+  private final List<Runnable> questions = new ArrayList<>();
+
   @Test
   void itLeavesTimeForABatchThatIsStillOnItsWay() throws Exception {
     realm.stopClock();
-    var confirmedAtNanos = new CompletableFuture<Long>();
     try (var distant = new RawClient(realm.old, "distant")) {
       distant.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
       realm.skipMs(300);
       distant.call(Samples.produce(0, Samples.batch(1)), 8, ProduceResponseData.class);
       long askedAtNanos = System.nanoTime();
 
-      realm.run(
-          () ->
-              realm.old.intake.afterUnreadWrites(
-                  "distant".hashCode(), () -> confirmedAtNanos.complete(System.nanoTime())));
+      ask(realm.old, "distant", 0, 5).get();
 
-      assertThat(Duration.ofNanos(confirmedAtNanos.get() - askedAtNanos))
+      assertThat(Duration.ofNanos(System.nanoTime() - askedAtNanos))
           .as("its round trip, and a packet that is sent again")
           .isGreaterThan(Duration.ofMillis(500));
     }
   }
 
-  @Test
-  void aNodeThatHasLedOnlyBrieflyAwaitsItsPredecessorAndIsAwaitedInTurn() throws Exception {
-    realm.stopClock();
-    try (var producer = new RawClient(realm.fresh, "app")) {
-      producer.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
-      realm.move(Samples.TOPIC, 0);
-      producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
-      realm.reroute(Samples.TOPIC, 0, route -> route.setLeader(3).setLeaderEpoch(6));
-      producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
-      var replies = new ArrayList<Runnable>();
-      realm.run(() -> realm.fresh.heldReplies = replies);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1})
+  void aNodeThatHasLedOnlyBrieflyAwaitsItsPredecessorAndIsAwaitedInTurn(int next) throws Exception {
+    try (var producer = newcomer()) {
+      lead(producer, next, 6);
 
-      producer.send(Samples.produce(0, Samples.batch(1)), 8);
-      realm.await(() -> replies.size() == 1);
+      sendAndAwaitQuestions(producer, 1);
 
-      assertThat(realm.get(() -> realm.fresh.lastRequest).getBarrier().getBehindWritesAt()).isOne();
-      var endWhenConfirmed = new CompletableFuture<Long>();
-      realm.run(
-          () ->
-              realm.fresh.intake.afterUnreadWrites(
-                  "app".hashCode(),
-                  () -> endWhenConfirmed.complete(realm.log(Samples.TOPIC, 0).endOffset)));
+      assertThat(lastQuestion().getBehindWritesAt()).isOne();
+      assertThat(lastQuestion().getWriterEpoch()).isEqualTo(5);
+      var endWhenConfirmed = ask(realm.fresh, "app", 0, 6);
       Thread.sleep(400);
-      realm.run(() -> realm.fresh.heldReplies = null);
-      realm.run(() -> replies.forEach(Runnable::run));
+      answerQuestions();
       assertThat(endWhenConfirmed.get()).isOne();
     }
   }
 
   @Test
-  @ExpectedToFail("The predecessor waits for this node, which therefore does not wait for it")
-  void itDoesSoIfThatPredecessorLeadsAgain() throws Exception {
-    realm.stopClock();
-    try (var producer = new RawClient(realm.fresh, "app")) {
-      producer.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
-      realm.move(Samples.TOPIC, 0);
-      producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
+  void noNodeWaitsForBatchesOfALaterEpochOrAnotherPartition() throws Exception {
+    try (var producer = newcomer()) {
+      lead(producer, 1, 6);
+      sendAndAwaitQuestions(producer, 1);
+
+      assertThat(ask(realm.fresh, "app", 0, 4).get()).isZero();
+      assertThat(ask(realm.fresh, "app", 1, 6).get()).isZero();
+    }
+  }
+
+  @Test
+  void aProducerIsANewcomerAgainWhenItsPartitionComesBack() throws Exception {
+    try (var producer = newcomer()) {
+      producer.call(Samples.produce(0, Samples.batch(1)), 8, ProduceResponseData.class);
+      lead(producer, 1, 6);
+      lead(producer, 2, 7);
+
+      sendAndAwaitQuestions(producer, 1);
+
+      assertThat(lastQuestion().getBehindWritesAt()).isOne();
+      assertThat(lastQuestion().getWriterEpoch()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void itsBatchesOfEachEpochThenGoInTheirOwnTurn() throws Exception {
+    try (var producer = newcomer()) {
+      sendAndAwaitQuestions(producer, 1);
       realm.reroute(Samples.TOPIC, 0, route -> route.setLeader(1).setLeaderEpoch(6));
-      producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
-      var replies = new ArrayList<Runnable>();
-      realm.run(() -> realm.fresh.heldReplies = replies);
+      realm.reroute(Samples.TOPIC, 0, route -> route.setLeader(2).setLeaderEpoch(7));
+      realm.connections(realm.fresh);
+      sendAndAwaitQuestions(producer, 2);
+      var endWhenConfirmed = ask(realm.fresh, "app", 0, 6);
 
-      producer.send(Samples.produce(0, Samples.batch(1)), 8);
-      realm.await(() -> replies.size() == 1);
+      realm.run(() -> questions.removeFirst().run());
 
-      assertThat(realm.get(() -> realm.fresh.lastRequest).getBarrier().getBehindWritesAt()).isOne();
+      assertThat(endWhenConfirmed.get()).isOne();
+    }
+  }
+
+  @Test
+  void aNewLeaderNamesItselfToAProducerOnlyOnceAQuorumHasAnswered() throws Exception {
+    try (var producer = newcomer()) {
+      realm.skipMs(1_000);
+      realm.run(() -> realm.fresh.heldReplies = questions);
+      producer.send(Samples.metadata(Samples.TOPIC), 13);
+      realm.await(() -> questions.size() == 1);
+
+      realm.reroute(Samples.TOPIC, 0, route -> route.setLeader(1).setLeaderEpoch(6));
+      answerQuestions();
+
+      var topic = producer.receive(MetadataResponseData.class).topics().find(Samples.TOPIC);
+      assertThat(topic.partitions().getFirst().leaderId()).isOne();
     }
   }
 
   @Test
   void itWaitsForNoUploadButThatProducersOwn() throws Exception {
     realm.stopClock();
-    var confirmed = new ArrayList<String>();
     try (var uploader = new RawClient(realm.old, "bulk")) {
       uploader.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
       uploader.sendBytes(ByteBuffer.allocate(100).putInt(500_000).array());
 
-      for (String id : List.of("bulk", "other")) {
-        realm.run(() -> realm.old.intake.afterUnreadWrites(id.hashCode(), () -> confirmed.add(id)));
-      }
-      realm.await(() -> !confirmed.isEmpty());
+      var own = ask(realm.old, "bulk", 0, 5);
+      ask(realm.old, "other", 0, 5).get();
 
-      assertThat(realm.get(() -> List.copyOf(confirmed))).containsExactly("other");
+      assertThat(own).isNotDone();
     }
+  }
+
+  /** A producer at the fresh node, which has just taken partition 0 over, at epoch 5. */
+  private RawClient newcomer() throws IOException {
+    realm.stopClock();
+    var producer = new RawClient(realm.fresh, "app");
+    producer.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
+    realm.move(Samples.TOPIC, 0);
+    producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
+    return producer;
+  }
+
+  private void lead(RawClient producer, int node, int epoch) throws IOException {
+    realm.reroute(Samples.TOPIC, 0, route -> route.setLeader(node).setLeaderEpoch(epoch));
+    producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
+  }
+
+  private void sendAndAwaitQuestions(RawClient producer, int open) throws Exception {
+    realm.run(() -> realm.fresh.heldReplies = questions);
+    producer.send(Samples.produce(0, Samples.batch(1)), 8);
+    realm.await(() -> questions.size() == open);
+  }
+
+  private Request.Barrier lastQuestion() {
+    return realm.get(() -> realm.fresh.lastRequest).getBarrier();
+  }
+
+  private void answerQuestions() {
+    realm.run(() -> realm.fresh.heldReplies = null);
+    realm.run(() -> questions.forEach(Runnable::run));
+  }
+
+  /** Gives the partition's end as it was when the node confirmed. */
+  private Future<Long> ask(FakeBroker node, String clientId, int index, int epoch) {
+    var end = new CompletableFuture<Long>();
+    var question = Request.Barrier.newBuilder().setWriter(clientId.hashCode());
+    realm.run(
+        () -> {
+          var log = realm.log(Samples.TOPIC, index);
+          node.intake.afterUnreadWrites(
+              Routes.partition(log.route),
+              question.setWriterEpoch(epoch).build(),
+              () -> end.complete(log.endOffset));
+        });
+    return end;
   }
 }

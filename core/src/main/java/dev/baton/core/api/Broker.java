@@ -112,8 +112,8 @@ public interface Broker extends RealmView {
 
   /** The port's part in a confirmation to a new leader. */
   interface Intake {
-    /** See {@code Request.Barrier.writer}. */
-    void afterUnreadWrites(int writer, Runnable done);
+    /** See {@code Request.Barrier.behind_writes_at}. */
+    void afterUnreadWrites(PartitionId partition, Request.Barrier question, Runnable done);
   }
 
   /** Sets how the node answers another about where a client has lately waited in a partition. */

@@ -157,9 +157,12 @@ public final class Calls {
     forward(new Pending(++lastId, Routes.partition(route), request, done), route, node);
   }
 
-  /** Runs {@code done} once that node can store no more of the writer's earlier batches. */
-  void awaitFormerLeader(int node, PartitionId partition, int writer, Runnable done) {
-    formerLeaders.await(node, partition, writer, done);
+  /**
+   * Runs {@code done} once the node that is asked can store no more of the writer's earlier
+   * batches.
+   */
+  void awaitFormerLeader(PartitionId partition, Request.Barrier question, Runnable done) {
+    formerLeaders.await(partition, question, done);
   }
 
   /** The longest that a producer's batch has waited to be stored, since this was last asked. */

@@ -48,12 +48,13 @@ final class FormerLeaders {
   }
 
   /** Runs {@code done} once the node has confirmed, or is fenced. */
-  void await(int node, PartitionId partition, int writer, Runnable done) {
-    var wait = new Wait(new Key(node, partition, writer), done);
+  void await(PartitionId partition, Request.Barrier question, Runnable done) {
+    int node = question.getBehindWritesAt();
+    var wait = new Wait(new Key(node, partition, question.getWriter()), done);
     long leftMs = numbered.patienceMs(node) - host.directory().downForMs(node);
     wait.limit = host.scheduler().after(Math.max(leftMs, 0), () -> wait.end(false));
     if (leftMs > 0) {
-      ask(wait.key, reply -> wait.end(Replies.isOk(reply)));
+      ask(partition, question, reply -> wait.end(Replies.isOk(reply)));
     }
   }
 
@@ -100,7 +101,8 @@ final class FormerLeaders {
       return;
     }
     ask(
-        key,
+        key.partition(),
+        Request.Barrier.newBuilder().setBehindWritesAt(key.node()).setWriter(key.writer()).build(),
         reply -> {
           beingLifted.remove(key);
           if (Replies.isOk(reply)) {
@@ -109,11 +111,9 @@ final class FormerLeaders {
         });
   }
 
-  private void ask(Key key, Consumer<Reply> done) {
-    var question = Request.Barrier.newBuilder().setBehindWritesAt(key.node());
-    var request = Request.newBuilder().setBarrier(question.setWriter(key.writer()));
-    numbered.send(
-        key.node(), key.partition().packed(), Call.newBuilder().setRequest(request), done);
+  private void ask(PartitionId partition, Request.Barrier question, Consumer<Reply> done) {
+    var call = Call.newBuilder().setRequest(Request.newBuilder().setBarrier(question));
+    numbered.send(question.getBehindWritesAt(), partition.packed(), call, done);
   }
 
   private final class Wait {

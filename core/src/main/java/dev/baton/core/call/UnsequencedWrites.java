@@ -51,7 +51,7 @@ public final class UnsequencedWrites {
   private final Host host;
   private final Calls calls;
   private final Map<PartitionId, Line> lines = new HashMap<>();
-  private Broker.Intake intake = (_, done) -> done.run();
+  private Broker.Intake intake = (_, _, done) -> done.run();
   private BiFunction<Request.Barrier, PartitionId, OptionalLong> places =
       (_, _) -> OptionalLong.empty();
 
@@ -79,7 +79,7 @@ public final class UnsequencedWrites {
               : Reply.newBuilder().setOffset(place.getAsLong()).build());
     } else {
       intake.afterUnreadWrites(
-          question.getWriter(), () -> afterAnswers(partition, () -> answer.accept(Replies.OK)));
+          partition, question, () -> afterAnswers(partition, () -> answer.accept(Replies.OK)));
     }
   }
 
@@ -96,7 +96,7 @@ public final class UnsequencedWrites {
     int node = barrier.getBarrier().getBehindWritesAt();
     Route route = host.routes().get(partition);
     if (barrier.hasWriter() && !Calls.isOfEarlierRelease(host, node)) {
-      calls.awaitFormerLeader(node, partition, barrier.getWriter(), () -> done.accept(Replies.OK));
+      calls.awaitFormerLeader(partition, barrier.getBarrier(), () -> done.accept(Replies.OK));
     } else if (route == null || node == host.node() || !host.directory().isUp(node)) {
       host.scheduler().soon(() -> done.accept(Replies.of(Status.NO_LEADER)));
     } else {

@@ -183,7 +183,8 @@ class PlainBatchesTest {
   }
 
   private void awaitOldLeader() {
-    fresh.calls.awaitFormerLeader(1, Samples.PARTITION, WRITER, () -> released.add("batch"));
+    var question = Request.Barrier.newBuilder().setBehindWritesAt(1).setWriter(WRITER).build();
+    fresh.calls.awaitFormerLeader(Samples.PARTITION, question, () -> released.add("batch"));
   }
 
   private void confirm() {

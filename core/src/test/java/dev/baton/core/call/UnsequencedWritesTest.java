@@ -44,7 +44,7 @@ class UnsequencedWritesTest {
   void confirmsToANewLeaderOnlyOnceItHasReadItsClientsAndHasTheirAnswers() {
     realm.settle();
     var reads = new ArrayList<Runnable>();
-    writes.setIntake((_, done) -> reads.add(done));
+    writes.setIntake((_, _, done) -> reads.add(done));
     var barrier = Request.Barrier.newBuilder().setBehindWritesAt(1);
     var call = Call.newBuilder().setId(7).setRequest(Request.newBuilder().setBarrier(barrier));
 

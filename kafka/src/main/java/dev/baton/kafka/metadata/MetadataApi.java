@@ -2,6 +2,7 @@ package dev.baton.kafka.metadata;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
@@ -12,6 +13,7 @@ import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,7 @@ public final class MetadataApi {
   private final MetadataCache metadataCache;
   private final ForcedRefresh refresh;
   private final TopicViews views;
+  private final NewLeads newLeads;
   private final BrokerLists brokerLists = new BrokerLists();
 
   public MetadataApi(
@@ -52,6 +55,7 @@ public final class MetadataApi {
     this.leaders = leaders;
     this.metadataCache = metadataCache;
     this.views = new TopicViews(broker, metadataCache, leaders);
+    this.newLeads = new NewLeads(broker, leaders);
   }
 
   /** Such a request is refused whole, with nothing in the answer but what it asked. */
@@ -87,6 +91,9 @@ public final class MetadataApi {
       return;
     }
     if (named.stream().anyMatch(asked -> find(asked) == null) && exchange.awaitCatalog()) {
+      return;
+    }
+    if (awaitNewLeads(exchange, named)) {
       return;
     }
     var response =
@@ -133,6 +140,22 @@ public final class MetadataApi {
     } else {
       exchange.answer(told);
     }
+  }
+
+  /** Only for a client that is a producer without idempotence, or has yet to show what it is. */
+  private boolean awaitNewLeads(Exchange exchange, List<MetadataRequestTopic> named) {
+    ClientProfile profile = exchange.client().profile();
+    if (profile.hasDoneWork() && !profile.hasProducedWithoutIdempotence()) {
+      return false;
+    }
+    var inDoubt = new ArrayList<PartitionId>();
+    for (MetadataRequestTopic asked : named) {
+      Topic topic = find(asked);
+      if (topic != null) {
+        inDoubt.addAll(newLeads.inDoubt(topic.getNumber()));
+      }
+    }
+    return !inDoubt.isEmpty() && exchange.awaitRoutes(done -> newLeads.confirm(inDoubt, done));
   }
 
   /**

@@ -1,7 +1,5 @@
 package dev.baton.kafka.routing;
 
-import static java.util.stream.Collectors.toUnmodifiableSet;
-
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
@@ -125,6 +123,26 @@ public final class Leaders implements AutoCloseable {
         : partition.predecessors;
   }
 
+  /** The epoch at which this node last took it over, or may have without knowing. */
+  public int ownEpoch(PartitionId id) {
+    followCatalog();
+    Followed followed = topics.get(id.topic());
+    return followed == null ? 0 : followed.partitions.get(id.index()).ownEpoch;
+  }
+
+  /** The topic's partitions that this node leads, and to which producers may still be turning. */
+  public List<PartitionId> newLeads(int topic) {
+    followCatalog();
+    Followed followed = topics.get(topic);
+    if (followed == null || broker.scheduler().nowMs() - followed.gainedAtMs >= NEWCOMERS_MS) {
+      return List.of();
+    }
+    return followed.partitions.stream()
+        .filter(partition -> leads(partition.route) && !predecessors(partition.id).isEmpty())
+        .map(partition -> partition.id)
+        .toList();
+  }
+
   /** Whether clients have a reason to be here: a partition or a group shard. */
   public boolean leadsAnything() {
     followCatalog();
@@ -182,6 +200,7 @@ public final class Leaders implements AutoCloseable {
   private final class Followed {
     final List<Partition> partitions = new ArrayList<>();
     long version;
+    long gainedAtMs = Long.MIN_VALUE / 2;
 
     void grow(Topic topic) {
       for (int index = partitions.size(); index < topic.getFirstLegsCount(); index++) {
@@ -209,6 +228,7 @@ public final class Leaders implements AutoCloseable {
     Set<Integer> formerLeaders = Set.of();
     Set<Integer> predecessors = Set.of();
     long succeededAtMs;
+    int ownEpoch;
 
     Partition(Followed topic, PartitionId id) {
       this.topic = topic;
@@ -236,12 +256,8 @@ public final class Leaders implements AutoCloseable {
           if (leads(now) || (!wasFormer && Routes.nodes(now.getLeg()).contains(self))) {
             predecessors = Set.copyOf(former);
             succeededAtMs = nowMs;
+            ownEpoch = now.getLeaderEpoch() - (leads(now) ? 0 : 1);
           }
-          // One that leads again awaits this node, and the two must not wait for each other.
-          predecessors =
-              predecessors.stream()
-                  .filter(node -> node != now.getLeader())
-                  .collect(toUnmodifiableSet());
         }
         leaderSinceMs = nowMs;
         ledByNode.incrementAndGet(now.getLeader());
@@ -251,6 +267,7 @@ public final class Leaders implements AutoCloseable {
           haveLostLeads.add(before.getLeader());
           changeListener.changed(id, before, now);
           if (leads(now)) {
+            topic.gainedAtMs = nowMs;
             gainListener.accept(id.topic());
           }
         }

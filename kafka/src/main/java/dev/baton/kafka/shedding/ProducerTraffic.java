@@ -14,11 +14,7 @@ import dev.baton.kafka.wire.ClientLibrary;
 import dev.baton.kafka.wire.ClientLibrary.Redirection;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Clients;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -59,16 +55,18 @@ public final class ProducerTraffic {
 
   private record Arrival(Client client, PartitionId partition) {}
 
+  /** A connection is a newcomer again each time that the partition comes back. */
+  private record Admission(Client client, PartitionId partition, int epoch) {}
+
   private final Mirror broker;
   private final Scheduler scheduler;
   private final Redirects redirects;
   private final EarlyReconnects reconnects;
 
-  /** Bounded by the requests that a connection may have in flight. */
-  private final Map<Client, Map<PartitionId, List<Runnable>>> waiting = new HashMap<>();
+  private final HeldBatches held = new HeldBatches();
 
   /** Those that have waited. Each is forgotten once no newcomer would wait any more. */
-  private final Set<Arrival> admitted = new HashSet<>();
+  private final Set<Admission> admitted = new HashSet<>();
 
   /** Those that were refused in a lull. A later batch must not be stored ahead of the retry. */
   private final Set<Arrival> sentOn = new HashSet<>();
@@ -95,27 +93,31 @@ public final class ProducerTraffic {
 
   /** Starts the write of a batch without sequence numbers, after the client's earlier ones. */
   public void admit(Client client, PartitionId partition, Runnable write) {
-    var arrival = new Arrival(client, partition);
-    List<Runnable> line = waiting.getOrDefault(client, Map.of()).get(partition);
-    if (line != null) {
-      line.add(write);
-    } else if (redirects.expectsNewcomers(partition, broker.route(partition))
-        && admitted.add(arrival)) {
-      Runnable release = hold(arrival, write);
-      scheduler.after(HEAD_START_MS, () -> afterFormerLeaders(client, partition, release));
-      scheduler.after(Leaders.NEWCOMERS_MS, () -> admitted.remove(arrival));
+    HeldBatches.Hold last = held.last(client, partition);
+    if (redirects.expectsNewcomers(partition, broker.route(partition))) {
+      var admission = new Admission(client, partition, redirects.arrivalEpoch(partition));
+      if ((last == null || last.epoch < admission.epoch()) && admitted.add(admission)) {
+        Runnable release = held.hold(client, partition, admission.epoch(), write);
+        scheduler.after(HEAD_START_MS, () -> afterFormerLeaders(admission, release));
+        scheduler.after(Leaders.NEWCOMERS_MS, () -> admitted.remove(admission));
+        return;
+      }
+    }
+    if (last != null) {
+      last.actions.add(write);
     } else if (isToGoInLull(client) && redirects.of(broker.route(partition)) != null) {
       // It may be the first of a burst.
-      scheduler.after(BURST_MS, hold(arrival, write));
+      scheduler.after(
+          BURST_MS, held.hold(client, partition, redirects.arrivalEpoch(partition), write));
     } else {
       write.run();
     }
   }
 
-  /** Whether a batch waits here that a later leader must wait for in turn. */
-  boolean holdsForAnotherLeader(Client client) {
-    var lines = waiting.get(client);
-    return lines != null && lines.keySet().stream().anyMatch(redirects::isPassedOn);
+  /** Runs {@code done} once no batch waits here that the asker's must follow. */
+  void afterHeld(PartitionId partition, Request.Barrier question, Runnable done) {
+    int epoch = question.hasWriterEpoch() ? question.getWriterEpoch() : Integer.MAX_VALUE;
+    held.afterEarlier(partition, question.getWriter(), epoch, done);
   }
 
   /** Names the writer of a plain batch, if a later one of its may go another way meanwhile. */
@@ -133,7 +135,9 @@ public final class ProducerTraffic {
     };
   }
 
-  private void afterFormerLeaders(Client client, PartitionId partition, Runnable release) {
+  private void afterFormerLeaders(Admission admission, Runnable release) {
+    Client client = admission.client();
+    PartitionId partition = admission.partition();
     Scheduler.Timer limit =
         overtakesItself(client) ? () -> {} : scheduler.after(CONFIRMATION_MS, release);
     var gather = new Gather();
@@ -141,7 +145,8 @@ public final class ProducerTraffic {
       var barrier =
           Request.Barrier.newBuilder()
               .setBehindWritesAt(node)
-              .setWriter(UnreadWrites.writerOf(client));
+              .setWriter(UnreadWrites.writerOf(client))
+              .setWriterEpoch(admission.epoch());
       Request question = Request.newBuilder().setBarrier(barrier).build();
       broker.call(partition, signed(client, question), gather.part(_ -> {}));
     }
@@ -150,25 +155,6 @@ public final class ProducerTraffic {
           limit.cancel();
           release.run();
         });
-  }
-
-  /**
-   * Gives what releases the write, and those that have come behind it. Only its first run counts.
-   */
-  private Runnable hold(Arrival arrival, Runnable write) {
-    List<Runnable> writes = new ArrayList<>(List.of(write));
-    var lines = waiting.computeIfAbsent(arrival.client(), _ -> new HashMap<>());
-    lines.put(arrival.partition(), writes);
-    return () -> {
-      if (!writes.isEmpty()) {
-        lines.remove(arrival.partition());
-        if (lines.isEmpty()) {
-          waiting.remove(arrival.client());
-        }
-        writes.forEach(Runnable::run);
-        writes.clear();
-      }
-    };
   }
 
   /**

@@ -132,8 +132,22 @@ public final class Redirects {
         : isComingHere(route) || !leaders.predecessors(partition).isEmpty();
   }
 
+  /**
+   * The leader epoch by which a producer has come to this node. One may hear of a seal first. But
+   * at a former leader it is far more likely not to have left yet.
+   */
+  int arrivalEpoch(PartitionId partition) {
+    Route route = broker.route(partition);
+    return route != null
+            && !isLedHere(route)
+            && isComingHere(route)
+            && !leaders.formerLeaders(partition).contains(self)
+        ? route.getLeaderEpoch() + 1
+        : leaders.ownEpoch(partition);
+  }
+
   /** Whether a batch that comes here now is forwarded to another node. */
-  boolean isPassedOn(PartitionId partition) {
+  private boolean isPassedOn(PartitionId partition) {
     Route route = broker.route(partition);
     return route != null && !isLedHere(route) && !isComingHere(route);
   }
@@ -142,7 +156,7 @@ public final class Redirects {
   Set<Integer> formerLeaders(PartitionId partition) {
     Set<Integer> predecessors = leaders.predecessors(partition);
     if (isPassedOn(partition) && !predecessors.isEmpty()) {
-      // A later leader waits for this node, and not the other way round.
+      // A node that has led only since has none of them.
       return predecessors;
     }
     var nodes = new HashSet<>(leaders.formerLeaders(partition));

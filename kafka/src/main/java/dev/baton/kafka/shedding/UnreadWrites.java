@@ -2,7 +2,9 @@ package dev.baton.kafka.shedding;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Request;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientLibrary;
@@ -53,11 +55,14 @@ public final class UnreadWrites {
   }
 
   /** {@code done} runs on the protocol loop, behind those batches. */
-  public void await(int writer, Runnable done) {
+  public void await(PartitionId partition, Request.Barrier question, Runnable done) {
     if (asked.isEmpty()) {
       scheduler.after(TURN_MS, this::startRound);
     }
-    asked.computeIfAbsent(writer, _ -> new ArrayList<>()).add(done);
+    Runnable confirm = () -> broker.ask((_, _) -> done.run(), _ -> {});
+    asked
+        .computeIfAbsent(question.getWriter(), _ -> new ArrayList<>())
+        .add(() -> traffic.afterHeld(partition, question, confirm));
   }
 
   private void startRound() {
@@ -82,10 +87,10 @@ public final class UnreadWrites {
   }
 
   private void check(List<Client> candidates, long checksLeft, List<Runnable> round) {
-    List<Client> behind = candidates.stream().filter(this::mayHaveUnread).toList();
+    List<Client> behind = candidates.stream().filter(UnreadWrites::mayHaveUnread).toList();
     if (behind.isEmpty() || checksLeft == 0) {
       // Requests that have been read are yet to reach their handlers.
-      scheduler.after(TURN_MS, () -> broker.ask((_, _) -> round.forEach(Runnable::run), _ -> {}));
+      scheduler.after(TURN_MS, () -> round.forEach(Runnable::run));
     } else {
       scheduler.after(TURN_MS, () -> check(behind, checksLeft - 1, round));
     }
@@ -103,8 +108,7 @@ public final class UnreadWrites {
     return RESEND_MS + Math.min(roundTripMs, LONGEST_ROUND_TRIP_MS);
   }
 
-  private boolean mayHaveUnread(Client client) {
-    return traffic.holdsForAnotherLeader(client)
-        || (!client.isClosed() && !client.profile().isIdempotentProducer() && client.hasBacklog());
+  private static boolean mayHaveUnread(Client client) {
+    return !client.isClosed() && !client.profile().isIdempotentProducer() && client.hasBacklog();
   }
 }

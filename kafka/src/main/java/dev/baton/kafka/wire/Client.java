@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -264,10 +265,20 @@ public final class Client {
   }
 
   void holdForCatalog(Exchange exchange) {
+    holdFor(
+        exchange,
+        done ->
+            clients.confirmCatalog(
+                confirmed -> {
+                  exchange.catalogChecked(confirmed);
+                  done.run();
+                }));
+  }
+
+  void holdFor(Exchange exchange, Consumer<Runnable> check) {
     held = new ArrayList<>(List.of(exchange));
-    clients.confirmCatalog(
-        confirmed -> {
-          exchange.catalogChecked(confirmed);
+    check.accept(
+        () -> {
           if (AnswerTurns.APIS.contains(exchange.header().apiKey())) {
             clients.answerTurns.join(connection::hasRoomForAnswers, this::startHeld);
           } else {

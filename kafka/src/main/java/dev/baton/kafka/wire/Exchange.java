@@ -55,6 +55,7 @@ public final class Exchange implements Sender {
   /** The first byte of its answer has gone ahead. */
   boolean isAnswerBegun;
 
+  private boolean routesChecked;
   private boolean change;
   private boolean finished;
   private boolean nextToBeAnswered;
@@ -164,9 +165,19 @@ public final class Exchange implements Sender {
     return true;
   }
 
+  /** The same, for a check of routes that runs its argument when it is over. */
+  public boolean awaitRoutes(Consumer<Runnable> check) {
+    if (routesChecked) {
+      return false;
+    }
+    routesChecked = true;
+    client.holdFor(this, check);
+    return true;
+  }
+
   /**
-   * The same for a request that changes something. The client's later requests then wait until it
-   * is answered.
+   * As {@link #awaitCatalog}, for a request that changes something. The client's later requests
+   * then wait until it is answered.
    */
   public boolean awaitCatalogToChange() {
     if (awaitCatalog()) {
