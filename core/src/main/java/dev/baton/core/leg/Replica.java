@@ -18,6 +18,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.PartitionState;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,6 +160,23 @@ public final class Replica {
       watchers.onBounds(-1, -1);
     }
     persistent.log().restartAfter(persistent.commitIndex(), state().ballot());
+  }
+
+  /**
+   * For a replica that a later route has left out, and that nobody feeds. Returns true, having
+   * asked that route's members, if producers still await what became of its last writes.
+   */
+  boolean settleWrites(Route latest) {
+    stepDown();
+    if (persistent.unsettled().isEmpty()) {
+      return false;
+    }
+    Routes.nodes(latest.getLeg()).stream()
+        .map(host.directory()::incarnation)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .ifPresent(this::askForFacts);
+    return true;
   }
 
   void onAppend(Member from, AppendMessage append) {

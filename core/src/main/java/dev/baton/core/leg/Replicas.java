@@ -437,9 +437,10 @@ public final class Replicas {
       return;
     }
     Route latest = requireNonNull(host.routes().get(partition));
-    if (latest.getDeleted()
-        || !Routes.names(replica.route(), host.node())
-        || Quorum.isReached(latest.getLeg(), host.directory()::incarnation)) {
+    boolean isSpare =
+        !Routes.names(replica.route(), host.node())
+            || Quorum.isReached(latest.getLeg(), host.directory()::incarnation);
+    if (latest.getDeleted() || (!replica.settleWrites(latest) && isSpare)) {
       drop(replica);
       tombstones.put(partition, latest);
       checkpoint(partition);

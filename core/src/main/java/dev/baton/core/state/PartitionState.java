@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 
 /** Everything that moves with a partition, as of one committed entry. */
 public final class PartitionState {
+  /** A leader that was replaced in a stall learns from their terms what became of its writes. */
+  private static final int FORMER_LEGS_KEPT = 2;
+
   private final Content content;
   private final TermHistory terms;
   private Route route;
@@ -141,7 +144,7 @@ public final class PartitionState {
   }
 
   private Reply release() {
-    terms.forgetBefore(route.getLeg().getNumber());
+    terms.forgetBefore(route.getLeg().getNumber() - FORMER_LEGS_KEPT);
     return reroute(RouteFold.release(route));
   }
 

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a producer is told of a batch that is on its way into the log. */
 class BatchesInDoubtStoriesTest extends Stories {
@@ -55,14 +54,34 @@ class BatchesInDoubtStoriesTest extends Stories {
         .isSorted();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "it no longer folds the log in, and cannot learn what became of its last batches",
-      withExceptions = AssertionError.class)
-  void andThroughOneInWhichItIsReplaced() {
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 8_000})
+  void andThroughOneInWhichItIsReplaced(int moreMs) {
     start(6, 0);
 
-    assertThat(writeThroughAStall(4_000)).allMatch(Replies::isOk);
+    assertThat(writeThroughAStall(moreMs))
+        .allMatch(Replies::isOk)
+        .extracting(Reply::getOffset)
+        .isSorted();
+  }
+
+  @Test
+  void aReplacedLeaderAcknowledgesAPlainBatchThatItsSuccessorHasCommitted() {
+    start(6, 0);
+    Machine stalled = leader();
+    Wires.Mend loss = lose((_, to, it) -> to == stalled.id() && it.hasAck());
+    List<Reply> replies = new ArrayList<>();
+    new ScriptedProducer(scenario, partition).postPlain(0, stalled, replies::add);
+    scenario.runFor(50);
+    depose(Machine::pause);
+    loss.mend();
+    scenario.runFor(8_000);
+
+    stalled.resume();
+    scenario.runFor(5_000);
+
+    assertThat(replies).singleElement().matches(Replies::isOk);
+    assertThat(scenario.readAll(partition)).hasSize(1);
   }
 
   @Test
