@@ -1,14 +1,32 @@
-# Plain batches change places when a new leader stalls and its predecessor leads again
+# Plain batches changed places when a new leader stalled and its predecessor led again
 
-**Found by** a model tester of the fix for [a stalled new leader](bug-stalled-new-leader-reorders.md). It is open.
+**Found by** a model tester of the fix for [a stalled new leader](bug-stalled-new-leader-reorders.md).
 
 **How it showed.** `undrain` gave node B its leaders back from A. B stalled for 1.8 s, and A won the election. All 11 such partitions
 were reordered, and none of the 14 that a third node took. Java 2.8 without idempotence had 2 and 6 messages out of order.
 
-**Cause,** by reading. B does not await a predecessor that leads again, as the two would wait for each other. So it forwards the later
-batch at once, past one that A must take back from B, or holds until B confirms.
+**Causes.** A node could only wait for all that another held, or for none of it. Two nodes that took turns to lead would have waited for each other,
+so B did not wait. And on waking, B named itself in Metadata. That sent a producer from the present leader back to an earlier one.
 
-**A fix to try.** B awaits A all the same. A does not hold for B the batches of a connection that has written the partition all along,
-and confirms behind them.
+**Fix.** A producer follows leaders in the order of their epochs, so that is the order of its batches. Each held batch has the epoch that brought it
+to its node, the question to a former leader carries it, and the answer waits for the batches of earlier epochs (`HeldBatches`). No waits can form a
+circle. That replaces the exception for a returning leader, and mends three more things:
 
-**Test.** `UnreadWritesTest.itDoesSoIfThatPredecessorLeadsAgain`, expected to fail.
+- A connection was held only once in 10 s, though its partition left and came back.
+- A node waited for what a client had held in any partition, and for 2 s at most.
+- A node that led again, or was about to, did not wait for what it held.
+
+For 10 s after it has gained a partition, a node names itself to a possible plain producer only once a quorum has answered in the last 250 ms
+(`NewLeads`). A deposed node has its successor's route by then.
+
+**Rejected.** Not holding a connection that has written to A all along. A producer that went to B and came back uses that same connection.
+
+**Result.** In the case above, no producer is sent to B any more. One that wrote to A, to the stalled B and to A again was in order on all 12
+partitions.@RESULT@
+
+**Cost.** A round trip to a quorum for such a Metadata request, or up to 2 s if there is no quorum. The question has a new field.
+
+**What remains.** A Metadata answer that names B can be on its way while A takes over again. A batch that A reads in between counts as one of its
+new epoch, and the next one, to B, passes it. Another producer that came back from B sends the same bytes at the same times, in the other order.
+
+**Test.** `UnreadWritesTest`. What remains has `aBatchThatWasSentBeforeItsProducerHeardOfTheLeaderInBetweenIsAwaited`, expected to fail.

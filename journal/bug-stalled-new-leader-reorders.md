@@ -15,7 +15,7 @@ closed one, which its own stall had partly used up.
 member, as it may have missed its own turn. It confirms to a later leader only once it has passed those on. A node that is heard is awaited for as long
 as a silent one. A script that forces both pauses had reordered 6 of 8 partitions, and now none.
 
-A predecessor that leads again is not awaited. Otherwise, after a quick move back, the two nodes waited 2 s for each other.
+A predecessor that leads again [needed one more rule](bug-returning-leader-reorders.md).
 
 **Cost.** A node that is cut off in one direction, or stands aside, can now hold such producers for 10 s, as a silent one does.
 

@@ -31,10 +31,8 @@ table's limits would apply to clients that have no id.
 **Cost.** A batch that was forwarded to a silent node waits up to 10 s, or 500 ms if that node has ended, and later ones of its partition wait behind
 it. A cut-off node closes those producers 1 s later. Calls have new fields, which an earlier release is not sent.
 
-**What remains.** A leader that stalls for 3 s is replaced if another node fits. It then folds nothing in, and says "unknown" for what it had
-appended, as Kafka's would. A node that ends takes its answers with it, and after a stall of 10 s a retry comes behind later batches.
-The first could be mended by asking the present leader, but that one forgets an earlier leg's terms when it is released. It was not tried.
+**What remains.** A node that ends takes its answers with it, and after a stall of 10 s a retry comes behind later batches. A leader that is replaced
+in its stall [needed more](bug-replaced-leader-doubles-plain-batches.md).
 
 **Test.** `PlainBatchesTest`, `BatchesInDoubtStoriesTest.plainBatchesKeepTheirOrderThroughAStallOfTheirLeader`,
 `ConnectionTest.aPlainProducerOutlastsTheLinksThatAStallHasTakenDown` and `aStarvedNodeThatStaysWithoutLinksDropsItToo`.
-`BatchesInDoubtStoriesTest.andThroughOneInWhichItIsReplaced` is expected to fail.

@@ -70,6 +70,13 @@ class ScheduledTest extends OnFakeRealm {
   }
 
   @Test
+  void acknowledgesEvenThatOneWithNoOffset() throws IOException {
+    var batch = MemoryRecords.withRecords(Compression.NONE, record(9, null, due("5")));
+
+    assertThat(write(client, 0, batch).baseOffset()).isEqualTo(-1);
+  }
+
+  @Test
   void andLeavesOutOfThatOfferWhatIsNotDue() throws IOException {
     var past = record(1, null, due("5"));
     var future = record(3, null, due(Long.toString(System.currentTimeMillis() + 3_600_000)));

@@ -17,6 +17,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old leader's port is asked whether it has passed on all of a producer's batches. */
 class UnreadWritesTest extends OnFakeRealm {
@@ -64,6 +65,23 @@ class UnreadWritesTest extends OnFakeRealm {
 
       assertThat(ask(realm.fresh, "app", 0, 4).get()).isZero();
       assertThat(ask(realm.fresh, "app", 1, 6).get()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like the batch of a producer that has been there, and has come back",
+      withExceptions = AssertionError.class)
+  void aBatchThatWasSentBeforeItsProducerHeardOfTheLeaderInBetweenIsAwaited() throws Exception {
+    try (var producer = newcomer()) {
+      lead(producer, 1, 6);
+      lead(producer, 2, 7);
+      sendAndAwaitQuestions(producer, 1);
+
+      var confirmed = ask(realm.fresh, "app", 0, 6);
+      ask(realm.fresh, "app", 1, 6).get();
+
+      assertThat(confirmed).isNotDone();
     }
   }
 

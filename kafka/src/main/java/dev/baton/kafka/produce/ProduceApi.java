@@ -350,7 +350,8 @@ public final class ProduceApi {
       RefusedBatches refused = exchange.client().refusedBatches();
       if (Replies.isOk(reply)) {
         refused.onStored(partition, write.records());
-        write.baseOffset = reply.getOffset();
+        // Clients can rely on -1 here, though a batch whose times are all past has an offset.
+        write.baseOffset = write.records().getScheduledCount() > 0 ? -1 : reply.getOffset();
         write.logStartOffset = reply.getStartOffset();
       } else if (reply.getStatus() == Status.SEQUENCE_TAKEN) {
         refused.onStored(partition, write.records());
