@@ -115,19 +115,43 @@ class UnreadWritesTest extends OnFakeRealm {
     }
   }
 
-  @Test
-  void aNewLeaderNamesItselfToAProducerOnlyOnceAQuorumHasAnswered() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewLeaderNamesItselfToAProducerOnlyOnceAQuorumHasJustAnswered(boolean stalls)
+      throws Exception {
     try (var producer = newcomer()) {
       realm.skipMs(1_000);
       realm.run(() -> realm.fresh.heldReplies = questions);
       producer.send(Samples.metadata(Samples.TOPIC), 13);
       realm.await(() -> questions.size() == 1);
+      if (stalls) {
+        realm.skipMs(2_000);
+        realm.run(() -> questions.getFirst().run());
+        realm.await(() -> questions.size() == 2);
+      }
 
       realm.reroute(Samples.TOPIC, 0, route -> route.setLeader(1).setLeaderEpoch(6));
       answerQuestions();
 
       var topic = producer.receive(MetadataResponseData.class).topics().find(Samples.TOPIC);
       assertThat(topic.partitions().getFirst().leaderId()).isOne();
+    }
+  }
+
+  @Test
+  void aConnectionWithRequestsYetToStartOutlastsALossOfLinks() throws Exception {
+    try (var producer = newcomer()) {
+      realm.skipMs(1_000);
+      realm.run(() -> realm.fresh.heldReplies = questions);
+      producer.send(Samples.metadata(Samples.TOPIC), 13);
+      realm.await(() -> questions.size() == 1);
+
+      realm.run(() -> realm.fresh.cutOff = true);
+      realm.connections(realm.fresh);
+      realm.run(() -> realm.fresh.cutOff = false);
+      answerQuestions();
+
+      assertThat(producer.receive(MetadataResponseData.class).topics()).hasSize(1);
     }
   }
 

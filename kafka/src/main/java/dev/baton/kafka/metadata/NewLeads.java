@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * producer that left that one now would overtake the plain batches which it holds for this node.
  */
 final class NewLeads {
-  /** No other leader is elected so soon after a quorum has answered. */
+  /** No other leader is elected within twice this time after a quorum was asked. */
   private static final long VALID_MS = 250;
 
-  /** The client's other requests wait too. After this time it is told what this node knows. */
-  private static final long LONGEST_WAIT_MS = 2_000;
+  /** The client's other requests wait too. */
+  private static final long LONGEST_WAIT_MS = 700;
 
   private static final Request BARRIER =
       Request.newBuilder().setBarrier(Request.Barrier.getDefaultInstance()).build();

@@ -47,7 +47,10 @@ public final class Clients {
     if (broker.isCutOff()) {
       boolean lasting = isolatedMs > (broker.wasStarved() ? STARVED_RELINK_MS : RELINK_MS);
       for (Client client : connected) {
-        if (lasting || losesOnlyTime(client)) {
+        // A producer's first batches on this connection may have lain through the stall.
+        boolean mayProduce =
+            !broker.wasStarved() && client.profile().produceVersion() < 0 && client.hasBacklog();
+        if (lasting || (losesOnlyTime(client) && !mayProduce)) {
           client.hangUp();
         }
       }

@@ -18,6 +18,8 @@ public final class Exchange implements Sender {
    */
   private static final int MAX_PROBED_BYTES = 64 << 10;
 
+  private static final int MAX_ROUTE_CHECKS = 3;
+
   /** Sees an answer last, and may change it. If it does not pass, the client has been barred. */
   public interface ResponseFilter {
     boolean passes(Object response);
@@ -55,7 +57,7 @@ public final class Exchange implements Sender {
   /** The first byte of its answer has gone ahead. */
   boolean isAnswerBegun;
 
-  private boolean routesChecked;
+  private int routeChecks;
   private boolean change;
   private boolean finished;
   private boolean nextToBeAnswered;
@@ -165,12 +167,15 @@ public final class Exchange implements Sender {
     return true;
   }
 
-  /** The same, for a check of routes that runs its argument when it is over. */
+  /**
+   * The same, for a check of routes that runs its argument when it is over. It is made a few times
+   * at most, as routes can change meanwhile, and its result can lie through a stall.
+   */
   public boolean awaitRoutes(Consumer<Runnable> check) {
-    if (routesChecked) {
+    if (routeChecks == MAX_ROUTE_CHECKS) {
       return false;
     }
-    routesChecked = true;
+    routeChecks++;
     client.holdFor(this, check);
     return true;
   }
