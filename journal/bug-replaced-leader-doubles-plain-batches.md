@@ -3,7 +3,8 @@
 **Found by** a model's fix for [a stalled node](bug-stalled-node-reorders-plain-batches.md), which left this case.
 
 **How it showed.** A leader stalled for over 3 s, and another node got its seat. It then said "unknown" for the batches that it had appended. A
-producer without idempotence sent them again, behind later ones.@RESULT@
+producer without idempotence sent them again, behind later ones. With each of five nodes stopped for 6.5 s in turn, two Java 2.8 producers had 47 retries
+and 45 messages out of order. With the fix, none was out of order. That is one run each.
 
 **Cause.** A deposed leader answers such batches when it folds their places in. But a replica that had lost its seat was dropped at once. If it got
 a snapshot first, that no longer said which term had written those places, as a release forgot the terms of earlier legs.

@@ -6,7 +6,8 @@
 were reordered, and none of the 14 that a third node took. Java 2.8 without idempotence had 2 and 6 messages out of order.
 
 **Causes.** A node could only wait for all that another held, or for none of it. Two nodes that took turns to lead would have waited for each other,
-so B did not wait. And on waking, B named itself in Metadata. That sent a producer from the present leader back to an earlier one.
+so B did not wait. And old Metadata sent a producer from the present leader back to B. B gave that on waking. A gave it too, when its answer had
+waited behind that to a batch which B was sitting on.
 
 **Fix.** A producer follows leaders in the order of their epochs, so that is the order of its batches. Each held batch has the epoch that brought it
 to its node, the question to a former leader carries it, and the answer waits for the batches of earlier epochs (`HeldBatches`). No waits can form a
@@ -16,8 +17,9 @@ circle. That replaces the exception for a returning leader, and mends three more
 - A node waited for what a client had held in any partition, and for 2 s at most.
 - A node that led again, or was about to, did not wait for what it held.
 
-For 10 s after it has gained a partition, a node names itself to a possible plain producer only once a quorum has answered in the last 250 ms
-(`NewLeads`). A deposed node has its successor's route by then.
+Metadata for a possible plain producer is now made only when it can be written. For 10 s after it has gained a partition, a node names itself in it
+only once a quorum has answered in the last 250 ms (`NewLeads`). A deposed node has its successor's route by then. And a node that wakes without
+links keeps a connection with unread requests for 1 s, as it keeps known producers.
 
 **Rejected.** Not holding a connection that has written to A all along. A producer that went to B and came back uses that same connection.
 

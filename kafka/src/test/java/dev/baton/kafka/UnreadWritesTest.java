@@ -139,19 +139,33 @@ class UnreadWritesTest extends OnFakeRealm {
   }
 
   @Test
-  void aConnectionWithRequestsYetToStartOutlastsALossOfLinks() throws Exception {
-    try (var producer = newcomer()) {
-      realm.skipMs(1_000);
-      realm.run(() -> realm.fresh.heldReplies = questions);
+  void metadataThatWaitsBehindABatchIsNoOlderForIt() throws Exception {
+    try (var producer = new RawClient(realm.old, "app")) {
+      realm.run(() -> realm.old.heldReplies = questions);
+      producer.send(Samples.produce(1, Samples.batch(1)), 8);
       producer.send(Samples.metadata(Samples.TOPIC), 13);
-      realm.await(() -> questions.size() == 1);
+      producer.send(Samples.produce(1, Samples.batch(1)), 8);
+      realm.await(() -> questions.size() == 2);
+
+      realm.move(Samples.TOPIC, 0);
+      realm.run(() -> questions.forEach(Runnable::run));
+
+      producer.receive(ProduceResponseData.class);
+      var topic = producer.receive(MetadataResponseData.class).topics().find(Samples.TOPIC);
+      assertThat(topic.partitions().getFirst().leaderId()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aConnectionWhoseFirstBatchIsUnreadOutlastsALossOfLinks() throws Exception {
+    try (var producer = newcomer()) {
+      producer.sendBytes(ByteBuffer.allocate(100).putInt(500_000).array());
+      ask(realm.fresh, "other", 0, 5).get();
 
       realm.run(() -> realm.fresh.cutOff = true);
-      realm.connections(realm.fresh);
-      realm.run(() -> realm.fresh.cutOff = false);
-      answerQuestions();
+      Thread.sleep(300);
 
-      assertThat(producer.receive(MetadataResponseData.class).topics()).hasSize(1);
+      assertThat(realm.connections(realm.fresh)).isOne();
     }
   }
 

@@ -40,6 +40,9 @@ public final class MetadataApi {
   /** The highest that kafkajs knows. */
   private static final short KAFKAJS_VERSION = 6;
 
+  /** Routes can change during a check, and its result can lie through a stall. */
+  private static final int MAX_CHECKS = 3;
+
   private final Mirror broker;
   private final Leaders leaders;
   private final MetadataCache metadataCache;
@@ -93,9 +96,50 @@ public final class MetadataApi {
     if (named.stream().anyMatch(asked -> find(asked) == null) && exchange.awaitCatalog()) {
       return;
     }
-    if (awaitNewLeads(exchange, named)) {
+    ClientProfile profile = exchange.client().profile();
+    if (profile.hasProducedWithoutIdempotence() || !profile.hasDoneWork()) {
+      whenCurrent(exchange, named, MAX_CHECKS, () -> answer(exchange, request, named, wantsAll));
+    } else {
+      answer(exchange, request, named, wantsAll);
+    }
+  }
+
+  /**
+   * Old news would send a plain producer back to an earlier leader, past the batches that the
+   * present one holds. So its answer is made only once it can be written, from confirmed routes.
+   */
+  private void whenCurrent(
+      Exchange exchange, List<MetadataRequestTopic> named, int checksLeft, Runnable answer) {
+    if (!exchange.isNextToBeAnswered()) {
+      exchange.whenNextToBeAnswered(
+          () -> goOn(exchange, () -> whenCurrent(exchange, named, checksLeft, answer)));
       return;
     }
+    var inDoubt = new ArrayList<PartitionId>();
+    for (MetadataRequestTopic asked : named) {
+      Topic topic = find(asked);
+      if (topic != null) {
+        inDoubt.addAll(newLeads.inDoubt(topic.getNumber()));
+      }
+    }
+    if (inDoubt.isEmpty() || checksLeft == 0) {
+      answer.run();
+    } else {
+      newLeads.confirm(
+          inDoubt,
+          () -> goOn(exchange, () -> whenCurrent(exchange, named, checksLeft - 1, answer)));
+    }
+  }
+
+  private void goOn(Exchange exchange, Runnable step) {
+    broker.scheduler().soon(() -> exchange.guard(step));
+  }
+
+  private void answer(
+      Exchange exchange,
+      MetadataRequestData request,
+      List<MetadataRequestTopic> named,
+      boolean wantsAll) {
     var response =
         new MetadataResponseData()
             .setTopics(new MetadataResponseTopicCollection(named.size() + 1))
@@ -140,22 +184,6 @@ public final class MetadataApi {
     } else {
       exchange.answer(told);
     }
-  }
-
-  /** Only for a client that is a producer without idempotence, or has yet to show what it is. */
-  private boolean awaitNewLeads(Exchange exchange, List<MetadataRequestTopic> named) {
-    ClientProfile profile = exchange.client().profile();
-    if (profile.hasDoneWork() && !profile.hasProducedWithoutIdempotence()) {
-      return false;
-    }
-    var inDoubt = new ArrayList<PartitionId>();
-    for (MetadataRequestTopic asked : named) {
-      Topic topic = find(asked);
-      if (topic != null) {
-        inDoubt.addAll(newLeads.inDoubt(topic.getNumber()));
-      }
-    }
-    return !inDoubt.isEmpty() && exchange.awaitRoutes(done -> newLeads.confirm(inDoubt, done));
   }
 
   /**

@@ -21,7 +21,7 @@ final class NewLeads {
   /** No other leader is elected within twice this time after a quorum was asked. */
   private static final long VALID_MS = 250;
 
-  /** The client's other requests wait too. */
+  /** The answers to the client's later requests wait too. */
   private static final long LONGEST_WAIT_MS = 700;
 
   private static final Request BARRIER =
@@ -77,7 +77,7 @@ final class NewLeads {
         check.waiting.add(gather::partDone);
       }
     }
-    gather.then(() -> scheduler.soon(done));
+    gather.then(done);
   }
 
   private @Nullable Check validCheck(PartitionId partition) {

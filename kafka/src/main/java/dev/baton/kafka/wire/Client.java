@@ -11,7 +11,6 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -265,20 +264,10 @@ public final class Client {
   }
 
   void holdForCatalog(Exchange exchange) {
-    holdFor(
-        exchange,
-        done ->
-            clients.confirmCatalog(
-                confirmed -> {
-                  exchange.catalogChecked(confirmed);
-                  done.run();
-                }));
-  }
-
-  void holdFor(Exchange exchange, Consumer<Runnable> check) {
     held = new ArrayList<>(List.of(exchange));
-    check.accept(
-        () -> {
+    clients.confirmCatalog(
+        confirmed -> {
+          exchange.catalogChecked(confirmed);
           if (AnswerTurns.APIS.contains(exchange.header().apiKey())) {
             clients.answerTurns.join(connection::hasRoomForAnswers, this::startHeld);
           } else {

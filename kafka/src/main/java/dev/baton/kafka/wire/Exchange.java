@@ -18,8 +18,6 @@ public final class Exchange implements Sender {
    */
   private static final int MAX_PROBED_BYTES = 64 << 10;
 
-  private static final int MAX_ROUTE_CHECKS = 3;
-
   /** Sees an answer last, and may change it. If it does not pass, the client has been barred. */
   public interface ResponseFilter {
     boolean passes(Object response);
@@ -57,7 +55,6 @@ public final class Exchange implements Sender {
   /** The first byte of its answer has gone ahead. */
   boolean isAnswerBegun;
 
-  private int routeChecks;
   private boolean change;
   private boolean finished;
   private boolean nextToBeAnswered;
@@ -168,21 +165,8 @@ public final class Exchange implements Sender {
   }
 
   /**
-   * The same, for a check of routes that runs its argument when it is over. It is made a few times
-   * at most, as routes can change meanwhile, and its result can lie through a stall.
-   */
-  public boolean awaitRoutes(Consumer<Runnable> check) {
-    if (routeChecks == MAX_ROUTE_CHECKS) {
-      return false;
-    }
-    routeChecks++;
-    client.holdFor(this, check);
-    return true;
-  }
-
-  /**
-   * As {@link #awaitCatalog}, for a request that changes something. The client's later requests
-   * then wait until it is answered.
+   * The same for a request that changes something. The client's later requests then wait until it
+   * is answered.
    */
   public boolean awaitCatalogToChange() {
     if (awaitCatalog()) {
