@@ -8,6 +8,7 @@ and repaired. They were stopped and started with the last release, and no partit
 **Fix.** `Restore` changes the id in `identity`, which every release reads. The journal's headers are sealed with the id, so it is first
 copied, frame by frame. The store has no owner for a moment, so that a crash leaves the folder whole under either id.
 
-**Cost.** The first start after a restore writes the journal once more, and needs that room.
+**Cost.** The first start after a restore writes the journal once more, and needs that room. On a real disk without it, each start failed and kept the
+mark, and the first with room went on whole.
 
 **Test.** `RestoreTest.aRestoredFolderKeepsItsRecordsUnderANewIdWhereverItsStartIsCutShort`.

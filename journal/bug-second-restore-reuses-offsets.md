@@ -14,6 +14,7 @@ command waits. If it is over a minute behind a leap that a disk knows of, or is 
 | Offset | 5 million times the time, which is below 2^53 until 2082 | The partition averaged more than that a second |
 | Index | The time times 2^32, so every route carries it | |
 | Leader epoch | The time, [or 20 further](bug-restore-lowers-leader-epoch.md) | Leaders changed more than once a second, or leaps came under 20 s apart |
+| Catalog version | A million times the time | |
 | Producer id | A block for each 128 s, and within it by the millisecond | A node gave out over 1,000 a second, or by rare chance |
 | Topic number | On by the time modulo 50,000, as each number costs every node a bit | That falls among the forgotten topics' numbers |
 

@@ -78,20 +78,20 @@ public final class TopicAdmin implements Broker.Topics {
     place(
         partitions,
         replicas,
-        legs -> CatalogChange.newBuilder().setCreateTopic(topic.addAllFirstLegs(legs)),
+        legs ->
+            CatalogChange.newBuilder().setCreateTopic(topic.addAllFirstLegs(leapt(legs, false))),
         done);
   }
 
   @Override
   public void grow(Topic topic, int partitions, Consumer<Reply> done) {
-    Leg first = Leaps.firstLeg(topic, catalog.content());
-    if (first.getNumber() > 1
-        && catalog.content().maintenance().featureLevel() < FeatureLevel.FENCES) {
+    boolean mustLeap = Leaps.predatesLeap(topic, catalog.content());
+    if (mustLeap && !allowsGaps()) {
       done.accept(
           Replies.refused("a topic from before a recovery can grow only from feature level 4"));
       return;
     }
-    if (first.getNumber() > 1 && hasMixedBuilds()) {
+    if (mustLeap && hasMixedBuilds()) {
       done.accept(
           Replies.of(
               Status.NOT_YET,
@@ -105,10 +105,8 @@ public final class TopicAdmin implements Broker.Topics {
     place(
         partitions - topic.getFirstLegsCount(),
         topic.getReplicas(),
-        legs -> {
-          legs.forEach(leg -> grow.addFirstLegs(leg.toBuilder().mergeFrom(first)));
-          return CatalogChange.newBuilder().setGrowTopic(grow);
-        },
+        legs ->
+            CatalogChange.newBuilder().setGrowTopic(grow.addAllFirstLegs(leapt(legs, mustLeap))),
         done);
   }
 
@@ -134,6 +132,18 @@ public final class TopicAdmin implements Broker.Topics {
   @Override
   public void confirm(Consumer<Reply> done) {
     catalog.confirm(done);
+  }
+
+  /** A new topic does not wait for an upgrade to end, as its ids are new in any case. */
+  private List<Leg> leapt(List<Leg> legs, boolean must) {
+    Leg first = Leaps.firstLeg(catalog.content());
+    return must || (first.getNumber() > 1 && allowsGaps() && !hasMixedBuilds())
+        ? legs.stream().map(leg -> leg.toBuilder().mergeFrom(first).build()).toList()
+        : legs;
+  }
+
+  private boolean allowsGaps() {
+    return catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES;
   }
 
   /** Earlier builds would start a first leg that has leapt from another state than this one. */

@@ -36,6 +36,8 @@ public final class Leaps {
   private static final long INDEX = 1L << 40;
   private static final int COUNT = 1_000;
 
+  private static final long VERSIONS_PER_SECOND = 1_000_000;
+
   /** The least step of a leader epoch. It can put the epoch so many seconds ahead of the clock. */
   private static final int EPOCHS = 20;
 
@@ -118,13 +120,20 @@ public final class Leaps {
         : Optional.empty();
   }
 
-  /** The number and time of the leg in which a partition starts that is added to this topic. */
-  public static Leg firstLeg(Topic topic, CatalogContent catalog) {
-    Leg.Builder first = Leg.newBuilder().setNumber(1);
-    if (topic.getNumber() < mark(catalog, FORGETFUL_BELOW)) {
-      first.setNumber(mark(catalog, REGROWN_LEG)).setLeapTimeS(mark(catalog, REGROWN_TIME));
-    }
-    return first.build();
+  /**
+   * The number and time of the leg in which a new partition starts. Once the catalog has leapt, any
+   * name may be that of a partition which it has forgotten, and whose consumers still run.
+   */
+  public static Leg firstLeg(CatalogContent catalog) {
+    return Leg.newBuilder()
+        .setNumber(Math.max(1, mark(catalog, REGROWN_LEG)))
+        .setLeapTimeS(mark(catalog, REGROWN_TIME))
+        .build();
+  }
+
+  /** Whether a partition that is added to it may have a forgotten one's id, as well as its name. */
+  public static boolean predatesLeap(Topic topic, CatalogContent catalog) {
+    return topic.getNumber() < mark(catalog, FORGETFUL_BELOW);
   }
 
   /**
@@ -167,7 +176,7 @@ public final class Leaps {
       }
     }
     int leap = Math.toIntExact(leaps * COUNT);
-    catalog.setVersion(catalog.getVersion() + leap);
+    catalog.setVersion(Math.max(catalog.getVersion() + leap, timeS * VERSIONS_PER_SECOND));
     catalog.setNextTopic(catalog.getNextTopic() + leap + (int) (timeS % TOPIC_CYCLE_S));
     if (catalog.getMove().getId() != 0) {
       catalog.getMoveBuilder().setId(catalog.getMove().getId() + leap);

@@ -321,13 +321,13 @@ class RecoveryStoriesTest extends Stories {
     List<Machine> others = realm.allBut(List.of(survivor));
     survivor.powerOff();
     scenario.runFor(2_000);
-    addPartition();
+    addPartition("orders");
     write(20);
     scenario.runFor(1_000);
     lose(others);
     long gapEnd = recover();
 
-    addPartition();
+    addPartition("orders");
     write(3);
     List<Batch> written = clients.readFrom(partition, 0);
     restore(others.getFirst());
@@ -369,7 +369,7 @@ class RecoveryStoriesTest extends Stories {
     begin(5, 0);
     lose(realm.allBut(List.of(realm.machines().getFirst())));
     scenario.recoverLostDisks();
-    addPartition();
+    addPartition("orders");
     write(10);
     scenario.runFor(1_000);
     List<Batch> written = clients.readFrom(partition, 0);
@@ -939,6 +939,43 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
+  void aTopicThatTheBackupLacksPassesItsLostOffsetsWhenItIsCreatedAgain() throws IOException {
+    MemoryDisk backup = beginWithABackup();
+    partition = scenario.createTopic("later", 1);
+    long offset = produce(0).getOffset();
+    goBackTo(backup);
+
+    scenario.createTopic("later", 1);
+    scenario.runFor(500);
+    Topic again = realm.machines().getFirst().process().broker().catalog().topic("later");
+    partition = new PartitionId(again.getNumber(), 0);
+
+    assertThat(produce(0).getOffset()).isGreaterThan(offset);
+    addPartition("later");
+    assertThat(produce(0).getOffset()).isGreaterThan(LEAST_GAP_END);
+  }
+
+  /** Nodes wait for the catalog to reach versions that they have heard of, from old disks too. */
+  @Test
+  void theCatalogsVersionPassesAnyNumberOfLostChanges() throws IOException {
+    MemoryDisk backup = beginWithABackup();
+    for (int i = 0; i < 1_100; i++) {
+      var configs = Map.of("retention.ms", Long.toString(HOUR_MS + i));
+      Incarnation process = leader().process();
+      Topic topic = process.broker().catalog().topic("orders");
+      var replies = new ArrayList<Reply>();
+      process.run(
+          () -> process.broker().topics().configure(topic, configs, List.of(), replies::add));
+      scenario.runUntil("the topic is changed", () -> !replies.isEmpty());
+    }
+    long lost = leader().process().broker().catalog().version();
+
+    goBackTo(backup);
+
+    assertThat(leader().process().broker().catalog().version()).isGreaterThan(lost);
+  }
+
+  @Test
   void nobodyIsSentToANodeOfAnEarlierRelease() {
     begin(3, 3);
     Machine absent = realm.cluster(NEW).getFirst();
@@ -1266,17 +1303,14 @@ class RecoveryStoriesTest extends Stories {
   }
 
   /** Gives the topic a second partition, which the story is then about. */
-  private void addPartition() {
+  private void addPartition(String topic) {
     scenario.<Reply>insist(
         "grow",
         (via, next) ->
             via.ask(
                 "grow",
                 (server, done) ->
-                    server
-                        .broker()
-                        .topics()
-                        .grow(server.broker().catalog().topic("orders"), 2, done),
+                    server.broker().topics().grow(server.broker().catalog().topic(topic), 2, done),
                 _ -> {},
                 next),
         Replies::isOk);
