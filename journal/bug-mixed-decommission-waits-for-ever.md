@@ -16,4 +16,5 @@ refuses the later of two plans, so the two cannot undo each other.
 **Cost.** Each upgraded node looks at the routes twice a second during such a decommission. A `--copy-first` plan that is
 withdrawn starts its copy again.
 
-**Test.** `DrainStoriesTest.aLeaderWithdrawsAPlanOnALeavingNodeThatAnEarlierControllerLeavesStanding`.
+**Test.** `DrainStoriesTest.aLeaderWithdrawsAPlanOnALeavingNodeThatAnEarlierControllerLeavesStanding`. The tester's script then
+passed six times of six.

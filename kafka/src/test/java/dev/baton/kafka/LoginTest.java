@@ -6,7 +6,6 @@ import static dev.baton.kafka.Samples.metadata;
 import static dev.baton.kafka.Samples.produce;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.kafka.login.Credentials;
@@ -22,6 +21,8 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -33,7 +34,6 @@ import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFirs
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoginTest extends OnSecuredRealm {
   private static final String NONCE = "mine";
@@ -72,16 +72,23 @@ class LoginTest extends OnSecuredRealm {
 
   /** kafka-python names itself only on its first connection. */
   @Test
-  @ExpectedToFail(
-      value = "with a client id of its own it looks like an idle Sarama, which a close would harm",
-      withExceptions = AssertionError.class)
   void freesOneThatHangsOnALaterConnectionToo() throws Exception {
-    try (var hung = new RawClient(realm.old, "own-id")) {
-      assertThat(tryPlain(hung, "\0root\0" + PASSWORD).errorCode()).isZero();
-      Thread.sleep(4_000);
+    try (var sarama = new RawClient(realm.old, "own-id");
+        var hung = new RawClient(realm.old, "own-id")) {
+      hung.skipCorrelationId();
+      for (RawClient client : List.of(sarama, hung)) {
+        client.call(
+            new SaslHandshakeRequestData().setMechanism("PLAIN"),
+            1,
+            SaslHandshakeResponseData.class);
+        var login =
+            new SaslAuthenticateRequestData().setAuthBytes(("\0root\0" + PASSWORD).getBytes(UTF_8));
+        assertThat(client.call(login, 0, SaslAuthenticateResponseData.class).errorCode()).isZero();
+      }
 
-      assertThatIOException()
-          .isThrownBy(() -> hung.call(new MetadataRequestData(), 9, MetadataResponseData.class));
+      assertThat(hung.isClosedByBroker()).isTrue();
+      assertThat(sarama.call(new MetadataRequestData(), 7, MetadataResponseData.class).brokers())
+          .isNotEmpty();
     }
   }
 

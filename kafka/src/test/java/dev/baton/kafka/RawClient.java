@@ -67,6 +67,10 @@ final class RawClient implements AutoCloseable {
     sendBytes(ByteBuffer.allocate(4 + body.remaining()).putInt(body.remaining()).put(body).array());
   }
 
+  void skipCorrelationId() {
+    correlationId++;
+  }
+
   /** As a signpost does. */
   void introduce(InetAddress client) throws IOException {
     sendBytes(Introduction.of(client));

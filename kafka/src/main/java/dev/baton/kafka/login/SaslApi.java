@@ -5,7 +5,9 @@ import dev.baton.core.proto.User;
 import dev.baton.kafka.access.AccessGate;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
+import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.ConnectionPhase;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Limits;
@@ -90,6 +92,9 @@ public final class SaslApi implements AutoCloseable {
 
   public void authenticate(Exchange exchange, SaslAuthenticateRequestData request) {
     if (exchange.client().resident() instanceof Attempt attempt && !attempt.over) {
+      if (attempt.claim == null && isNamelessKafkaPython(exchange)) {
+        closeIfHung(exchange.client());
+      }
       attempt.take(exchange, request.authBytes());
     } else {
       refuse(exchange, request);
@@ -99,6 +104,18 @@ public final class SaslApi implements AutoCloseable {
   @Override
   public void close() {
     workers.close();
+  }
+
+  /**
+   * By a login's first token. On its later connections kafka-python asks for no versions. Nor do
+   * kafkajs and old Sarama, but they count their requests from zero, and it counts from one.
+   */
+  private static boolean isNamelessKafkaPython(Exchange token) {
+    ClientProfile profile = token.client().profile();
+    return profile.library() == ClientLibrary.UNKNOWN
+        && !profile.mayBeKafkaGo()
+        && token.version() == 0
+        && token.header().correlationId() == 2;
   }
 
   private void closeIfHung(Client client) {
