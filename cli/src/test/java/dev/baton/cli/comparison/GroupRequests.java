@@ -82,7 +82,7 @@ final class GroupRequests {
     if (member.epoch() < 0 && session.odd("negative offset")) {
       topic.partitions().getLast().setCommittedOffset(-1 - session.below(2));
     }
-    boolean earlier = topics.mayBeRecreated(name) && !session.isOdd() && session.oneIn(2);
+    boolean earlier = topics.isRecreated(name) && !session.isOdd() && session.oneIn(2);
     if (earlier) {
       session.mark("earlier epoch");
       topic.partitions().forEach(it -> it.setCommittedLeaderEpoch(0));

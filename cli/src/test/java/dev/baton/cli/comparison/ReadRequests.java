@@ -37,10 +37,16 @@ record ReadRequests(Session session, Topics topics, long startMs) {
     } else if (session.odd("unknown session")) {
       request.setSessionId(12_345).setSessionEpoch(3);
     } else if (session.oneIn(3)) {
-      request.topics().getFirst().setPartitions(List.of(partition, partition(name, 2)));
+      var second = partition(name, 2);
+      request.topics().getFirst().setPartitions(List.of(partition, second));
       if (session.oneIn(2)) {
         session.mark("full response");
         request.setMaxBytes(session.pick(List.of(1, 500)));
+        long end = bound(name, second.partition(), ListOffsetsRequest.LATEST_TIMESTAMP);
+        if (second.fetchOffset() > end || session.oneIn(6)) {
+          session.mark("no room and past the end");
+          second.setFetchOffset(end + 1);
+        }
       } else {
         partition.setPartitionMaxBytes(100_000);
       }
@@ -105,7 +111,7 @@ record ReadRequests(Session session, Topics topics, long startMs) {
         new OffsetForLeaderPartition()
             .setPartition(topics.anyPartition())
             .setLeaderEpoch(session.odd("future epoch") ? FUTURE_EPOCH : topics.anyEpoch(name, 0));
-    if (topics.mayBeRecreated(name) && !session.isOdd() && session.oneIn(3)) {
+    if (topics.isRecreated(name) && !session.isOdd() && session.oneIn(3)) {
       session.mark("earlier epoch");
       partition.setLeaderEpoch(0);
     }

@@ -1,8 +1,12 @@
 package dev.baton.cli.comparison;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -17,6 +21,7 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.Altera
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 
 /** A session's topics, as its broker last showed them. */
@@ -25,14 +30,14 @@ final class Topics {
   private static final Uuid UNKNOWN_ID = new Uuid(7, 7);
 
   private final Session session;
-  private final boolean lags;
+  private final boolean isKafka;
   private final Map<String, MetadataResponseTopic> known = new HashMap<>();
+  private final Map<String, Set<Uuid>> everyId = new HashMap<>();
   private long marks = 1_000_000_000;
 
-  /** {@code lags} says that the broker answers a change before it has taken effect. */
-  Topics(Session session, boolean lags) {
+  Topics(Session session, boolean isKafka) {
     this.session = session;
-    this.lags = lags;
+    this.isKafka = isKafka;
     var request = new CreateTopicsRequestData().setTimeoutMs(30_000);
     for (String name : List.of(lasting(), scratch(), marker(), session.name("a.b"))) {
       request
@@ -62,9 +67,9 @@ final class Topics {
     return session.name("passing" + session.below(3));
   }
 
-  /** In such a topic epoch 0 may be that of a deleted one, which Baton tells apart. */
-  boolean mayBeRecreated(String name) {
-    return name.startsWith(session.name("passing"));
+  /** In such a topic epoch 0 is that of a deleted one, which Baton tells apart. */
+  boolean isRecreated(String name) {
+    return deletedNamesakes(name) > 0;
   }
 
   String any() {
@@ -86,11 +91,11 @@ final class Topics {
     return known.containsKey(name) ? known.get(name).partitions().size() : 0;
   }
 
-  /** Like an id, it is the broker's own: Baton's starts above that of a deleted namesake. */
+  /** What it must be, as no leader changes. Baton's starts one above a deleted namesake's. */
   int epoch(Uuid id) {
     return known.values().stream()
-        .filter(topic -> topic.topicId().equals(id))
-        .mapToInt(topic -> topic.partitions().getFirst().leaderEpoch())
+        .filter(topic -> !isKafka && topic.topicId().equals(id))
+        .mapToInt(topic -> deletedNamesakes(topic.name()))
         .findAny()
         .orElse(0);
   }
@@ -103,8 +108,9 @@ final class Topics {
 
   /** Call it after each request that may have changed a topic. */
   void changed() {
-    if (lags) {
-      // Kafka applies changes in order. Once the second mark shows, all before the first is done.
+    if (isKafka) {
+      // It answers a change before applying it, but keeps their order.
+      // Once the second mark shows, all before the first is done.
       mark();
       mark();
     }
@@ -113,7 +119,18 @@ final class Topics {
     for (var topic : session.ask(all, MetadataResponseData.class).topics()) {
       known.put(topic.name(), topic);
       session.alias(topic.topicId(), topic.name());
+      if (session.owns(topic.name())) {
+        everyId.computeIfAbsent(topic.name(), _ -> new HashSet<>()).add(topic.topicId());
+        assertThat(topic.partitions())
+            .as("the leader epochs of %s", topic.name())
+            .extracting(MetadataResponsePartition::leaderEpoch)
+            .containsOnly(epoch(topic.topicId()));
+      }
     }
+  }
+
+  private int deletedNamesakes(String name) {
+    return known.containsKey(name) ? everyId.get(name).size() - 1 : 0;
   }
 
   private String marker() {
