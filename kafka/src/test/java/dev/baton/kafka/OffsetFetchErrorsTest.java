@@ -18,7 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** While offsets are in doubt, no client is led to reset its position, or to stop asking. */
 class OffsetFetchErrorsTest extends OnFakeRealm {
@@ -26,9 +26,10 @@ class OffsetFetchErrorsTest extends OnFakeRealm {
   private static final short UNSURE = Errors.COORDINATOR_LOAD_IN_PROGRESS.code();
 
   @ParameterizedTest
-  @ValueSource(shorts = {1, 2, 3, 7})
-  void everyPartitionCarriesTheGroupsError(short version) throws IOException {
-    var answer = fetchInDoubt(version);
+  @CsvSource({"1,true", "2,true", "3,true", "7,true", "1,false", "2,false", "7,false"})
+  void everyPartitionCarriesTheGroupsError(short version, boolean fromCoordinator)
+      throws IOException {
+    var answer = fetchInDoubt(version, fromCoordinator);
 
     assertThat(answer.errorCode()).isEqualTo(version == 1 ? 0 : UNSURE);
     assertThat(answer.topics())
@@ -38,11 +39,13 @@ class OffsetFetchErrorsTest extends OnFakeRealm {
   }
 
   @ParameterizedTest
-  @ValueSource(shorts = {7, 9})
-  void librdkafkaIsToldToAskAgainForEachPartition(short version) throws IOException {
+  @CsvSource({"7,true", "9,true", "7,false", "9,false"})
+  void librdkafkaIsToldToAskAgainForEachPartition(short version, boolean fromCoordinator)
+      throws IOException {
     client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
 
-    var group = new OffsetFetchResponse(fetchInDoubt(version), version).group(GROUP);
+    var group =
+        new OffsetFetchResponse(fetchInDoubt(version, fromCoordinator), version).group(GROUP);
 
     short unstable = Errors.UNSTABLE_OFFSET_COMMIT.code();
     assertThat(group.errorCode()).isZero();
@@ -52,14 +55,19 @@ class OffsetFetchErrorsTest extends OnFakeRealm {
         .containsExactly(tuple(0, unstable, -1000L), tuple(1, unstable, -1000L));
   }
 
-  private OffsetFetchResponseData fetchInDoubt(short version) throws IOException {
-    realm.run(() -> realm.old.callStatus = Status.OVERLOADED);
+  /** The groups' PartitionOutOfReachTest shows that a real coordinator answers just so. */
+  private OffsetFetchResponseData fetchInDoubt(short version, boolean fromCoordinator)
+      throws IOException {
     var topic = new OffsetFetchRequestTopics().setName(TOPIC).setPartitionIndexes(List.of(0, 1));
     var group = new OffsetFetchRequestGroup().setGroupId(GROUP).setTopics(List.of(topic));
     var request = new OffsetFetchRequestData().setGroups(List.of(group));
-    return client.call(
-        OffsetFetchRequest.Builder.forTopicNames(request, false).build(version).data(),
-        version,
-        OffsetFetchResponseData.class);
+    var fetch = OffsetFetchRequest.Builder.forTopicNames(request, false).build(version);
+    if (fromCoordinator) {
+      var refusal = fetch.getErrorResponse(Errors.forCode(UNSURE).exception());
+      realm.answerGroupsWith(refusal.data(), version);
+    } else {
+      realm.run(() -> realm.old.callStatus = Status.OVERLOADED);
+    }
+    return client.call(fetch.data(), version, OffsetFetchResponseData.class);
   }
 }
