@@ -11,6 +11,7 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.Clients;
 import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.MoveAdmin;
@@ -27,8 +28,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,29 +93,56 @@ final class Recovery {
         .min(Comparator.comparing(node -> cramped && !node.duty().startsWith("drain")));
   }
 
-  /** Whether a leaving node's seats may have no place but a drained node. */
+  /** Whether a leaving node has a seat that only a drained node could take. */
   private boolean isCramped(RealmStatus.ClusterStatus cluster) {
-    int widestLeg =
-        Stream.concat(Stream.of(PartitionId.control(cluster.name())), clients.partitions().stream())
-            .map(scenario::route)
-            .mapToInt(route -> route.getLeg().getMembersCount())
-            .max()
-            .orElseThrow();
-    List<String> serving = zonesOf(cluster, String::isEmpty);
-    List<String> drained = zonesOf(cluster, duty -> duty.startsWith("drain"));
-    int zones = (int) Stream.concat(serving.stream(), drained.stream()).distinct().count();
-    // No zone takes more than its share of the seats while a drained node's has less.
-    return serving.size() < widestLeg
-        || drained.stream()
-            .anyMatch(zone -> Collections.frequency(serving, zone) * zones < widestLeg);
+    List<Integer> leaving =
+        cluster.nodes().stream()
+            .filter(node -> node.duty().equals("leaving"))
+            .map(RealmStatus.NodeStatus::id)
+            .toList();
+    return Stream.concat(Stream.of(PartitionId.control(cluster.name())), realmPartitions().stream())
+        .anyMatch(
+            partition -> {
+              List<Integer> members = Routes.nodes(scenario.route(partition).getLeg());
+              return !Collections.disjoint(members, leaving)
+                  && needsADrainedNode(partition, members, cluster);
+            });
   }
 
-  /** One for each node with such a duty. */
-  private static List<String> zonesOf(RealmStatus.ClusterStatus cluster, Predicate<String> duty) {
-    return cluster.nodes().stream()
-        .filter(node -> duty.test(node.duty()))
-        .map(RealmStatus.NodeStatus::zone)
-        .toList();
+  /** A drained member keeps its seat, and no zone takes more than in the evenest spread. */
+  private boolean needsADrainedNode(
+      PartitionId partition, List<Integer> members, RealmStatus.ClusterStatus cluster) {
+    List<RealmStatus.NodeStatus> staying =
+        cluster.nodes().stream()
+            .filter(node -> node.duty().isEmpty() || node.duty().startsWith("drain"))
+            .toList();
+    List<RealmStatus.NodeStatus> fit =
+        staying.stream()
+            .filter(node -> node.duty().isEmpty() || members.contains(node.id()))
+            .toList();
+    int seats = Math.min(replicas(partition, staying.size()), staying.size());
+    int perZone = 1;
+    while (capacity(staying, perZone) < seats) {
+      perZone++;
+    }
+    return capacity(fit, perZone) < seats;
+  }
+
+  private int replicas(PartitionId partition, int nodes) {
+    if (partition.isControl() || partition.equals(PartitionId.CATALOG)) {
+      return nodes >= 5 ? 5 : 3;
+    }
+    Topic topic = scenario.anyServer().broker().catalog().topic(partition.topic());
+    return Math.max(3, topic == null ? 0 : topic.getReplicas());
+  }
+
+  private static long capacity(List<RealmStatus.NodeStatus> nodes, int perZone) {
+    return nodes.stream()
+        .collect(Collectors.groupingBy(RealmStatus.NodeStatus::zone, Collectors.counting()))
+        .values()
+        .stream()
+        .mapToLong(inZone -> Math.min(inZone, perZone))
+        .sum();
   }
 
   private Optional<Reply> endDuty(
