@@ -96,6 +96,20 @@ class ConsumerStoriesTest extends Stories {
     scenario.recover();
   }
 
+  /** It cannot tell that from a cut behind which it has been deposed. */
+  @Test
+  void aLeaderThatHasJustBeenCutOffConfirmsNoEndOffset() {
+    start(3, 0);
+    scenario.write(partition, 1);
+    Machine leader = leader();
+    assertThat(bounds(leader)).map(Reply::getStatus).contains(Status.OK);
+
+    isolate(leader);
+
+    assertThat(bounds(leader).filter(Replies::isOk)).isEmpty();
+    scenario.recover();
+  }
+
   @Test // 13
   void aHighLeaderEpochKeepsRisingThroughAMoveAndAMoveBack() {
     start(3, 3);
