@@ -109,7 +109,7 @@ final class Recovery {
             });
   }
 
-  /** A drained member keeps its seat, and no zone takes more than in the evenest spread. */
+  /** Drained members keep their seats if they are a minority, and the spread stays the evenest. */
   private boolean needsADrainedNode(
       PartitionId partition, List<Integer> members, RealmStatus.ClusterStatus cluster) {
     List<RealmStatus.NodeStatus> staying =
@@ -125,7 +125,9 @@ final class Recovery {
     while (capacity(staying, perZone) < seats) {
       perZone++;
     }
-    return capacity(fit, perZone) < seats;
+    long serving = fit.stream().filter(node -> node.duty().isEmpty()).count();
+    boolean drainedMajority = serving < seats && fit.size() - serving >= seats - seats / 2;
+    return drainedMajority || capacity(fit, perZone) < seats;
   }
 
   private int replicas(PartitionId partition, int nodes) {
