@@ -23,18 +23,27 @@ public final class SmallFiles {
       throw new IOException(file + " is a folder");
     }
     try (InputStream in = Files.newInputStream(file)) {
-      byte[] bytes = in.readNBytes(MAX_BYTES + 1);
-      if (bytes.length > MAX_BYTES) {
-        throw new IOException(file + " is larger than " + MAX_BYTES + " bytes");
-      }
-      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-      return text.replaceFirst("^\uFEFF", "");
+      return read(in, file.toString());
     } catch (NoSuchFileException e) {
       throw new IOException(file + " does not exist", e);
     } catch (AccessDeniedException e) {
       throw new IOException("no permission for " + file, e);
+    }
+  }
+
+  public static String read(InputStream in, String name) throws IOException {
+    byte[] bytes = in.readNBytes(MAX_BYTES + 1);
+    if (bytes.length > MAX_BYTES) {
+      throw new IOException(name + " is larger than " + MAX_BYTES + " bytes");
+    }
+    try {
+      return UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(bytes))
+          .toString()
+          .replaceFirst("^\uFEFF", "");
     } catch (CharacterCodingException e) {
-      throw new IOException(file + " is not UTF-8 text", e);
+      throw new IOException(name + " is not UTF-8 text", e);
     }
   }
 }

@@ -33,9 +33,6 @@ public final class Operators {
   /** An error gives a line's number and not its text, which may be a secret in the wrong file. */
   public Operators(Path file, String text) throws IOException {
     this.file = file;
-    if (text.isBlank()) {
-      throw new IOException(file + " is empty; to admit nobody, put a comment in it");
-    }
     List<String> lines = text.lines().map(String::strip).toList();
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index);

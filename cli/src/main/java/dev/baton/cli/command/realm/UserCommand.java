@@ -1,15 +1,12 @@
 package dev.baton.cli.command.realm;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.Table;
 import dev.baton.cli.operate.Admin;
 import dev.baton.server.AdminException;
 import dev.baton.server.admin.Users;
+import dev.baton.server.net.SmallFiles;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -25,8 +22,6 @@ import picocli.CommandLine.Parameters;
 public final class UserCommand {
   @Command(name = "add", description = "Create a user, or replace its password and standing.")
   static final class Add extends RealmCommand {
-    private static final int MAX_FILE_BYTES = 4_096;
-
     @Parameters(paramLabel = "NAME", description = "The name that ACLs know as User:NAME.")
     String name = "";
 
@@ -53,14 +48,12 @@ public final class UserCommand {
 
     private String readPassword() throws IOException {
       boolean piped = passwordFile.toString().equals("-");
-      try (InputStream in = piped ? System.in : Files.newInputStream(passwordFile)) {
-        String text = new String(in.readNBytes(MAX_FILE_BYTES), UTF_8);
-        String password = text.replaceFirst("^\uFEFF", "").replaceFirst("\r?\n\\z", "");
-        if (password.isEmpty()) {
-          throw new Failure("there is no password in " + passwordFile);
-        }
-        return password;
+      String text = piped ? SmallFiles.read(System.in, "the input") : SmallFiles.read(passwordFile);
+      String password = text.replaceFirst("\r?\n\\z", "");
+      if (password.isEmpty()) {
+        throw new Failure("there is no password in " + passwordFile);
       }
+      return password;
     }
   }
 
