@@ -19,4 +19,9 @@ too, and does reuse sequences, so no other library gets it.
 
 **Cost.** A true retry by another library fails if it is that old and scheduled, or lies behind 32 MiB of search.
 
-**Test.** `ProduceTest.acknowledgesNoRetryThatItCannotFind` and `dropsNoRecordsOfAClientThatOnlyCallsItselfJava`.
+**What remains.** That success has no offset, and rests on the library, as Baton has not compared the records. It is true for both, since a
+producer's stored sequences have no gaps. Nothing more can be known in general: the first copy may have been trimmed, a scheduled record does not name
+its producer, and a fingerprint for every batch would grow the table with the log. A retriable error would only fail a stored send at its timeout.
+
+**Test.** `ProduceTest.acknowledgesNoRetryThatItCannotFind` and `dropsNoRecordsOfAClientThatOnlyCallsItselfJava`. What remains has
+`aRetryThatTheLogCannotConfirmGetsItsOffset`, expected to fail.

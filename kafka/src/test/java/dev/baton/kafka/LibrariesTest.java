@@ -167,6 +167,20 @@ class LibrariesTest extends OnFakeRealm {
     assertThat(validate(client, 0).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
+  @Test
+  void aiokafkaIsNotTakenForAnOldSarama() throws IOException {
+    realm.stopClock();
+    client.call(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
+    client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    realm.move(TOPIC, 0);
+    realm.skipMs(2_100);
+
+    var answer =
+        client.call(produce(0, withZeroSequence((short) -1)), 7, ProduceResponseData.class);
+
+    assertThat(only(answer).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
   @ParameterizedTest
   @CsvSource({
     "Sarama 1.50, sarama, app, 6, idempotent, 6",

@@ -38,6 +38,7 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -145,6 +146,18 @@ class ProduceTest extends OnFakeRealm {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the table has forgotten the batch, and the log may no longer have it",
+      withExceptions = AssertionError.class)
+  void aRetryThatTheLogCannotConfirmGetsItsOffset() throws IOException {
+    client.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+    write(client, 0, sentAt(1, 7, 0));
+    realm.run(() -> realm.old.hasReplicas = false);
+
+    assertThat(write(client, 0, sentAt(1, 7, 0)).baseOffset()).isZero();
+  }
+
+  @Test
   void dropsNoRecordsOfAClientThatOnlyCallsItselfJava() throws IOException {
     client.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
     write(client, 0, sentAt(1, 7, 0));
@@ -177,6 +190,24 @@ class ProduceTest extends OnFakeRealm {
     assertThat(Samples.only(client.receive(ProduceResponseData.class)).errorCode())
         .isEqualTo(Errors.INVALID_PRODUCER_EPOCH.code());
     assertThat(endOffset(0)).isZero();
+  }
+
+  @Test
+  void aStoredBatchIsNotCalledTooLargeWhenItComesAgainInAFullerRequest() throws IOException {
+    client.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+    var zeros = new SimpleRecord[Limits.DECOMPRESSED_BYTES / (2 << 20) + 2];
+    Arrays.fill(zeros, new SimpleRecord(1, new byte[1 << 20]));
+    MemoryRecords half =
+        MemoryRecords.withIdempotentRecords(Compression.zstd().build(), 7, (short) 0, 0, zeros);
+    var both = Samples.produce(0, half);
+    var second = Samples.produce(1, half).topicData().iterator().next().partitionData();
+    both.topicData()
+        .forEach(
+            it -> it.setPartitionData(List.of(it.partitionData().getFirst(), second.getFirst())));
+    assertThat(lastError(both)).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+    assertThat(write(client, 1, half).errorCode()).isZero();
+
+    assertThat(lastError(both)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
   }
 
   @Test
@@ -348,6 +379,11 @@ class ProduceTest extends OnFakeRealm {
       told.add(realm.get(() -> realm.old.lastRequest.getWrite().getRecords().getPredecessor()));
     }
     return told;
+  }
+
+  private Errors lastError(ProduceRequestData request) throws IOException {
+    var topic = client.call(request, 8, ProduceResponseData.class).responses().iterator().next();
+    return Errors.forCode(topic.partitionResponses().getLast().errorCode());
   }
 
   private static MemoryRecords sentAt(long timestamp, long producer, int sequence) {

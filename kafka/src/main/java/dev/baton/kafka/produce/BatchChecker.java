@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Request;
@@ -36,6 +37,14 @@ final class BatchChecker {
   private static final int MIN_RECORD_BYTES = 128;
 
   private static final short FIRST_VERSION_WITH_ZSTD = 7;
+
+  private static final class RecordOverLimit extends InvalidRecordException {
+    private static final long serialVersionUID = 1;
+
+    RecordOverLimit(String message) {
+      super(message);
+    }
+  }
 
   private static final FastThreadLocal<BatchChecker> OF_LOOP =
       new FastThreadLocal<>() {
@@ -101,6 +110,29 @@ final class BatchChecker {
       entry.clear();
       request.clear();
     }
+  }
+
+  /**
+   * For a batch that {@link #check} has refused, a write that has only its producer and sequences.
+   * Null unless it may be a retry of one that passed, in another request or on another heap.
+   */
+  @Nullable Request asPossibleRetry(@Nullable ProtoWriter sent, ApiException refusal) {
+    if (sent == null
+        || !(refusal instanceof RecordTooLargeException || refusal instanceof RecordOverLimit)) {
+      return null;
+    }
+    var batch = new BatchHeader(ByteBuffer.wrap(sent.array(), 0, sent.size()));
+    if (!batch.hasProducerId()) {
+      return null;
+    }
+    var header =
+        Records.newBuilder()
+            .setProducerId(batch.producerId())
+            .setProducerEpoch(batch.producerEpoch())
+            .setFirstSequence(batch.baseSequence())
+            .setCount(batch.count())
+            .setAnyQuorum(acks >= 0);
+    return Requests.write(Entry.newBuilder().setRecords(header));
   }
 
   /** Kafka's own reader, for the rarer kinds of batch. */
@@ -216,7 +248,7 @@ final class BatchChecker {
   private void countExpanded(int bodyBytes, int maxBytes) {
     checkExpandedSoFar();
     if (bodyBytes < 0 || bodyBytes > maxBytes) {
-      throw new InvalidRecordException(
+      throw new RecordOverLimit(
           "A record has " + bodyBytes + " bytes, where the limit is " + maxBytes);
     }
     decompressedBytes += Math.max(bodyBytes, MIN_RECORD_BYTES);

@@ -45,6 +45,12 @@ final class OldRetries {
             "records are stored under this batch's sequences, and they may be others");
   }
 
+  /** For a batch whose records were not read, so that only its sequences could be compared. */
+  static Reply ofUnread(Reply verdict, boolean numbersRecordsOnce) {
+    Reply presumed = verdict.toBuilder().setPresumedRetry(Replies.isOk(verdict)).build();
+    return ofPresumed(presumed, Miss.UNKNOWN, numbersRecordsOnce);
+  }
+
   /**
    * A producer that is told that it was forgotten sends the same records again as new ones. So it
    * is told only if they were not stored: the search has covered all that could be their first

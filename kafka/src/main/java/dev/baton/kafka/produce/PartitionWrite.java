@@ -7,6 +7,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Request;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,11 @@ final class PartitionWrite {
   final int index;
   final @Nullable ProtoWriter sent;
 
-  /** Set once the batch has passed its checks. */
+  /** Set once the batch has passed its checks. With {@link #overLimit}, it has no records. */
   @Nullable Request request;
+
+  /** Why the checks refuse the batch, unless it is stored already. */
+  @Nullable ApiException overLimit;
 
   /** The epoch in which the batch was last tried, if not its own. */
   int lentEpoch;

@@ -73,7 +73,12 @@ public final class ProduceApi {
         checkOptions(message);
         write.request = checker.check(write.sent);
       } catch (ApiException e) {
-        write.fail(Errors.forException(e), e.getMessage());
+        write.request = checker.asPossibleRetry(write.sent, e);
+        if (write.request == null) {
+          write.fail(Errors.forException(e), e.getMessage());
+        } else {
+          write.overLimit = e;
+        }
       }
     }
     exchange.addBytes(checker.splitBytes());
@@ -189,8 +194,11 @@ public final class ProduceApi {
           .profile()
           .produced(partition, exchange.version(), write.records().hasProducerId());
       exchange.client().profile().recognize(write.records().getPayload(), !message.isSentOnce());
-      if (isTooLarge(write, topic)) {
-        refuseUnlessStored(write, topic, partition);
+      if (write.overLimit != null) {
+        ApiException cause = write.overLimit;
+        refuseUnlessStored(write, partition, Errors.forException(cause), cause.getMessage());
+      } else if (isTooLarge(write, topic)) {
+        refuseAsTooLarge(write, topic, partition);
       } else if (refresh.refusesBatch(exchange.client())) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
         write.fail(Errors.NOT_LEADER_OR_FOLLOWER, null);
@@ -215,37 +223,46 @@ public final class ProduceApi {
      * A producer that hears MESSAGE_TOO_LARGE gives the records up, or sends them again in smaller
      * batches. So the limit must be the present one, and must not have let the batch in before.
      */
-    private void refuseUnlessStored(PartitionWrite write, Topic topic, PartitionId partition) {
+    private void refuseAsTooLarge(PartitionWrite write, Topic topic, PartitionId partition) {
       int bytes = requireNonNull(write.sent).size();
       long allowed = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
       String cause =
           bytes > allowed
               ? "The batch has %d bytes, and max.message.bytes is %d".formatted(bytes, allowed)
               : BatchLimit.refusal(bytes, Limits.BATCH_BYTES);
-      // A producer that gives the batch up will not fill the gap behind it.
-      if (!exchange.isCatalogConfirmed() || !leavesGaps(write.records())) {
-        exchange.client().refusedBatches().onRefused(partition, write.records());
-      }
       if (!exchange.isCatalogConfirmed()) {
+        exchange.client().refusedBatches().onRefused(partition, write.records());
         write.fail(Errors.NOT_LEADER_OR_FOLLOWER, cause + " as far as this node can tell");
       } else if (!write.records().hasProducerId()) {
         write.fail(Errors.MESSAGE_TOO_LARGE, cause);
       } else {
-        unfinished++;
-        Records.Builder header =
-            write.records().toBuilder().clearPayload().clearScheduled().clearPast();
-        broker.call(
-            partition,
-            Request.newBuilder().setFindRetry(header).build(),
-            reply -> {
-              if (reply.getStatus() == Status.REFUSED) {
-                write.fail(Errors.MESSAGE_TOO_LARGE, cause);
-                partDone();
-              } else {
-                written(write, partition, reply);
-              }
-            });
+        refuseUnlessStored(write, partition, Errors.MESSAGE_TOO_LARGE, cause);
       }
+    }
+
+    private void refuseUnlessStored(
+        PartitionWrite write, PartitionId partition, Errors error, @Nullable String cause) {
+      // A producer that gives the batch up will not fill the gap behind it.
+      if (!leavesGaps(write.records())) {
+        exchange.client().refusedBatches().onRefused(partition, write.records());
+      }
+      unfinished++;
+      Records.Builder header =
+          write.records().toBuilder().clearPayload().clearScheduled().clearPast();
+      broker.call(
+          partition,
+          Request.newBuilder().setFindRetry(header).build(),
+          reply -> {
+            if (reply.getStatus() == Status.REFUSED) {
+              write.fail(error, cause);
+              partDone();
+            } else if (write.overLimit == null) {
+              written(write, partition, reply);
+            } else {
+              boolean once = exchange.client().profile().has(Trait.NUMBERS_RECORDS_ONCE);
+              answer(write, partition, OldRetries.ofUnread(reply, once));
+            }
+          });
     }
 
     /** Only a deleted topic or a recovery gives a producer a reason to skip sequences. */

@@ -61,6 +61,9 @@ public enum ClientLibrary {
       PIPELINES_COMMITS,
       REUSES_COORDINATOR_CONNECTION,
       HANGS_IN_LOGIN),
+
+  /** It has one batch of a partition in flight, and refreshes as soon as it reads a close. */
+  AIOKAFKA(Redirection.REFUSE, "", SURVIVES_CLOSE),
   KAFKAJS(
       Redirection.NONE,
       "it rejoins its group, and a producer holds up retire until its own metadata refresh",
@@ -315,7 +318,7 @@ public enum ClientLibrary {
 
   /**
    * By how it produces, for a library that has shown nothing else. A batch without a producer id
-   * should have -1 for both its epoch and its sequence, and two libraries leave zeros there.
+   * should have -1 for both its epoch and its sequence, and three libraries leave zeros there.
    *
    * @param batch as it was sent, or empty
    * @param apiVersionsVersion of the connection's ApiVersions, or -1 if it sent none
@@ -325,7 +328,11 @@ public enum ClientLibrary {
     if (batch.remaining() >= SEQUENCE_POSITION + Integer.BYTES
         && batch.getLong(start + PRODUCER_ID_POSITION) == -1
         && batch.getInt(start + SEQUENCE_POSITION) == 0) {
-      return batch.getShort(start + PRODUCER_EPOCH_POSITION) == 0 ? KAFKAJS : SARAMA;
+      if (batch.getShort(start + PRODUCER_EPOCH_POSITION) == 0) {
+        return KAFKAJS;
+      }
+      // Sarama asks for versions only where it gives its name too.
+      return apiVersionsVersion == 0 ? AIOKAFKA : SARAMA;
     }
     if (version < FIRST_RECENT_PRODUCE) {
       return UNKNOWN;
