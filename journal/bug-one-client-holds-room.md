@@ -20,7 +20,8 @@ does. A wide Fetch waits for the Fetch before it.
 
 **Still open.** A client with many connections has as many turns, and joins keep their own room while they wait: twelve
 of 4 MB stop all requests over 16 KiB on 256 MiB, until their rebalances end. A smaller room for joins was considered
-and not built, as a large group must have all its joins in at once. One client can also fill a partition's producers or
+and not built, as a large group must have all its joins in at once. It would have to be half of the room at most, since a large request holds all
+others back until half is free, and on heaps over 4 GiB a group that is within the limits can need more. One client can also fill a partition's producers or
 offsets. A fair share there needs to know which connections, ids and groups are one client's, which is a quota.
 
 **Test.** `FairRoomIT`, of which `norDoLargeJoinsOnManyConnections` is expected to fail.

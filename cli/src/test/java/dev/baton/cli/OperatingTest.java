@@ -108,6 +108,16 @@ class OperatingTest {
   }
 
   @Test
+  void butOneAfterAnAbandonmentIsAboutItsMove() {
+    node.on(AdminRoute.MOVE_STATUS, move("running", true, 0, 0, 9));
+    node.on(AdminRoute.AUDIT, trail(action("start", "denied"), abandon("{\"acceptLoss\":true}")));
+    assertThat(run("move", "wait").exitCode()).isZero();
+
+    node.on(AdminRoute.AUDIT, trail(action("start", "denied"), abandon("{}")));
+    run("move", "wait").assertFailsWith("did not start: the reason");
+  }
+
+  @Test
   void backSaysWhatItWillCopyAndIsRepeatedUntilItIsTaken() {
     var plan =
         new MovePlan("new", "old", 9, 1_000, 3_000, 1, 1, List.of(), List.of(), false, null, null);
@@ -309,6 +319,10 @@ class OperatingTest {
 
   private static Answer trail(Audit.Action... actions) {
     return new Answer(200, new Audit.Trail(true, List.of(actions)));
+  }
+
+  private static Audit.Action abandon(String body) {
+    return new Audit.Action(0, "ann", "host", 1, "/v1/abandon", body, "done", "", 1, 0);
   }
 
   private static Audit.Action action(String verb, String outcome) {

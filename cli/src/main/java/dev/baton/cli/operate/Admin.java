@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Admin requests that take more than one try. A refusal ends any of them at once. */
 public record Admin(AdminClient client) {
@@ -23,6 +24,8 @@ public record Admin(AdminClient client) {
 
   private static final List<String> STARTS =
       List.of(AdminRoute.START_MOVE.path, AdminRoute.MOVE_BACK.path);
+
+  private static final Pattern ACCEPTS_LOSS = Pattern.compile("\"acceptLoss\"\\s*:\\s*true");
 
   /** A request that is safe to repeat. */
   public interface Request {
@@ -94,14 +97,26 @@ public record Admin(AdminClient client) {
     }
   }
 
-  /** The last thing asked of moves, if it was a start or a way back that did not take place. */
+  /**
+   * The last thing asked of moves, if it was a start or a way back that did not take place. An
+   * abandonment puts a move of its own in the place of any other.
+   */
   public Optional<Audit.Action> failedStart() throws AdminException {
     return client.audit().actions().reversed().stream()
-        .filter(action -> action.request().startsWith("/v1/move/"))
+        .filter(
+            action ->
+                action.request().startsWith("/v1/move/")
+                    || action.request().equals(AdminRoute.ABANDON.path))
+        .filter(action -> !isOnlyAList(action))
         .filter(action -> action.outcome().equals("done") || STARTS.contains(action.request()))
         .findFirst()
         .filter(
             action -> action.outcome().equals("denied") || action.outcome().equals("postponed"));
+  }
+
+  private static boolean isOnlyAList(Audit.Action action) {
+    return action.request().equals(AdminRoute.ABANDON.path)
+        && !ACCEPTS_LOSS.matcher(action.body()).find();
   }
 
   /** Returns once no partition has standbys, after a release. */

@@ -69,6 +69,16 @@ public final class TargetHeap {
         continue;
       }
       isEqual = false;
+      if (source.getLargestScheduled() > BatchLimit.of(heapBytes)) {
+        return closed(
+            "%s has a scheduled message of %d bytes or more, and the heap of node %d is too small for more than %d"
+                .formatted(
+                    source.getPartitionOfLargestScheduled(),
+                    source.getLargestScheduled(),
+                    node.getId(),
+                    BatchLimit.of(heapBytes)),
+            "wait until it and those before it are delivered");
+      }
       if (source.getLargestBatch() > BatchLimit.of(heapBytes)) {
         return closed(
             "%s takes batches of %d bytes, and the heap of node %d is too small for more than %d"

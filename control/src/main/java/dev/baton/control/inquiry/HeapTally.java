@@ -44,6 +44,12 @@ final class HeapTally {
     if (bytes > count.getLargestStateBytes()) {
       count.setLargestStateBytes(bytes).setPartitionOfLargestState(item.name());
     }
+    if (content instanceof DataContent data) {
+      long scheduled = data.schedule().leastOfLargestBytes();
+      if (scheduled > count.getLargestScheduled()) {
+        count.setLargestScheduled(scheduled).setPartitionOfLargestScheduled(item.name());
+      }
+    }
     long batchBytes =
         Math.min(
             TopicSetting.MAX_MESSAGE_BYTES.of(item.topic()), BatchLimit.of(count.getHeapBytes()));

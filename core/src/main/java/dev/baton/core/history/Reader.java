@@ -158,14 +158,11 @@ public final class Reader {
         });
   }
 
-  /** Reads one of the replica's histories here, or else from a node that has it. */
+  /**
+   * Reads one of the replica's histories here, or else from a node that has it. It gives no batch
+   * that fails its checksum: most consumers check none.
+   */
   public void fetch(
-      Replica replica, PartitionId key, long from, int maxBytes, Consumer<List<Batch>> done) {
-    fetch(replica, key, from, maxBytes, ReadMemory.unlimited(), done);
-  }
-
-  /** It gives no batch that fails its checksum: most consumers check none. */
-  void fetch(
       Replica replica,
       PartitionId key,
       long from,

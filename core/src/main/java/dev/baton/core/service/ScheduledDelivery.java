@@ -4,6 +4,7 @@ import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
@@ -209,17 +210,24 @@ final class ScheduledDelivery {
     }
   }
 
-  /** The reading of one delivery's payloads. Neighbours in a lane share a read. */
+  /**
+   * The reading of one delivery's payloads. Neighbours in a lane share a read. Each read gets a
+   * part of the round's bytes. A message that is larger than all of them gets a round of its own
+   * size.
+   */
   private final class Round {
     private static final int READS_AT_ONCE = 16;
     private static final int BYTES_PER_NEIGHBOUR = 2 << 10;
+    private static final int SLACK_PER_MESSAGE = 256;
 
     private final List<Schedule.Ticket> due;
     private final Deque<List<Schedule.Ticket>> unread = new ArrayDeque<>();
     private final Map<Schedule.Ticket, Batch> payloads = new HashMap<>();
     private final long maxBytes;
     private long bytes;
+    private long reservedBytes;
     private long largestRead;
+    private boolean isFull;
     private int reading;
 
     Round(List<Schedule.Ticket> due, long maxBytes) {
@@ -238,35 +246,57 @@ final class ScheduledDelivery {
     void start() {
       while (!unread.isEmpty() && mayRead()) {
         List<Schedule.Ticket> run = unread.removeFirst();
+        long neighbourBytes = Math.min((run.size() - 1L) * BYTES_PER_NEIGHBOUR, freeBytes());
+        long allowed =
+            payloads.isEmpty()
+                ? freeBytes()
+                : Math.min(2 * largestRead + neighbourBytes, freeBytes());
+        var memory = new ReadMemory(allowed + (long) run.size() * SLACK_PER_MESSAGE);
         reading++;
+        reservedBytes += allowed;
         reader.fetch(
             replica,
             replica.id().lane(run.getFirst().lane()),
             run.getFirst().offset(),
-            (int) Math.min((run.size() - 1L) * BYTES_PER_NEIGHBOUR, maxBytes - bytes),
-            batches -> host.scheduler().soon(() -> onRead(run, batches)));
+            (int) neighbourBytes,
+            memory,
+            batches -> host.scheduler().soon(() -> onRead(run, allowed, memory, batches)));
       }
       if (reading == 0) {
         deliver();
       }
     }
 
+    private long freeBytes() {
+      return maxBytes - bytes - reservedBytes;
+    }
+
     /** The reads so far show how many more at once are likely to fit. */
     private boolean mayRead() {
-      return bytes + reading * largestRead < maxBytes
+      return !isFull
+          && freeBytes() > (reading == 0 ? 0 : largestRead)
           && reading < Math.min(READS_AT_ONCE, payloads.size() + 1);
     }
 
-    private void onRead(List<Schedule.Ticket> run, List<Batch> batches) {
+    private void onRead(
+        List<Schedule.Ticket> run, long allowed, ReadMemory memory, List<Batch> batches) {
       reading--;
+      reservedBytes -= allowed;
+      long refused = batches.isEmpty() ? memory.refusedCost() : 0;
+      if (refused > 0 && payloads.isEmpty()) {
+        budget.giveBack(maxBytes);
+        budget.whenRoomFor(refused, () -> startRound(refused), () -> {});
+        return;
+      }
       int found = Math.min(run.size(), batches.size());
       long before = bytes;
       for (int i = 0; i < found; i++) {
         payloads.put(run.get(i), batches.get(i));
         bytes += batches.get(i).getPayload().size();
       }
-      largestRead = Math.max(largestRead, bytes - before);
-      if (found > 0 && found < run.size()) {
+      largestRead = Math.max(largestRead, Math.max(bytes - before, refused));
+      isFull |= refused > 0 && refused > maxBytes - bytes;
+      if ((found > 0 || refused > 0) && found < run.size()) {
         unread.addFirst(run.subList(found, run.size()));
       }
       start();

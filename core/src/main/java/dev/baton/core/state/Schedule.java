@@ -72,6 +72,22 @@ public final class Schedule {
     return histories().mapToLong(History::bytes).sum();
   }
 
+  /**
+   * A size that some stored message has at least. All but the last of a chunk fit in {@link
+   * #CHUNK_BYTES}, so the largest is over this by less than that.
+   */
+  public long leastOfLargestBytes() {
+    return histories()
+        .flatMap(history -> history.chunks().stream())
+        .mapToLong(
+            chunk ->
+                Math.max(
+                    chunk.getBytes() - CHUNK_BYTES,
+                    chunk.getBytes() / Math.max(1, chunk.getEndOffset() - chunk.getFirstOffset())))
+        .max()
+        .orElse(0);
+  }
+
   /** The latest time that any of the lanes' batches was given, or zero. */
   public long lastAppendMs() {
     return histories()

@@ -34,6 +34,7 @@ final class Recordable {
           "reason",
           "restarting",
           "run",
+          "step",
           "stepTimeoutMs",
           "superUser",
           "to",

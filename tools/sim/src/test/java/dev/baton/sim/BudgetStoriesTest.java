@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
@@ -62,6 +63,49 @@ class BudgetStoriesTest extends Stories {
 
     assertThat(uncommitted.peakBytes).isBetween(2L * MIB, 3 * 4L * MIB);
     assertThat(scenario.readAll(partition)).hasSize(5);
+  }
+
+  @Test
+  void largeMessagesThatFallDueBehindSmallOnesAreNotAllReadAtOnce() {
+    start(Layout.roomy(3, 0), 1);
+    long dueMs = realm.wallClockMs() + 30_000;
+    for (int i = 0; i < 40; i++) {
+      scenario.clients().padBatches(i < 24 ? 1 : 600_000);
+      long delayMs = dueMs - realm.wallClockMs();
+      scenario.schedule(partition, List.of(delayMs, delayMs + 1_000));
+    }
+    var rounds = new ArrayList<>(List.of(0L));
+    realm.addWitness(
+        new Witness() {
+          @Override
+          public void read(Member by, PartitionId key, List<Batch> batches) {
+            if (!key.equals(key.owner())) {
+              long bytes = batches.stream().mapToLong(it -> it.getPayload().size()).sum();
+              rounds.add(rounds.removeLast() + bytes);
+            }
+          }
+
+          @Override
+          public void firing(Member leader, PartitionId partition, long wallClockMs, long trueMs) {
+            rounds.add(0L);
+          }
+        });
+
+    scenario.runFor(dueMs + 5_000 - realm.wallClockMs());
+
+    assertThat(Collections.max(rounds)).isBetween(2L * MIB, 5L * MIB);
+    assertThat(scenario.readAll(partition)).hasSize(80);
+  }
+
+  @Test
+  void aMessageThatIsLargerThanARoundIsDelivered() {
+    start(Layout.roomy(3, 0), 1);
+    scenario.clients().padBatches(5 * MIB);
+    scenario.schedule(partition, List.of(2_000L));
+
+    scenario.runFor(3_000);
+
+    assertThat(scenario.readAll(partition)).hasSize(1);
   }
 
   @Test

@@ -91,6 +91,19 @@ class SmallTargetStoriesTest extends OperatorStories {
     assertThat(isOn(OLD)).isTrue();
   }
 
+  @Test
+  void aMoveIsRefusedIfAStoredScheduledMessageIsTooLargeForTheTarget() {
+    start(Layout.roomy(3, 3), 1);
+    shrinkTarget(64 * MIB);
+    scenario.clients().padBatches(3 * MIB);
+    scenario.schedule(partition, List.of(10_000L));
+
+    assertThat(start(moveOf()).getReason()).contains("orders-0 has a scheduled message of");
+
+    scenario.runFor(11_000);
+    assertThat(start(moveOf())).matches(Replies::isOk);
+  }
+
   private void withholdCounts(Machine machine) {
     wires.alter(
         (from, _, message) -> from == machine.id() && message.getFinding().hasCount(),

@@ -94,7 +94,15 @@ final class TappedStore implements RecordStore {
   @Override
   public void read(
       PartitionId key, long offset, int maxBytes, ReadMemory memory, Consumer<List<Batch>> done) {
-    store.read(key, offset, maxBytes, memory, done);
+    store.read(
+        key,
+        offset,
+        maxBytes,
+        memory,
+        batches -> {
+          realm.witnesses().forEach(witness -> witness.read(member, key, batches));
+          done.accept(batches);
+        });
   }
 
   @Override

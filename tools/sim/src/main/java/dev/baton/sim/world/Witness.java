@@ -23,6 +23,8 @@ public interface Witness {
   /** The core has given its store a batch of a partition or a lane, which it may have had. */
   default void stored(Member by, PartitionId key, Batch batch, boolean isNew) {}
 
+  default void read(Member by, PartitionId key, List<Batch> batches) {}
+
   default void removed(Member by, PartitionId key, long fromOffset, long toOffset) {}
 
   /** A store begins to flush these keys. What this returns is run once it has done so. */
