@@ -1,6 +1,6 @@
-# kafkajs drops a seek back just after it has had to rejoin
+# kafkajs dropped a seek back just after it had had to rejoin
 
-**Open.** **Found by** a model tester, who had [the fix for rejoins](bug-move-skips-uncommitted-partitions.md) to break.
+**Found by** a model tester, who had [the fix for rejoins](bug-move-skips-uncommitted-partitions.md) to break.
 
 **How it showed.** A drain made a member rejoin, and a second later it sought to offset 0. It read on from 89, and its application
 was told nothing. With the last release it stopped for good instead.
@@ -8,7 +8,22 @@ was told nothing. With the last release it stopped for good instead.
 **Cause.** kafkajs commits a seek, and [the guard](late-commits.md) refuses a lower offset for 10 s after a change. Its code makes
 kafkajs rejoin and read its commit again, and by then it has forgotten the seek.
 
-**Why it is open.** The seek's commit is byte for byte a repeat of an old one, and kafkajs sends those too. A retriable code would let
-both through once the guard ends, and so rewind offsets. That was reasoned, and not run.
+**Fix, in part.** A seek has the same bytes as the two things that the guard is for, so the port rules those out instead (`Seeks`).
 
-**Test.** `LateRequestTest.aMemberSeeksBackJustAfterAChangeOfCoordinator` is expected to fail, for the same refusal.
+- A position that kafkajs mixes up as it rejoins is not below the commit that it was told then.
+- It repeats only commits that have failed. As it rejoins, its last coordinator's node is asked whether it has had the member for 15 s with no failed commit.
+
+A lower commit that is neither is stored. If that node cannot vouch for the member, as after a fault, the commit gets the last release's code, at which kafkajs stops and says so.
+
+**What was rejected.**
+
+- A retriable code. By its source, kafkajs forgets a seek at any error, and repeats only the commits that must not pass.
+- Answering with success, and storing the commit only if an OffsetFetch follows, as one does after a seek. That loses an application's own lower commit.
+- Vouching as the member is sent away. It commits by the old connection until it has rejoined, and a refused fetch can make it change coordinator first.
+
+**What remains.** A seek to a record that it has read since the rejoin is still dropped for 10 s, as it may be a mixed-up position. Storing those lets an offset fall in a planned step,
+and the other code stops members that made no seek. `SeekAfterRejoinTest.aSeekToWhatItHasReadSinceItsRejoinPassesToo` is expected to fail.
+
+**Cost.** A call between nodes at a rejoin, a lock at each heartbeat of these libraries, and an optional field.
+
+**Test.** `SeekAfterRejoinTest`.

@@ -9,9 +9,10 @@ rebalance's timeout came, the other members were removed, and the operation thre
 
 **Fix.** They are cancelled when the classic group's record is deleted.
 
-**Left as in Kafka.** The same sequences reach three other errors in the log:
+A join with an instance id, under an id that was given to a member with none, also threw, before anything had changed. It gets the same answer, with no error in the log.
 
-- A join with an instance id, under an id that was given to a member with none, throws before anything has changed.
+**Left as in Kafka.** The same sequences reach two other errors in the log:
+
 - A rebalance whose timeout leaves only static members that have not joined says so, and goes on waiting.
 - The uniform assignor once failed for a converted group whose classic leader had dealt out partitions that do not exist.
 

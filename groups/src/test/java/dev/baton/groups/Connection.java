@@ -149,6 +149,7 @@ final class Connection {
             room,
             newBrokers,
             mayBeForced,
+            /* seeks= */ false,
             rejoinsToFollow ? it -> standing = it : null),
         new RequestHeader(call.key(), call.version(), "app", 0),
         parsed,

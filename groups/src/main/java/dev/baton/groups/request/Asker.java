@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     as the port has a better way to shed it
  * @param newBrokers the nodes that its Metadata left out a moment ago
  * @param mayBeForced whether a change of leader or coordinator may have made the client rejoin
+ * @param seeks whether the request is a commit that is known to be a seek back
  * @param standing null unless its library may have to do so. It is called before the answer
  */
 public record Asker(
@@ -21,8 +22,9 @@ public record Asker(
     AnswerRoom room,
     Set<Integer> newBrokers,
     boolean mayBeForced,
+    boolean seeks,
     @Nullable Consumer<Standing> standing) {
   public Asker(Sender sender, long sparedMs, AnswerRoom room) {
-    this(sender, sparedMs, room, Set.of(), false, null);
+    this(sender, sparedMs, room, Set.of(), false, false, null);
   }
 }

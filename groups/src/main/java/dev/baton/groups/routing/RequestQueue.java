@@ -127,6 +127,9 @@ public final class RequestQueue implements PendingRequest.Caller {
     if (asker.mayBeForced()) {
       call = call.from(call.origin().toBuilder().setMayBeForced(true).build());
     }
+    if (asker.seeks()) {
+      call = call.from(call.origin().toBuilder().setKeepsOrder(true).build());
+    }
     if (asker.standing() != null && !call.isRoutine()) {
       call = call.from(call.origin().toBuilder().setRejoinsToFollow(true).build());
     }
@@ -366,6 +369,7 @@ public final class RequestQueue implements PendingRequest.Caller {
     var commits = new MergedCommits(commit, first.done());
     while (!waiting.isEmpty()
         && waiting.element().call().version() == first.call().version()
+        && waiting.element().asker().seeks() == first.asker().seeks()
         && waiting.element().call().request() instanceof OffsetCommitRequestData next
         && commits.accepts(next)) {
       commits.add(next, waiting.remove().done());

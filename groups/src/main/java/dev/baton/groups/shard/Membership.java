@@ -31,6 +31,7 @@ import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 
 /** Joining, staying in and leaving a group, by the classic protocol and by KIP-848. */
 public final class Membership {
@@ -93,6 +94,14 @@ public final class Membership {
         // A dead process's join would fence the one that has taken its place.
         sequencer.requireSentInThisTerm(pending);
       }
+    }
+    if (request.groupInstanceId() != null
+        && kafka.group(request.groupId()) instanceof ClassicGroup group
+        && group.isPendingMember(request.memberId())
+        && group.supportsProtocols(request.protocolType(), request.protocols())) {
+      // That id was given to a member with no instance id. Kafka answers so too, by a crash of the
+      // operation, which would be logged as this node's fault.
+      throw Errors.UNKNOWN_SERVER_ERROR.exception();
     }
     kafka.budget().requireForChange(ShardBudget.bytesOf(request.protocols()));
     if (kafka.asksMembersFirst(request)) {

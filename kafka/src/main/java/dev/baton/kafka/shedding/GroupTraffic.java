@@ -96,7 +96,7 @@ public final class GroupTraffic {
     long sparedMs = followsByCommits(profile) ? commitAwaitedMs(nowMs) : sparedMs(profile, nowMs);
     AnswerRoom room = AnswerRooms.small();
     var standing = Standing.newBuilder();
-    var asker = askerOf(exchange, sparedMs, room, standing);
+    var asker = askerOf(exchange, request, sparedMs, room, standing);
     GroupClient sender = client.groupClient();
     RequestHeader header = exchange.header().toKafka();
     exchange.<Answer>ask(
@@ -160,7 +160,7 @@ public final class GroupTraffic {
       return;
     }
     var standing = Standing.newBuilder();
-    var asker = askerOf(exchange, 0, room, standing);
+    var asker = askerOf(exchange, request, 0, room, standing);
     GroupClient sender = client.groupClient().apart();
     RequestHeader header = exchange.header().toKafka();
     exchange.<ApiMessage>ask(
@@ -185,6 +185,9 @@ public final class GroupTraffic {
 
   private void tell(
       Exchange exchange, ApiMessage request, ApiMessage response, StandingOrBuilder standing) {
+    if (exchange.client().profile().has(Trait.REJOINS_TO_FOLLOW)) {
+      rejoins.seeks().answered(exchange.client(), request, response);
+    }
     if (response instanceof OffsetFetchResponseData commits) {
       ClientLibrary library = exchange.client().profile().library();
       rejoins.beforeTelling(
@@ -215,16 +218,32 @@ public final class GroupTraffic {
   }
 
   private Asker askerOf(
-      Exchange exchange, long sparedMs, AnswerRoom room, Standing.Builder standing) {
+      Exchange exchange,
+      ApiMessage request,
+      long sparedMs,
+      AnswerRoom room,
+      Standing.Builder standing) {
     Set<Integer> newBrokers =
         exchange.header().apiKey() == ApiKeys.LIST_GROUPS
             ? broker.newBrokers(CoordinatorLocator.KEEP_LISTING_MS)
             : Set.of();
     ClientProfile profile = exchange.client().profile();
-    boolean forced = profile.hasRejoined() && rejoins.mayBeForced(profile);
     boolean mayRejoin = profile.has(Trait.REJOINS_TO_FOLLOW);
+    Seeks.Kind kind =
+        mayRejoin && request instanceof OffsetCommitRequestData commit
+            ? rejoins.seeks().kindOf(exchange.client(), commit)
+            : Seeks.Kind.ANY;
+    // One more rejoin would mend a mixed-up position, but drop a seek without a word.
+    boolean forced =
+        profile.hasRejoined() && rejoins.mayBeForced(profile) && kind == Seeks.Kind.ANY;
     return new Asker(
-        exchange, sparedMs, room, newBrokers, forced, mayRejoin ? standing::mergeFrom : null);
+        exchange,
+        sparedMs,
+        room,
+        newBrokers,
+        forced,
+        kind == Seeks.Kind.SEEK,
+        mayRejoin ? standing::mergeFrom : null);
   }
 
   private static boolean followsByCommits(ClientProfile profile) {
@@ -266,8 +285,7 @@ public final class GroupTraffic {
         .forEach(partition -> partition.setErrorCode(code));
   }
 
-  private static Stream<OffsetCommitResponsePartition> resultsOf(
-      OffsetCommitResponseData response) {
+  static Stream<OffsetCommitResponsePartition> resultsOf(OffsetCommitResponseData response) {
     return response.topics().stream().flatMap(topic -> topic.partitions().stream());
   }
 

@@ -1,14 +1,13 @@
 package dev.baton.kafka.shedding;
 
+import static dev.baton.kafka.shedding.NodeQuestions.about;
 import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
 
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Status;
 import dev.baton.groups.proto.Standing;
 import dev.baton.groups.proto.StandingOrBuilder;
 import dev.baton.kafka.mirror.Mirror;
@@ -66,12 +65,20 @@ public final class Rejoins {
   private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final Places places;
+  private final NodeQuestions nodes;
+  private final Seeks seeks;
 
   public Rejoins(Mirror broker, MetadataCache metadataCache, Leaders leaders, Places places) {
     this.broker = broker;
     this.metadataCache = metadataCache;
     this.leaders = leaders;
     this.places = places;
+    nodes = new NodeQuestions(broker, places);
+    seeks = new Seeks(broker, metadataCache, leaders, places);
+  }
+
+  Seeks seeks() {
+    return seeks;
   }
 
   /** Whether a change may be what makes this client join its group. */
@@ -116,9 +123,12 @@ public final class Rejoins {
                 if (commit < 0 && owes) {
                   tellLeaders(partition, hasRejoined(name, starts.get(partition)), gather);
                 } else if (commit >= 0 && checksCommit) {
-                  tellLeaders(partition, question(name).setToldCommit(commit), gather);
+                  tellLeaders(partition, about(name).setToldCommit(commit), gather);
                 }
               });
+    }
+    if (profile.hasRejoined() && mayBeForced(profile) && !goesByConnection(client)) {
+      seeks.beforeTelling(client, offsetsIn(commits), gather);
     }
     gather.then(step);
   }
@@ -127,15 +137,15 @@ public final class Rejoins {
    * Runs the step that makes a member rejoin once its fetches get no more records. It would drop
    * those, or fail to commit them.
    */
-  public void beforeSendingAway(Client client, PartitionId about, Runnable step) {
+  public void beforeSendingAway(Client client, PartitionId partition, Runnable step) {
     if (!mayBeForced(client.profile())) {
       step.run();
       return;
     }
     var gather = new Gather();
-    var news = question(Places.nameOf(client)).setWillRejoin(true);
+    var news = about(Places.nameOf(client)).setWillRejoin(true);
     for (int node : metadataCache.serving().keySet()) {
-      tell(node, about, news, gather);
+      nodes.tell(node, partition, news, gather);
     }
     gather.then(() -> broker.scheduler().after(HANDLING_MS, step));
   }
@@ -176,8 +186,8 @@ public final class Rejoins {
         && !client.profile().mayBeKafkaGo()) {
       for (int node : formerLeaders(partition)) {
         if (node != broker.self().getId()) {
-          var news = question(Places.nameOf(client)).setWentOnFrom(offset);
-          tell(node, partition, news, new Gather());
+          var news = about(Places.nameOf(client)).setWentOnFrom(offset);
+          nodes.tell(node, partition, news, new Gather());
         }
       }
     }
@@ -210,47 +220,16 @@ public final class Rejoins {
   }
 
   private void tellLeaders(PartitionId partition, Request.Barrier.Builder news, Gather gather) {
-    leadersOf(partition).forEach(node -> tell(node, partition, news, gather));
+    leadersOf(partition).forEach(node -> nodes.tell(node, partition, news, gather));
   }
 
   private Set<Integer> leadersOf(PartitionId partition) {
-    var nodes = new HashSet<>(formerLeaders(partition));
+    var all = new HashSet<>(formerLeaders(partition));
     Route route = broker.route(partition);
     if (route != null) {
-      nodes.add(route.getLeader());
+      all.add(route.getLeader());
     }
-    return nodes;
-  }
-
-  private void tell(int node, PartitionId partition, Request.Barrier.Builder news, Gather gather) {
-    ask(node, partition, news, gather, _ -> {}, () -> {});
-  }
-
-  private void ask(
-      int node,
-      PartitionId partition,
-      Request.Barrier.Builder question,
-      Gather gather,
-      LongConsumer found,
-      Runnable answered) {
-    Request.Barrier barrier = question.setBehindWritesAt(node).build();
-    if (node == broker.self().getId()) {
-      places.answer(barrier, partition).ifPresent(found);
-      answered.run();
-      return;
-    }
-    broker.call(
-        partition,
-        Request.newBuilder().setBarrier(barrier).build(),
-        gather.part(
-            reply -> {
-              if (Replies.isOk(reply)) {
-                found.accept(reply.getOffset());
-              }
-              if (Replies.isOk(reply) || reply.getStatus() == Status.NOT_FOUND) {
-                answered.run();
-              }
-            }));
+    return all;
   }
 
   /** Negative where there is no commit. */
@@ -286,12 +265,8 @@ public final class Rejoins {
     return timeMs > broker.scheduler().nowMs() - spanMs;
   }
 
-  private static Request.Barrier.Builder question(String name) {
-    return Request.Barrier.newBuilder().setPlaceOf(name);
-  }
-
   private static Request.Barrier.Builder hasRejoined(String name, Standing.@Nullable Start start) {
-    var news = question(name).setHasRejoined(true);
+    var news = about(name).setHasRejoined(true);
     return start == null
         ? news
         : news.setStartedAt(start.getOffset()).setGroupCommits(start.getGroupCommits());
@@ -354,10 +329,10 @@ public final class Rejoins {
 
     void askForPlaces() {
       var gather = new Gather();
-      var question = question(name).setIsolationLevel(level);
+      var question = about(name).setIsolationLevel(level);
       places.owed(name, level, partition, Rejoins::mayComeBack).ifPresent(waitedAt);
       for (int node : others) {
-        ask(node, partition, question, gather, waitedAt, () -> answered.add(node));
+        nodes.ask(node, partition, question, gather, waitedAt, () -> answered.add(node));
       }
       gather.then(this::askForStarts);
     }
@@ -374,11 +349,11 @@ public final class Rejoins {
       }
       // A leader that has failed took its places with it. That must not replay a whole generation.
       var question =
-          question(name).setStartIfReadTo(answered.equals(others) ? readTo : Long.MAX_VALUE);
+          about(name).setStartIfReadTo(answered.equals(others) ? readTo : Long.MAX_VALUE);
       var gather = new Gather();
       if (getsStart) {
         answered.add(broker.self().getId());
-        answered.forEach(node -> ask(node, partition, question, gather, offsets, () -> {}));
+        answered.forEach(node -> nodes.ask(node, partition, question, gather, offsets, () -> {}));
       }
       gather.then(this::answer);
     }

@@ -38,6 +38,7 @@ public final class ClientProfile {
   private static final Pattern SARAMA_46_TO_49 = Pattern.compile("v1\\.4[6-9]\\.");
 
   private final CommitRhythm commits = new CommitRhythm();
+  private final CommitOutcomes outcomes = new CommitOutcomes();
   private ClientLibrary library = ClientLibrary.UNKNOWN;
   private String software = "";
   private String softwareVersion = "";
@@ -364,6 +365,10 @@ public final class ClientProfile {
 
   public long longestGroupReadGapMs() {
     return longestGroupReadGapMs;
+  }
+
+  public CommitOutcomes outcomes() {
+    return outcomes;
   }
 
   public CommitRhythm commits() {
