@@ -14,6 +14,9 @@ and starts the guard for that connection. No offset fell in the same run.
 **What failed.** Guarding the offset against all connections refused the reset of a second admin client.
 
 **What remains.** A repeat that comes first can be lower than a commit that the old coordinator had stored. The consumer's next commit mends that.
+No fix is possible that keeps resets. Before 2.1, librdkafka's consumer and admin client send the same bytes, each as a new connection's first commit: no member, no epoch, and a
+lower offset. An application that seeks back and commits sends them too. Refusing it would fail those, and librdkafka does not repeat a reset. Kafka stores it as well.
+`LateRequestTest.norDoesOneThatComesFirst` is expected to fail.
 
 **Cost.** An admin client other than Java's that resets one offset twice within 10 s, the second time lower, gets `INVALID_COMMIT_OFFSET_SIZE` if a
 change of coordinator or a failed commit came just before.

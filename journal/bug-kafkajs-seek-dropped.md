@@ -15,6 +15,9 @@ kafkajs rejoin and read its commit again, and by then it has forgotten the seek.
 
 A lower commit that is neither is stored. If that node cannot vouch for the member, as after a fault, the commit gets the last release's code, at which kafkajs stops and says so.
 
+On real processes the seek still failed at first. kafkajs had rejoined by a connection that was older than its last commit, so the fence refused its first commit there as late.
+A member syncs only once it has read its join's answer, so a sync now dates what follows it.
+
 **What was rejected.**
 
 - A retriable code. By its source, kafkajs forgets a seek at any error, and repeats only the commits that must not pass.
@@ -26,4 +29,4 @@ and the other code stops members that made no seek. `SeekAfterRejoinTest.aSeekTo
 
 **Cost.** A call between nodes at a rejoin, a lock at each heartbeat of these libraries, and an optional field.
 
-**Test.** `SeekAfterRejoinTest`.
+**Tests.** `SeekAfterRejoinTest` and `OldConnectionTest`.

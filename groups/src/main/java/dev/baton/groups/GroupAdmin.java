@@ -176,7 +176,7 @@ final class GroupAdmin {
   }
 
   private void deleteFenced(PendingRequest pending, DeleteGroupsRequestData request) {
-    if (pending.origin().getCanConfirm()
+    if (committers.canConfirm(pending)
         && request.groupsNames().stream()
             .anyMatch(group -> committers.mayBeLateFor(pending, group))) {
       committers.doubt(pending);

@@ -383,6 +383,20 @@ final class LateRequestTest extends RealmFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "It is byte for byte the reset of the next test",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatComesFirst() {
+    Connection.ofLibrdkafka(realm.one).commit(Member.NONE, 500);
+    shard.elect(realm.two);
+    var next = Connection.ofLibrdkafka(realm.two);
+
+    next.commit(Member.NONE, 100);
+
+    assertThat(next.committed()).isEqualTo(500);
+  }
+
+  @Test
   void itsResetAppliesAtOnceAndAnotherAfterTheGuard() {
     Connection.ofLibrdkafka(realm.one).commit(Member.NONE, 500);
     shard.elect(realm.two);

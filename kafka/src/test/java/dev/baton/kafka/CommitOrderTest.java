@@ -1,11 +1,16 @@
 package dev.baton.kafka;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.groups.proto.GroupCall;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,5 +34,29 @@ class CommitOrderTest extends OnFakeRealm {
 
     var call = GroupCall.parseFrom(realm.get(() -> realm.old.lastRequest).getGroup());
     assertThat(call.getOrigin().getKeepsOrder()).isEqualTo(keepsOrder);
+  }
+
+  @Test
+  void aConnectionThatWaitedToBeAcceptedIsAsOldAsItsHandshake() throws IOException {
+    realm.answerGroupsWith(new OffsetCommitResponseData(), 5);
+    var waiting = new CompletableFuture<RawClient>();
+    var connectedByMs = new AtomicLong();
+    realm.runWhileClientLoopsStall(
+        () -> {
+          try {
+            waiting.complete(new RawClient(realm.old, "app"));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          connectedByMs.set(realm.old.scheduler().nowMs());
+          new CompletableFuture<Void>().completeOnTimeout(null, 2_000, MILLISECONDS).join();
+        });
+
+    try (var late = waiting.join()) {
+      late.call(new OffsetCommitRequestData(), 5, OffsetCommitResponseData.class);
+    }
+
+    var call = GroupCall.parseFrom(realm.get(() -> realm.old.lastRequest).getGroup());
+    assertThat(call.getOrigin().getOpenedAtMs()).isLessThan(connectedByMs.get() + 1_000);
   }
 }

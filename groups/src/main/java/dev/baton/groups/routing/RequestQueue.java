@@ -25,9 +25,11 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -82,6 +84,11 @@ public final class RequestQueue implements PendingRequest.Caller {
   private @Nullable Refusal refusal;
   private long giveUpMs;
 
+  /** Joins that have been answered with no sync after them yet, and when the oldest was. */
+  private int unsyncedJoins;
+
+  private long joinedAtMs;
+
   RequestQueue(
       Broker broker,
       CoordinatorLocator locator,
@@ -119,6 +126,9 @@ public final class RequestQueue implements PendingRequest.Caller {
     if (refusal != null && refusal.key() == header.apiKey() && asker.sender().isWaiting()) {
       takeForRetry(refusal);
     }
+    if (request instanceof SyncGroupRequestData && unsyncedJoins > 0) {
+      takeForSync();
+    }
     var call = new ClientCall(origin, header.apiVersion(), request, broker.scheduler().nowMs());
     if (ClientCall.mayHaveLargeAnswer(request)) {
       call =
@@ -153,6 +163,12 @@ public final class RequestQueue implements PendingRequest.Caller {
     FencedCommits fenced = FencedCommits.of(call.request(), response);
     if (refusedAsLate != null) {
       awaitSignOfLife(call, refusedAsLate);
+    }
+    if (call.origin().getRejoinsToFollow()
+        && response instanceof JoinGroupResponseData joined
+        && joined.errorCode() == Errors.NONE.code()
+        && unsyncedJoins++ == 0) {
+      joinedAtMs = broker.scheduler().nowMs();
     }
     if (fenced == null) {
       finish(shedsByCommit(call) ? call.failure(Errors.NOT_COORDINATOR) : response);
@@ -335,6 +351,20 @@ public final class RequestQueue implements PendingRequest.Caller {
     }
     origin = next.build();
     refusal = null;
+  }
+
+  /**
+   * A member syncs only once it has read its join's answer, so all that follows was sent after
+   * that. kafkajs rejoins by a connection that is older than its last commit.
+   */
+  private void takeForSync() {
+    unsyncedJoins--;
+    Token after = locator.tokenAt(shard, joinedAtMs);
+    origin =
+        origin.toBuilder()
+            .setAfterEpoch(after.getShardEpoch())
+            .setAfterCounter(after.getCounter())
+            .build();
   }
 
   private void repeat(Job job) {

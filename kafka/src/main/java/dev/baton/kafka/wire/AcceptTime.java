@@ -8,7 +8,11 @@ import java.util.function.LongSupplier;
  * in their true order, which is lost once they are spread over the client loops.
  */
 final class AcceptTime {
+  /** The kernel's clock is coarse, and a stamp that is too early gets a commit refused. */
+  private static final long LEAST_WAIT_MS = 50;
+
   private final LongSupplier nowMs;
+  private long lastMs = Long.MIN_VALUE;
   private long accepted;
 
   /** The clock is the node's monotonic one. */
@@ -16,7 +20,10 @@ final class AcceptTime {
     this.nowMs = nowMs;
   }
 
-  Moment next() {
-    return new Moment(nowMs.getAsLong(), ++accepted);
+  /** A socket that has waited at the port may have had a request all that time. */
+  Moment next(long waitedMs) {
+    long ms = nowMs.getAsLong() - (waitedMs < LEAST_WAIT_MS ? 0 : waitedMs);
+    lastMs = Math.max(lastMs, ms);
+    return new Moment(lastMs, ++accepted);
   }
 }

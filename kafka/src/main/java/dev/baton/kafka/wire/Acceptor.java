@@ -77,8 +77,10 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       channel.fd().close();
       return;
     }
-    Moment accepted = acceptTime.next();
-    var arrivals = new Arrivals(stalls);
+    // Nothing has been sent yet, so this counts from the handshake.
+    long waitedMs = channel.tcpInfo().lastDataSent();
+    Moment accepted = acceptTime.next(waitedMs);
+    var arrivals = new Arrivals(stalls, waitedMs);
     int fd = channel.fd().intValue();
     turn = (turn + 1) % loops.size();
     ClientLoop loop = loops.get(turn);

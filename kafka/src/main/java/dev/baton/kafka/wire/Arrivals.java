@@ -10,10 +10,10 @@ final class Arrivals {
   private boolean kernelHasMore;
 
   /** Make it as the port accepts the socket, which may have waited there with a request. */
-  Arrivals(Stalls stalls) {
+  Arrivals(Stalls stalls, long waitedMs) {
     this.stalls = stalls;
-    this.afterMs = stalls.polledAtMs();
     this.acceptedAtMs = stalls.nowMs();
+    this.afterMs = Math.min(stalls.polledAtMs(), acceptedAtMs - waitedMs);
   }
 
   /** Bytes that join others, here or in the kernel, count as being as old as those. */

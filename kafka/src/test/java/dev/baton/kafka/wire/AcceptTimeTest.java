@@ -10,8 +10,8 @@ final class AcceptTimeTest {
   void socketsOfOneMillisecondKeepTheOrderInWhichThePortAcceptedThem() {
     var port = new AcceptTime(() -> 7);
 
-    Moment first = port.next();
-    Moment later = port.next();
+    Moment first = port.next(0);
+    Moment later = port.next(0);
 
     assertThat(later.ms()).isEqualTo(7);
     assertThat(first.isBefore(later)).isTrue();
