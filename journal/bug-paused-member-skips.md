@@ -11,6 +11,8 @@ later each node was drained. Every group skipped all the records of its paused p
 once in a generation (`StartingPoints`). No position of that generation lies below those offsets, whatever leads or restarts later. A member that rejoins is given them for
 the end (`OwedStarts`). A place still counts where the group has never committed on the topic, unless it is kafka-go's, which drops what it has read ahead.
 
+In the same run no group then skipped a record, or got one twice. A first version had missed kafka-go with a client id of its own, which asks for the end before it shows what it is.
+
 **What was rejected.**
 
 - *The starts alone, with no places.* That never skips, and is one rule. But a group that never commits would read its whole generation again at every change of leader,

@@ -22,7 +22,11 @@ Groups that start from the earliest offset had read 50 records of each partition
 
 kafkajs is a race on both: in ten more runs it skipped 4 times on Baton, and 7 times on Kafka.
 
-**What remains.** Libraries that send or validate no epoch. Below feature level 5 all builds must start at 0:
+**What remains.** Libraries that send or validate no epoch. Their fetch is byte for byte that of a consumer of the new topic, and may come by a new connection, so no node can refuse it:
+`EpochlessConsumerTest` is expected to fail. kafka-go stalls as on Kafka, as it answers "out of range" by waiting for its offset. A group could be made to rebalance when its topic is
+recreated, which was not tried: its members would read on and commit until their next heartbeat, and Kafka does not do it.
+
+Below feature level 5 all builds must start at 0:
 `RecreatedTopicStoriesTest.belowLevel5TheirEpochsDifferToo` is expected to fail.
 
 **Cost.** A field in the catalog, and up to 1,000 more deleted names there. Such a consumer reads the new topic from its start whatever its `auto.offset.reset`, unless
