@@ -20,10 +20,19 @@ records in the store, where the next takes them for committed, and keeps both.
 |---|---|---|
 | A message whose delivery was lost is delivered again | The others failed before it was due | `norIsOneWhoseDeliveryIsLost` |
 | Deleted records come back | Nobody had deleted them | `deletedRecordsDoNotComeBack` |
-| A store alone has the unscheduled part of a batch, which names no producer, and a retry doubles it | A plain producer wrote the same bytes, and the batch was never stored | `norIsTheRestOfItsBatchStoredAgainByARetry` |
 | A producer retries its second batch while its first is on the way to another node. The first then gets error 45 | The first was acknowledged and lost, so waiting for it would stop the producer for good | `aProducerThatRetriesItsSecondBatchFirstKeepsItsOrder` |
 
-The third could be told if the store kept the producer, which would change a format that earlier releases must read.
+For the last, every answer to the second batch fails in one of the two histories:
+
+| Answer | Fault |
+|---|---|
+| Wait for the first, or ask all nodes whether they have it | Any wait must end, and the first can still be in the network then |
+| Refuse it as out of order | Every producer that has lost a batch gets that, and not every library goes on after it |
+| Store it, and store the first too when it comes | They are then out of order, and nobody is told |
+
+So the first gets an error, and nothing is acknowledged wrongly. Java is not affected: its source retries only its oldest batch in flight.
+
+A retry that doubled part of a batch was once in this list, and [is fixed](bug-retry-doubles-rest-of-scheduled-batch.md).
 
 **Two parts are fixed**, both found by reading. The lists did not mention deletions, and now do. And a delivery that had reached a surviving
 store was kept and made again, so the log had it twice. `StoredDeliveries` now matches what the store has beyond the log against the first

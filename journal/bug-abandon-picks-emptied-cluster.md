@@ -6,4 +6,5 @@
 
 **Fix.** It takes the one on which new topics start, or if that is lost, the one that keeps most partitions. It costs nothing.
 
-**Test.** `AbandonmentTest.whatIsLostStartsAgainOnNoClusterThatAMoveHasEmptied`. It tests only the rule, as the simulator has two clusters.
+**Test.** `AbandonmentTest.whatIsLostStartsAgainOnNoClusterThatAMoveHasEmptied` for the rule, and the test of that name in `AbandonIT`, on
+three clusters.

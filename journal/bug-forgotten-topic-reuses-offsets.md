@@ -16,4 +16,5 @@ a low epoch on all later topics.
 **What is left.** While builds are mixed, or below feature level 4, a new topic starts at 0. Earlier builds would start its replicas from
 another state, and refusing would stop the creation of topics in every later upgrade.
 
-**Test.** `RecoveryStoriesTest.aTopicThatTheBackupLacksPassesItsLostOffsetsWhenItIsCreatedAgain`.
+**Test.** `RecoveryStoriesTest.aTopicThatTheBackupLacksPassesItsLostOffsetsWhenItIsCreatedAgain`. `soDoesOneThatIsCreatedAgainWhileBuildsAreMixed` is
+expected to fail.

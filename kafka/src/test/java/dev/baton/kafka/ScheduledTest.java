@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.SplitBatches;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Scheduled;
 import dev.baton.kafka.wire.Limits;
@@ -51,6 +52,9 @@ class ScheduledTest extends OnFakeRealm {
     assertThat(entry.getMaxTimestamp()).isEqualTo(20);
     assertThat(entry.getChecksum()).isEqualTo(Digests.checksum(entry.getPayload()));
     assertThat(read(entry.getPayload())).containsExactly(first, second);
+    assertThat(entry.getPayload().asReadOnlyByteBuffer().slice().getLong(43))
+        .isEqualTo(SplitBatches.name(entry))
+        .matches(SplitBatches::isName);
     assertThat(entry.getScheduledList()).map(Scheduled::getDueMs).containsExactly(2_000L, 0L);
     assertThat(entry.getScheduledList()).map(Scheduled::getTimestamp).containsExactly(99L, 30L);
     assertThat(entry.getScheduledList())

@@ -3,6 +3,7 @@ package dev.baton.control.salvage;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.SplitBatches;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
@@ -40,6 +41,9 @@ final class StoreSurvey {
 
   /** Producers retry only their latest batches. */
   private static final int MAX_SEQUENCES = 10_000;
+
+  /** Each takes a place among the producers, and later one among the ranges of the forgotten. */
+  private static final int MAX_RESTS = 256;
 
   // Where these lie in the header of a Kafka batch.
   private static final int MAGIC_AT = 16;
@@ -80,6 +84,7 @@ final class StoreSurvey {
   private final List<Chunk> stored = new ArrayList<>();
 
   private final NavigableMap<Long, Records> sequences = new TreeMap<>();
+  private final Queue<Long> rests = new ArrayDeque<>();
   private final StoredDeliveries deliveries = new StoredDeliveries();
   private Sequel sequel = (_, done) -> done.accept(List.of());
   private boolean goesBeyond;
@@ -208,21 +213,24 @@ final class StoreSurvey {
 
   private void noteSequence(Batch batch, long nowMs) {
     ByteBuffer header = batch.getPayload().asReadOnlyByteBuffer().slice();
-    if (header.remaining() < HEADER_BYTES
-        || header.get(MAGIC_AT) != 2
-        || header.getLong(PRODUCER_AT) < 0) {
+    if (header.remaining() < HEADER_BYTES || header.get(MAGIC_AT) != 2) {
       return;
     }
-    header.position(PRODUCER_AT);
-    sequences.put(
-        batch.getBaseOffset(),
-        Records.newBuilder()
-            .setProducerId(header.getLong())
-            .setProducerEpoch(header.getShort())
-            .setFirstSequence(header.getInt())
-            .setCount(batch.getCount())
-            .setAppendTimeMs(nowMs)
-            .build());
+    long producer = header.position(PRODUCER_AT).getLong();
+    var sent = Records.newBuilder().setCount(batch.getCount()).setAppendTimeMs(nowMs);
+    if (producer >= 0) {
+      sent.setProducerId(producer)
+          .setProducerEpoch(header.getShort())
+          .setFirstSequence(header.getInt());
+      sequences.put(batch.getBaseOffset(), sent.build());
+    } else if (SplitBatches.isName(producer)) {
+      sequences.put(
+          batch.getBaseOffset(), sent.setProducerId(SplitBatches.standIn(producer)).build());
+      rests.add(batch.getBaseOffset());
+    }
+    if (rests.size() > MAX_RESTS) {
+      sequences.remove(rests.remove());
+    }
     if (sequences.size() > MAX_SEQUENCES) {
       sequences.pollFirstEntry();
     }

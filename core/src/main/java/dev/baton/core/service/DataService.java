@@ -11,6 +11,7 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.SplitBatches;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Chunk;
@@ -113,7 +114,9 @@ final class DataService implements Service {
     }
   }
 
-  private void produce(Records sent, Consumer<Reply> done) {
+  private void produce(Records whole, Consumer<Reply> done) {
+    Records sent =
+        SplitBatches.withoutKeptRest(whole, replica.state().data().producers()::firstCount);
     Records records =
         sent.getPredecessor() == Records.Predecessor.LOST
                 && replica.state().data().hasWrittenSinceLoss(sent.getProducerId())

@@ -179,6 +179,12 @@ public final class ProducerTable {
     return Replies.isOk(verdict) ? verdict : null;
   }
 
+  /** The size of a stand-in's first batch, or zero. See {@code SplitBatches}. */
+  public int firstCount(long standIn) {
+    byte[] row = rows.get(standIn);
+    return row == null ? 0 : Sequences.of(row).firstCount();
+  }
+
   boolean hasBatchFrom(long id, long offset) {
     byte[] row = rows.get(id);
     return row != null && Sequences.of(row).hasBatchFrom(offset);

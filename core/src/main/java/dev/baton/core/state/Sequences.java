@@ -214,6 +214,11 @@ final class Sequences {
     return week;
   }
 
+  /** Of a producer that began at zero, and has stored one batch or two. */
+  int firstCount() {
+    return batches[size - 1].first == 0 ? next : batches[size - 1].first;
+  }
+
   boolean hasBatchFrom(long offset) {
     return Arrays.stream(batches, 0, size).anyMatch(batch -> batch.offset >= offset);
   }

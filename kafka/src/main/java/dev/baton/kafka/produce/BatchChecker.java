@@ -155,6 +155,13 @@ final class BatchChecker {
     } else {
       scanPlain(bytes.position(BatchHeader.BYTES), records.getCount());
     }
+    if (batch.hasProducerId()) {
+      records
+          .setProducerId(batch.producerId())
+          .setProducerEpoch(batch.producerEpoch())
+          .setFirstSequence(batch.baseSequence())
+          .setFingerprint(scanner.fingerprint());
+    }
     if (scanner.hasScheduled()) {
       if (bytes.limit() > Limits.SPLIT_BYTES) {
         throw new RecordTooLargeException(BatchLimit.refusal(bytes.limit(), Limits.BATCH_BYTES));
@@ -173,13 +180,6 @@ final class BatchChecker {
           .setMaxTimestamp(scanner.maxTimestamp())
           .setPayload(UnsafeByteOperations.unsafeWrap(bytes.array(), 0, bytes.limit()))
           .setChecksum(Digests.checksum(bytes.array(), bytes.limit()));
-    }
-    if (batch.hasProducerId()) {
-      records
-          .setProducerId(batch.producerId())
-          .setProducerEpoch(batch.producerEpoch())
-          .setFirstSequence(batch.baseSequence())
-          .setFingerprint(scanner.fingerprint());
     }
     return records.build();
   }

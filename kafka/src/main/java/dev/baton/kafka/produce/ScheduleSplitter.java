@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.SplitBatches;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Scheduled;
 import dev.baton.kafka.wire.Limits;
@@ -64,7 +65,7 @@ final class ScheduleSplitter {
     Compression codec = Compression.of(batch.compressionType()).build();
     long latestMs = System.currentTimeMillis() + HORIZON.toMillis();
     entry.setMaxTimestamp(RecordBatch.NO_TIMESTAMP);
-    try (MemoryRecordsBuilder others = builder(codec, batch.sizeInBytes())) {
+    try (MemoryRecordsBuilder others = restBuilder(codec, batch, entry)) {
       while (records.hasNext()) {
         Record record = records.next();
         if (isScheduled(record)) {
@@ -117,7 +118,7 @@ final class ScheduleSplitter {
       Iterator<Scheduled> times = entry.getScheduledList().iterator();
       Compression codec = Compression.of(batch.compressionType()).build();
       try (var each = records.get();
-          MemoryRecordsBuilder kept = builder(codec, batch.sizeInBytes())) {
+          MemoryRecordsBuilder kept = restBuilder(codec, batch, entry)) {
         while (each.hasNext()) {
           Record record = each.next();
           if (!isScheduled(record) || times.next().getDueMs() <= nowMs) {
@@ -144,6 +145,16 @@ final class ScheduleSplitter {
       append(batch, record);
       return bytesOf(batch);
     }
+  }
+
+  /** See {@link SplitBatches}. */
+  private static MemoryRecordsBuilder restBuilder(
+      Compression codec, RecordBatch batch, Records.Builder entry) {
+    MemoryRecordsBuilder rest = builder(codec, batch.sizeInBytes());
+    if (entry.hasProducerId()) {
+      rest.setProducerState(SplitBatches.name(entry), (short) 0, 0, false);
+    }
+    return rest;
   }
 
   /** The buffer grows if the guess is too small. */

@@ -15,6 +15,7 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.SplitBatches;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
@@ -200,21 +201,26 @@ class RecoveryStoriesTest extends Stories {
     assertThat(clients.readFrom(partition, 1)).isEmpty();
   }
 
+  /** One message's time had passed at the first try, so that is in the rest. */
   @Test
-  @ExpectedToFail("What is stored of a batch with a scheduled message does not name its producer")
-  void norIsTheRestOfItsBatchStoredAgainByARetry() {
+  void aRetryAddsOnlyWhatTheStoreLacksOfABatchWithScheduledMessages() {
     begin(3, 0);
     Machine survivor = follower(0);
     isolate(survivor);
-    Entry.Builder both = scheduledBatch(HOUR_MS);
-    var now = ByteString.copyFromUtf8("now");
-    both.getRecordsBuilder().setCount(2).setPayload(now).setChecksum(Digests.checksum(now));
-    insistOn(both, Replies::isOk);
+    Entry.Builder whole = scheduledBatch(60_000);
+    Records.Builder records = whole.getRecordsBuilder().setCount(3);
+    ByteString rest = header(SplitBatches.name(records), 0);
+    records.setPayload(rest).setChecksum(Digests.checksum(rest));
+    insistOn(whole, Replies::isOk);
     loseAllBut(survivor, clients.readFrom(partition, 0));
 
-    insistOn(both, Replies::isOk);
+    records.addScheduled(0, Scheduled.newBuilder().setDueMs(1).setPayload(ByteString.EMPTY));
+    insistOn(whole, Replies::isOk);
+    insistOn(whole, Replies::isOk);
+    scenario.runFor(60_000);
 
-    assertThat(clients.readFrom(partition, 0)).hasSize(1);
+    assertThat(clients.readFrom(partition, 0)).map(Batch::getPayload).containsExactly(rest, LATER);
+    produce(3, Records.Predecessor.LOST);
   }
 
   @Test
@@ -955,6 +961,21 @@ class RecoveryStoriesTest extends Stories {
     assertThat(produce(0).getOffset()).isGreaterThan(LEAST_GAP_END);
   }
 
+  @Test
+  @ExpectedToFail("An earlier build would start its replica from another state")
+  void soDoesOneThatIsCreatedAgainWhileBuildsAreMixed() throws IOException {
+    goBackTo(beginWithABackup());
+    Machine upgraded = realm.machines().getLast();
+    upgraded.kill();
+    upgraded.install("next", FeatureLevel.LATEST);
+    upgraded.start();
+    scenario.runFor(3_000);
+
+    partition = scenario.createTopic("forgotten", 1);
+
+    assertThat(produce(0).getOffset()).isPositive();
+  }
+
   /** Nodes wait for the catalog to reach versions that they have heard of, from old disks too. */
   @Test
   void theCatalogsVersionPassesAnyNumberOfLostChanges() throws IOException {
@@ -1273,11 +1294,14 @@ class RecoveryStoriesTest extends Stories {
     return produce(sequence, predecessor, Replies::isOk);
   }
 
-  /** The payload is as much of a Kafka batch's header as says who sent it. */
+  /** As much of a Kafka batch's header as says who sent it. */
+  private static ByteString header(long producer, int sequence) {
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(61).put(16, (byte) 2).putLong(43, producer).putInt(53, sequence));
+  }
+
   private Reply produce(int sequence, Records.Predecessor predecessor, Predicate<Reply> willDo) {
-    var payload =
-        ByteString.copyFrom(
-            ByteBuffer.allocate(61).put(16, (byte) 2).putLong(43, 7).putInt(53, sequence));
+    ByteString payload = header(7, sequence);
     var records =
         Records.newBuilder()
             .setProducerId(7)

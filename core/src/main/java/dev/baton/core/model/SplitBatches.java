@@ -1,0 +1,89 @@
+package dev.baton.core.model;
+
+import static java.util.Comparator.comparingLong;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.RecordsOrBuilder;
+import dev.baton.core.proto.Scheduled;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import java.util.function.LongToIntFunction;
+
+/**
+ * Completes an idempotent batch of which a recovery has kept only the <b>rest</b>: the records that
+ * had no time to wait for. A store can have those without the entry that schedules the others.
+ *
+ * <p>So each rest carries a name for its whole batch, where Kafka has the producer's id. Names are
+ * negative, which clients take for no id. A recovery notes a rest as the first batch of a
+ * <b>stand-in</b> producer. A retry then becomes that one's second batch, with only what is
+ * missing, and the usual rules store that once.
+ */
+public final class SplitBatches {
+  private static final long LEAST_STAND_IN = 1L << 62;
+
+  private SplitBatches() {}
+
+  /** Names are stored, so this must never change. */
+  public static long name(RecordsOrBuilder whole) {
+    ByteBuffer identity =
+        ByteBuffer.allocate(Long.BYTES + 4 * Integer.BYTES)
+            .putLong(whole.getProducerId())
+            .putInt(whole.getProducerEpoch())
+            .putInt(whole.getFirstSequence())
+            .putInt(whole.getCount())
+            .putInt(whole.getFingerprint());
+    // The variant makes the first two bits one and zero.
+    return UUID.nameUUIDFromBytes(identity.array()).getLeastSignificantBits();
+  }
+
+  public static boolean isName(long producerId) {
+    return standIn(producerId) >= LEAST_STAND_IN;
+  }
+
+  public static long standIn(long name) {
+    return ~name;
+  }
+
+  /**
+   * The batch itself, unless a recovery has kept its rest.
+   *
+   * @param firstCount gives the size of a stand-in's first batch, or zero
+   */
+  public static Records withoutKeptRest(Records sent, LongToIntFunction firstCount) {
+    if (sent.getScheduledCount() == 0 || !sent.hasProducerId()) {
+      return sent;
+    }
+    long standIn = standIn(name(sent));
+    int kept = firstCount.applyAsInt(standIn);
+    int missing = sent.getCount() - kept;
+    if (kept == 0 || missing < 1 || missing > sent.getScheduledCount()) {
+      return sent;
+    }
+    // Those whose time had passed at the first try are in the rest.
+    long soonestMs =
+        sent.getScheduledList().stream()
+            .sorted(comparingLong(Scheduled::getDueMs))
+            .toList()
+            .get(sent.getScheduledCount() - missing)
+            .getDueMs();
+    var waiting =
+        sent.getScheduledList().stream().filter(it -> it.getDueMs() >= soonestMs).toList();
+    if (waiting.size() != missing) {
+      return sent;
+    }
+    return sent.toBuilder()
+        .setProducerId(standIn)
+        .setProducerEpoch(0)
+        .setFirstSequence(kept)
+        .setCount(missing)
+        .clearPredecessor()
+        .clearPast()
+        .clearPayload()
+        .setChecksum(Digests.checksum(ByteString.EMPTY))
+        .setMaxTimestamp(-1)
+        .clearScheduled()
+        .addAllScheduled(waiting)
+        .build();
+  }
+}
