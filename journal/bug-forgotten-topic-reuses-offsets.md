@@ -13,8 +13,8 @@ a low epoch on all later topics.
 
 **Cost.** In such a realm, no new topic's first record has offset 0 again.
 
-**What is left.** While builds are mixed, or below feature level 4, a new topic starts at 0. Earlier builds would start its replicas from
-another state, and refusing would stop the creation of topics in every later upgrade.
+**What is left.** Below feature level 4, or at 4 while builds are mixed, a new topic starts at 0. Earlier builds would start its replicas from
+another state, and refusing would stop the creation of topics for the whole upgrade.
 
-**Test.** `RecoveryStoriesTest.aTopicThatTheBackupLacksPassesItsLostOffsetsWhenItIsCreatedAgain`. `soDoesOneThatIsCreatedAgainWhileBuildsAreMixed` is
-expected to fail.
+**Test.** `RecoveryStoriesTest.aTopicThatTheBackupLacksPassesItsLostOffsetsWhenItIsCreatedAgain` and `soDoesOneThatIsCreatedAgainWhileBuildsAreMixed`.
+`evenBelowLevel5` is expected to fail.

@@ -137,9 +137,15 @@ public final class TopicAdmin implements Broker.Topics {
   /** A new topic does not wait for an upgrade to end, as its ids are new in any case. */
   private List<Leg> leapt(List<Leg> legs, boolean must) {
     Leg first = Leaps.firstLeg(catalog.content());
-    return must || (first.getNumber() > 1 && allowsGaps() && !hasMixedBuilds())
+    return must || (first.getNumber() > 1 && allStartAlike())
         ? legs.stream().map(leg -> leg.toBuilder().mergeFrom(first).build()).toList()
         : legs;
+  }
+
+  /** No earlier release supports level 5. */
+  private boolean allStartAlike() {
+    return catalog.content().maintenance().featureLevel() >= FeatureLevel.CLUSTER_LEASES
+        || (allowsGaps() && !hasMixedBuilds());
   }
 
   private boolean allowsGaps() {

@@ -962,9 +962,20 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
-  @ExpectedToFail("An earlier build would start its replica from another state")
-  void soDoesOneThatIsCreatedAgainWhileBuildsAreMixed() throws IOException {
-    goBackTo(beginWithABackup());
+  void soDoesOneThatIsCreatedAgainWhileBuildsAreMixed() {
+    demandAGapInMidUpgrade(FeatureLevel.LATEST);
+  }
+
+  @Test
+  @ExpectedToFail("An earlier release would start its replica from another state")
+  void evenBelowLevel5() {
+    demandAGapInMidUpgrade(FeatureLevel.FENCES);
+  }
+
+  private void demandAGapInMidUpgrade(int level) {
+    begin(Layout.of(3, 0), it -> it.foundAt(level));
+    lose(scenario.followers(partition));
+    scenario.recoverLostDisks();
     Machine upgraded = realm.machines().getLast();
     upgraded.kill();
     upgraded.install("next", FeatureLevel.LATEST);
