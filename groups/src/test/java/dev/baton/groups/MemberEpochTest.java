@@ -153,6 +153,23 @@ final class MemberEpochTest extends RealmFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "It is byte for byte the seek back of a former member that now uses assign",
+      withExceptions = AssertionError.class)
+  void norDoesItRewindIfItIsRepeatedWithNoEpoch() {
+    Connection.ofJava(realm.one).subscribe("first", TOPIC);
+    realm.clock.advance(60_000);
+    var next = Connection.ofJava(realm.one);
+    var joined = next.subscribe("second", TOPIC);
+    next.commit(new Member("second", joined.memberEpoch()), 100);
+    next.beat(staying(joined).setMemberEpoch(-1));
+
+    Connection.ofJava(realm.one).commit(new Member("first", -1), 10);
+
+    assertThat(next.committed()).isEqualTo(100);
+  }
+
+  @Test
   @ExpectedToFail("Java sends no leave if it closes between being sent on and finding the new node")
   void aMemberThatClosesJustAsItIsSentOnDoesNotKeepItsPartitions() {
     var java = Connection.ofJava(realm.one);

@@ -11,6 +11,17 @@ import org.junit.jupiter.api.Test;
 /** A group goes from the classic protocol to KIP-848, and back. */
 final class ProtocolChangeTest extends RealmFixture {
   @Test
+  void aStaleClassicJoinLeavesAnEmptyGroupAsItIsLogged() {
+    client.beat(
+        Connection.staying(client.subscribe("modern", Connection.TOPIC)).setMemberEpoch(-1));
+
+    var refused = client.await(client.sendJoin("stale"));
+
+    assertThat(refused.errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+    assertThat(client.listGroups()).containsExactly(Connection.GROUP);
+  }
+
+  @Test
   void aRebalanceThatAChangeOfProtocolCutShortEvictsNobodyLater() {
     Member first = client.join();
     var other = new Connection(realm.one);

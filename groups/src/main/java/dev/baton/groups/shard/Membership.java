@@ -32,6 +32,7 @@ import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 
 /** Joining, staying in and leaving a group, by the classic protocol and by KIP-848. */
 public final class Membership {
@@ -94,6 +95,14 @@ public final class Membership {
         // A dead process's join would fence the one that has taken its place.
         sequencer.requireSentInThisTerm(pending);
       }
+    }
+    if (!request.memberId().isEmpty()
+        && kafka.group(request.groupId()) instanceof ConsumerGroup modern
+        && modern.isEmpty()) {
+      // Kafka answers so too, but first drops the group from memory, and logs nothing.
+      var refusal = (JoinGroupResponseData) pending.failure(Errors.UNKNOWN_MEMBER_ID.exception());
+      log.answerProven(pending, refusal.setMemberId(request.memberId()));
+      return;
     }
     if (request.groupInstanceId() != null
         && kafka.group(request.groupId()) instanceof ClassicGroup group
