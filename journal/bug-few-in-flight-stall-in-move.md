@@ -20,6 +20,13 @@ librdkafka sends each partition in a request of its own, so the waits add up, un
 node no later were only confirmed by the old leader. But a move hands partitions over in the order in which librdkafka writes to them, so many still
 waited, and a producer of many topics gained nothing. It was not kept.
 
+Two more attempts moved all waiting to the old leader, which needs none once the producer has no connection there. The second also closed that
+connection when it was idle. One run each, on a busy machine with data in memory, gave 5.2 and 11.3 s, against 14.6 s without them and 3.9 s with
+idempotence. Neither helps while the producer still writes other partitions to that node, and the close can cross a batch. They were not kept.
+
+Refusing each first batch with a retriable error would let the waits run side by side. It was not built, as it fails the sends of a producer with
+no retries, and nothing shows which those are.
+
 A partition that came later may have been learned of just now, and no node can tell. One allowance for a whole connection would end the stall, and
 give up the order that the waits are for.
 

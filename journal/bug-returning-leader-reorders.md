@@ -24,7 +24,7 @@ links keeps a connection with unread requests for 1 s, as it keeps known produce
 **Rejected.** Not holding a connection that has written to A all along. A producer that went to B and came back uses that same connection.
 
 **Result.** In the case above, no producer is sent to B any more. One that wrote to A, to the stalled B and to its successor was in order on all 26
-partitions, where 9 of 24 had been reordered.
+partitions, where 9 of 24 had been reordered. Java 2.8 was in order in four runs of four.
 
 **Cost.** A round trip to a quorum for such a Metadata request, or up to 2.1 s if there is no quorum. The question has a new field.
 

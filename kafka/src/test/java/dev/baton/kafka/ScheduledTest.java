@@ -4,6 +4,7 @@ import static dev.baton.kafka.Samples.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.SplitBatches;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -71,6 +73,20 @@ class ScheduledTest extends OnFakeRealm {
 
     assertThat(lastEntry().getPast().getPayload()).isEqualTo(ByteString.copyFrom(batch.buffer()));
     assertThat(lastEntry().getPast().getMaxTimestamp()).isEqualTo(9);
+  }
+
+  @Test
+  void theZstdFramesThatItMakesStateTheirSize() throws IOException {
+    var scheduled = record(1, new byte[1_500_000], due("5"));
+    var plain = record(2, new byte[1_500_000]);
+
+    write(client, 0, MemoryRecords.withRecords(Compression.zstd().build(), scheduled, plain));
+
+    for (var made : List.of(lastEntry().getPayload(), lastEntry().getScheduled(0).getPayload())) {
+      byte[] frame = made.substring(DefaultRecordBatch.RECORD_BATCH_OVERHEAD).toByteArray();
+      assertThat(Zstd.decompress(frame, 2 << 20)).hasSize((int) Zstd.getFrameContentSize(frame));
+      MemoryRecords.readableRecords(made.asReadOnlyByteBuffer()).firstBatch().ensureValid();
+    }
   }
 
   @Test

@@ -65,6 +65,13 @@ record BatchHeader(ByteBuffer bytes) {
     checkFields();
   }
 
+  /** Sets the length and the checksum to those of all that the buffer holds. */
+  void seal() {
+    var crc = new CRC32C();
+    crc.update(bytes.slice(ATTRIBUTES, bytes.limit() - ATTRIBUTES));
+    bytes.putInt(LENGTH, bytes.limit() - LEADER_EPOCH).putInt(CRC, (int) crc.getValue());
+  }
+
   CompressionType codec() {
     return CompressionType.forId(bytes.getShort(ATTRIBUTES) & CODEC_BITS);
   }

@@ -19,6 +19,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.Record;
@@ -172,6 +173,9 @@ final class ScheduleSplitter {
 
   private ByteString bytesOf(MemoryRecordsBuilder batch) {
     ByteBuffer bytes = batch.build().buffer();
+    if (bytes.hasRemaining() && batch.compression().type() == CompressionType.ZSTD) {
+      bytes = ZstdFrames.withSize(bytes, batch.uncompressedBytesWritten() - BatchHeader.BYTES);
+    }
     if (bytes.remaining() > Limits.SPLIT_BYTES - madeBytes) {
       throw new RecordTooLargeException(
           "With each scheduled record in a batch of its own, the request has over "

@@ -1,0 +1,37 @@
+package dev.baton.kafka.produce;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Makes a zstd frame state its size when expanded, which one that was streamed does not. Without
+ * it, kafka-python reads at most 1 MiB.
+ *
+ * <pre>
+ * magic:4 descriptor:1 window:1 [size:4, little-endian] blocks
+ * </pre>
+ */
+final class ZstdFrames {
+  private static final int DESCRIPTOR = BatchHeader.BYTES + 4;
+  private static final int SIZE = DESCRIPTOR + 2;
+
+  /** Any other bit of the descriptor means that the frame has a size, or another layout. */
+  private static final int CHECKSUM_BIT = 0x04;
+
+  private static final int SIZE_OF_FOUR_BYTES = 0x80;
+
+  private ZstdFrames() {}
+
+  /** For a whole batch whose records are one frame. */
+  static ByteBuffer withSize(ByteBuffer batch, int expandedBytes) {
+    int descriptor = batch.get(DESCRIPTOR);
+    if ((descriptor & ~CHECKSUM_BIT) != 0) {
+      return batch;
+    }
+    ByteBuffer sized = ByteBuffer.allocate(batch.limit() + Integer.BYTES);
+    sized.put(batch.slice(0, SIZE)).putInt(Integer.reverseBytes(expandedBytes));
+    sized.put(batch.slice(SIZE, batch.limit() - SIZE)).flip();
+    sized.put(DESCRIPTOR, (byte) (descriptor | SIZE_OF_FOUR_BYTES));
+    new BatchHeader(sized).seal();
+    return sized;
+  }
+}
