@@ -85,6 +85,22 @@ record UpgradeSteps(Host host, CatalogContent catalog) {
     return current.toBuilder().setState(State.HALTED).setHaltReason(reason);
   }
 
+  /** The nodes whose restart command may have been started, and has yet to bring them back. */
+  List<Integer> dueToRestart(Upgrade current) {
+    var restarts = new Restarts(host.directory(), current);
+    return current.getStep() == Step.RESTARTING
+        ? current.getWaveList().stream().filter(id -> !restarts.hasRestarted(id)).toList()
+        : List.of();
+  }
+
+  /** A halt changes no duty, and the upgrade's end undrains only what is in its wave by then. */
+  static Upgrade.Builder leavingDrained(Upgrade current, List<Integer> nodes) {
+    return halted(current, "it is being cancelled")
+        .clearWave()
+        .addAllWave(current.getWaveList().stream().filter(id -> !nodes.contains(id)).toList())
+        .addAllPending(nodes);
+  }
+
   static Upgrade.Builder ended(Upgrade.Builder next, State state) {
     return next.setState(state)
         .addAllPending(next.getWaveList())

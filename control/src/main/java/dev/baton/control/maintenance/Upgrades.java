@@ -113,11 +113,16 @@ final class Upgrades {
     }
   }
 
+  /** A node that a command may still stop stays drained, or another could be called safe. */
   void cancel(Consumer<Reply> done) {
-    if (table().isUpgrading()) {
-      write(UpgradeSteps.ended(table().upgrade().toBuilder(), State.CANCELLED), done);
-    } else {
+    Upgrade current = table().upgrade();
+    List<Integer> due = steps().dueToRestart(current);
+    if (!table().isUpgrading()) {
       done.accept(Replies.OK);
+    } else if (due.isEmpty()) {
+      write(UpgradeSteps.ended(current.toBuilder(), State.CANCELLED), done);
+    } else {
+      write(UpgradeSteps.leavingDrained(current, due), Replies.then(_ -> cancel(done), done));
     }
   }
 

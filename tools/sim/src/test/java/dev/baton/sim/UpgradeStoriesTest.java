@@ -249,6 +249,25 @@ class UpgradeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aCancelLeavesDrainedTheNodeWhoseRestartCommandMayStillRun() {
+    start(3, 0);
+    begin("a", OLD, "v2");
+    UpgradeStatus told = drive("a", this::installV2, it -> !it.restart().isEmpty());
+    Machine restarting = realm.machine(told.wave().getFirst());
+    Machine other = realm.machines().getLast();
+
+    order(Maintenance::cancelUpgrade);
+    drain(other);
+    scenario.runFor(20_000);
+
+    assertThat(reasonsNotToStop(other)).isNotEmpty();
+    assertThat(drive("a", this::installV2, this::hasEnded).state()).isEqualTo("cancelled");
+    installV2(restarting);
+    order((core, done) -> core.undrain(ids(restarting), done));
+    awaitSafeToStop(other);
+  }
+
+  @Test
   void theLevelRisesOnlyWhenBothClustersSupportItAndThenOldBuildsStayOut() {
     start(3, 3);
     NodeAdmin.Command raise = (core, done) -> core.raiseFeatureLevel(NEXT_LEVEL, done);

@@ -82,12 +82,22 @@ public final class UpgradeCommand {
     }
   }
 
-  @Command(name = "cancel", description = "End the upgrade where it is, and undrain its nodes.")
+  @Command(
+      name = "cancel",
+      description = "End the upgrade where it is. Nodes whose restart is under way stay drained.")
   static final class Cancel extends Step {
     @Override
     UpgradeStatus apply(Admin admin) throws AdminException, InterruptedException {
       var realm = new MaintenanceClient(admin.client());
+      UpgradeStatus before = realm.upgradeStatus();
       admin.insist(_ -> realm.cancelUpgrade());
+      if (before.step().equals("restarting")) {
+        output
+            .commentary()
+            .println(
+                "Those of nodes %s that had yet to restart stay drained. Once their restart command has ended, run 'baton undrain'."
+                    .formatted(before.wave()));
+      }
       return realm.upgradeStatus();
     }
   }
