@@ -36,7 +36,7 @@ public final class BatonServer {
 
   /** Reads the files that the settings name, as a start would. It touches no port and no data. */
   public static void check(NodeConfig config) throws StartupException {
-    new NodeSecurity(config).close();
+    new NodeSecurity(config, /* strict= */ true).close();
   }
 
   private static void halt(Throwable failure) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A node's secret, certificates and operators. It keeps the last two up to date until closed. */
@@ -40,11 +41,23 @@ final class NodeSecurity implements AutoCloseable {
   private @Nullable Watched<Operators> operators;
 
   NodeSecurity(NodeConfig config) throws StartupException {
+    this(config, /* strict= */ false);
+  }
+
+  /**
+   * Earlier releases started with a certificate that lacks the admin host, so a start still does.
+   */
+  NodeSecurity(NodeConfig config, boolean strict) throws StartupException {
     secret = config.readSecret();
     try {
       if (config.security().tls().isPresent()) {
         TlsFiles files = config.security().tls().get();
-        certificates = keepWatching(Certificates.watch(files, hosts(config, files)));
+        certificates =
+            keepWatching(
+                Certificates.watch(
+                    files,
+                    hosts(config, files, port -> strict || port != Port.ADMIN),
+                    hosts(config, files, port -> port == Port.ADMIN)));
         for (Port port : files.ports()) {
           encryption.put(port, new Tls(port, certificates));
         }
@@ -91,11 +104,18 @@ final class NodeSecurity implements AutoCloseable {
     watcher.shutdownNow();
   }
 
-  /** Those that nodes and clients are told to dial. Operators pick their own addresses. */
-  private static List<String> hosts(NodeConfig config, TlsFiles files) {
+  /** Those that others are told to dial. */
+  private static List<String> hosts(NodeConfig config, TlsFiles files, Predicate<Port> which) {
     return files.ports().stream()
-        .filter(port -> port != Port.ADMIN)
-        .map(port -> (port == Port.PEER ? config.peer() : config.kafka()).advertise().host())
+        .filter(which)
+        .map(
+            port ->
+                switch (port) {
+                  case KAFKA -> config.kafka();
+                  case PEER -> config.peer();
+                  case ADMIN -> config.admin();
+                })
+        .map(endpoint -> endpoint.advertise().host())
         .distinct()
         .toList();
   }

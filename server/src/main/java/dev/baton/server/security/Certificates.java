@@ -19,10 +19,13 @@ import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509TrustManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One reading of a node's PEM files, which has been checked to work.
@@ -32,19 +35,36 @@ import javax.net.ssl.X509TrustManager;
 public record Certificates(
     X509Certificate own, SslContext server, SslContext peerServer, SslContext peerClient) {
 
+  private static final Logger LOG = LoggerFactory.getLogger(Certificates.class);
+
   /** The node's certificate must be good for each of the {@code hosts}. */
   public static Watched<Certificates> watch(TlsFiles files, List<String> hosts) throws IOException {
+    return watch(files, hosts, List.of());
+  }
+
+  /** Those of the {@code kept} hosts that one certificate is good for, all later ones must be. */
+  public static Watched<Certificates> watch(TlsFiles files, List<String> hosts, List<String> kept)
+      throws IOException {
     if (!OpenSsl.isAvailable()) {
       throw new IOException(
           "cannot load BoringSSL; if java.io.tmpdir forbids programs, set -Dio.netty.native.workdir: "
               + Tls.rootCause(OpenSsl.unavailabilityCause()));
     }
+    var needed = new LinkedHashSet<>(hosts);
     return new Watched<>(
         List.of(files.certificate(), files.key(), files.authorities()),
         texts -> {
           Certificates certificates = parse(files, texts);
-          for (String host : hosts) {
+          for (String host : needed) {
             certificates.warmUp(files, host);
+          }
+          for (String host : kept) {
+            try {
+              certificates.warmUp(files, host);
+              needed.add(host);
+            } catch (IOException e) {
+              LOG.warn("Operators must use another address: {}", e.getMessage());
+            }
           }
           return certificates;
         });

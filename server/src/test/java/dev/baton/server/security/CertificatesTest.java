@@ -59,6 +59,18 @@ class CertificatesTest {
   }
 
   @Test
+  void aRenewalMayNotDropAHostThatIsToBeKept() throws Exception {
+    Identity both = authority.issue("node", List.of("localhost", "admin"), Authority.LIFETIME);
+    Watched<Certificates> watched = Certificates.watch(files, HOSTS, List.of("admin"));
+    TestFiles.write(dir, both, authority);
+    assertThat(afterTwoLooks(watched).own()).isEqualTo(both.certificate());
+
+    TestFiles.write(dir, issue(authority, "localhost"), authority);
+
+    assertThat(afterTwoLooks(watched).own()).isEqualTo(both.certificate());
+  }
+
+  @Test
   void anIpv6AddressMatchesDespiteItsBrackets() throws Exception {
     Identity own = issue(authority, "::1");
     TestFiles.write(dir, own, authority);
