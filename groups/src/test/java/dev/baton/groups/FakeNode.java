@@ -321,6 +321,11 @@ final class FakeNode implements Broker {
   }
 
   @Override
+  public List<Integer> departedNodes() {
+    throw unused();
+  }
+
+  @Override
   public Collection<Route> routes() {
     throw unused();
   }

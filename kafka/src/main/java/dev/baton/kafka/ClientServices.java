@@ -150,7 +150,8 @@ final class ClientServices implements AutoCloseable {
   private void addMetadataApis() {
     var versions =
         new ApiVersionsApi(broker, metadataCache, apis(), shared.shedding().monitors(), refresh);
-    var metadata = new MetadataApi(broker, metadataCache, leaders, refresh);
+    var metadata =
+        new MetadataApi(broker, metadataCache, leaders, refresh, shared.shedding().monitors());
     apis.put(ApiKeys.API_VERSIONS, Api.of(0, 5, ApiVersionsRequestData.class, versions::serve));
     apis.put(ApiKeys.METADATA, Api.of(0, 13, MetadataRequestData.class, metadata::serve));
     apis.put(

@@ -44,6 +44,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   boolean linksDown;
   boolean aboutToStop;
   Set<Integer> silentNodes = Set.of();
+  List<Integer> departed = List.of();
   Set<PartitionId> lostLeads = Set.of();
   boolean hasReplicas = true;
 
@@ -200,6 +201,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public List<NodeInfo> nodes() {
     return List.of(realm.old.self, realm.fresh.self);
+  }
+
+  @Override
+  public List<Integer> departedNodes() {
+    return departed;
   }
 
   @Override

@@ -105,6 +105,11 @@ record NodeBroker(
   }
 
   @Override
+  public List<Integer> departedNodes() {
+    return catalog.content().maintenance().departedNodes();
+  }
+
+  @Override
   public Collection<Route> routes() {
     return host.routes().all();
   }

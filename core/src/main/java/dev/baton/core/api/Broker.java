@@ -96,6 +96,9 @@ public interface Broker extends RealmView {
   /** Every {@link #node}. */
   List<NodeInfo> nodes();
 
+  /** The ids of nodes that were decommissioned or retired. They are never used again. */
+  List<Integer> departedNodes();
+
   /** Every {@link #route}. */
   Collection<Route> routes();
 

@@ -69,9 +69,16 @@ public final class MaintenanceTable {
 
   /** The enlisted nodes that are neither removed nor retired. */
   public List<NodeInfo> activeNodes() {
-    return catalog.nodes().stream()
-        .filter(node -> duty(node.getId()) != Duty.REMOVED && !catalog.isRetired(node.getCluster()))
-        .toList();
+    return catalog.nodes().stream().filter(node -> !hasDeparted(node)).toList();
+  }
+
+  /** The ids of the other enlisted nodes. */
+  public List<Integer> departedNodes() {
+    return catalog.nodes().stream().filter(this::hasDeparted).map(NodeInfo::getId).toList();
+  }
+
+  private boolean hasDeparted(NodeInfo node) {
+    return duty(node.getId()) == Duty.REMOVED || catalog.isRetired(node.getCluster());
   }
 
   public List<NodeInfo> activeNodesOf(String cluster) {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the port knows of one request.
  *
- * @param sparedMs for how long after a change of coordinator the client's heartbeats are forwarded,
- *     as the port has a better way to shed it
+ * @param sparedMs for how long after a change of coordinator such a heartbeat or commit is
+ *     forwarded, as the port has a better way to shed it
  * @param newBrokers the nodes that its Metadata left out a moment ago
  * @param mayBeForced whether a change of leader or coordinator may have made the client rejoin
  * @param seeks whether the request is a commit that is known to be a seek back

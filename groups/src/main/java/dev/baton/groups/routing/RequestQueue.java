@@ -171,7 +171,7 @@ public final class RequestQueue implements PendingRequest.Caller {
       joinedAtMs = broker.scheduler().nowMs();
     }
     if (fenced == null) {
-      finish(shedsByCommit(call) ? call.failure(Errors.NOT_COORDINATOR) : response);
+      finish(shedsByCommit(job) ? call.failure(Errors.NOT_COORDINATOR) : response);
     } else {
       Consumer<ApiMessage> done = part -> job.done().accept(fenced.complete(part));
       repeat(new Job(call.with(fenced.request()), job.asker(), done));
@@ -414,11 +414,11 @@ public final class RequestQueue implements PendingRequest.Caller {
    * A consumer that assigns its own partitions never heartbeats, so only a commit can send it away.
    * That commit has been stored by now, in case the client does not repeat it.
    */
-  private boolean shedsByCommit(ClientCall call) {
-    return call.request() instanceof OffsetCommitRequestData commit
+  private boolean shedsByCommit(Job job) {
+    return job.call().request() instanceof OffsetCommitRequestData commit
         && commit.generationIdOrMemberEpoch() < 0
         && locator.hasLeftForGood(shard)
-        && locator.shouldShed(shard, busyMs());
+        && locator.shouldShed(shard, Math.max(job.asker().sparedMs(), busyMs()));
   }
 
   private long busyMs() {

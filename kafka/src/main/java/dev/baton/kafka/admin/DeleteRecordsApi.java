@@ -11,6 +11,8 @@ import dev.baton.core.proto.Trim;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.wire.ClientLibrary.Trait;
+import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;
 import java.util.function.Consumer;
@@ -59,7 +61,8 @@ public final class DeleteRecordsApi {
               if (partition == null) {
                 throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
               }
-              if (exchange.client().profile().remembersLeaders()
+              ClientProfile profile = exchange.client().profile();
+              if ((profile.remembersLeaders() || profile.has(Trait.KEEPS_LEADERS))
                   && redirects.shed(partition, exchange.client())) {
                 throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
               }

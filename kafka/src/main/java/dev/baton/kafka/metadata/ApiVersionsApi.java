@@ -75,6 +75,7 @@ public final class ApiVersionsApi {
       exchange.finish();
       return;
     }
+    monitors.admitted(client);
     if (request.nodeId() != broker.self().getId()
         && metadataCache.serving().containsKey(request.nodeId())) {
       broker.scheduler().after(MISADDRESSED_STAY_MS, client::closeAfterAnswers);

@@ -9,6 +9,7 @@ import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
+import dev.baton.kafka.shedding.LagMonitors;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
@@ -47,12 +48,18 @@ public final class MetadataApi {
   private final Leaders leaders;
   private final MetadataCache metadataCache;
   private final ForcedRefresh refresh;
+  private final LagMonitors monitors;
   private final TopicViews views;
   private final NewLeads newLeads;
   private final BrokerLists brokerLists = new BrokerLists();
 
   public MetadataApi(
-      Mirror broker, MetadataCache metadataCache, Leaders leaders, ForcedRefresh refresh) {
+      Mirror broker,
+      MetadataCache metadataCache,
+      Leaders leaders,
+      ForcedRefresh refresh,
+      LagMonitors monitors) {
+    this.monitors = monitors;
     this.refresh = refresh;
     this.broker = broker;
     this.leaders = leaders;
@@ -158,6 +165,8 @@ public final class MetadataApi {
     }
     if (wantsAll) {
       broker.catalog().topics().forEach(topic -> addTopic(response, topic, serving, alsoListed));
+    } else if (named.isEmpty()) {
+      correctAdminClient(exchange, response, serving, alsoListed);
     }
     for (MetadataRequestTopic asked : named) {
       Topic topic = find(asked);
@@ -183,6 +192,26 @@ public final class MetadataApi {
       exchange.answer(told, () -> list.layOut(told, exchange.version()));
     } else {
       exchange.answer(told);
+    }
+  }
+
+  /** Admin clients refresh only their brokers, and go on using the leaders that they remember. */
+  private void correctAdminClient(
+      Exchange exchange,
+      MetadataResponseData response,
+      Map<Integer, Endpoint> serving,
+      Set<Endpoint> alsoListed) {
+    ClientProfile profile = exchange.client().profile();
+    if (profile.awaitsRememberedLeaders()) {
+      alsoListed.addAll(metadataCache.standIns());
+    }
+    Set<Integer> numbers = monitors.topicsToTell(exchange.client());
+    profile.adminCalls().told(numbers);
+    for (int number : numbers) {
+      Topic topic = broker.catalog().topic(number);
+      if (topic != null && !topic.getDeleting()) {
+        addTopic(response, topic, serving, alsoListed);
+      }
     }
   }
 

@@ -217,6 +217,11 @@ public final class Mirror implements RealmView {
     return nodes.shedding();
   }
 
+  /** See {@link Broker#departedNodes}. */
+  public List<Integer> departedNodes() {
+    return nodes.departed();
+  }
+
   @Override
   public @Nullable NodeInfo node(int id) {
     return nodesById.get(id);

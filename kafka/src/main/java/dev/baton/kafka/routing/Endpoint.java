@@ -15,6 +15,10 @@ public record Endpoint(int id, String host, int port, @Nullable String rack) {
     return new Endpoint(node.getId(), host, port, rack);
   }
 
+  Endpoint withId(int other) {
+    return new Endpoint(other, host, port, rack);
+  }
+
   public MetadataResponseBroker toBroker() {
     return new MetadataResponseBroker().setNodeId(id).setHost(host).setPort(port).setRack(rack);
   }

@@ -91,6 +91,18 @@ public final class MetadataCache {
     return shedding;
   }
 
+  /**
+   * The nodes that have gone for good, each at a serving node's address. That node refuses a call
+   * that was meant for a former leader, which makes the client look the leader up.
+   */
+  public List<Endpoint> standIns() {
+    List<Endpoint> live = List.copyOf(serving.values());
+    return broker.departedNodes().stream()
+        .filter(id -> !live.isEmpty())
+        .map(id -> live.get(id % live.size()).withId(id))
+        .toList();
+  }
+
   /** A node that may be down. */
   public @Nullable Endpoint known(int id) {
     NodeInfo node = broker.node(id);

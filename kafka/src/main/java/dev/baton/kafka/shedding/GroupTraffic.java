@@ -93,7 +93,7 @@ public final class GroupTraffic {
     if (request instanceof JoinGroupRequestData join) {
       profile.sentJoin(join.memberId(), exchange.version());
     }
-    long sparedMs = followsByCommits(profile) ? commitAwaitedMs(nowMs) : sparedMs(profile, nowMs);
+    long sparedMs = sparedMs(profile, request, nowMs);
     AnswerRoom room = AnswerRooms.small();
     var standing = Standing.newBuilder();
     var asker = askerOf(exchange, request, sparedMs, room, standing);
@@ -201,6 +201,15 @@ public final class GroupTraffic {
     } else {
       exchange.answer(Operations.allowAll(request, response));
     }
+  }
+
+  private long sparedMs(ClientProfile profile, ApiMessage request, long nowMs) {
+    long heartbeatsMs =
+        followsByCommits(profile) ? commitAwaitedMs(nowMs) : sparedMs(profile, nowMs);
+    if (request instanceof OffsetCommitRequestData) {
+      return profile.has(Trait.COMMITS_LIKE_ADMIN) ? Long.MAX_VALUE : 0;
+    }
+    return heartbeatsMs;
   }
 
   /**

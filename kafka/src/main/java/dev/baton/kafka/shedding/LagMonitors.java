@@ -1,23 +1,51 @@
 package dev.baton.kafka.shedding;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import dev.baton.kafka.wire.AdminCalls;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientProfile;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
- * Moves admin clients that keep asking about groups. librdkafka's looks a coordinator up again only
- * when it fails to connect to it with a call waiting: no answer and no close will do. So a monitor
- * that has been dismissed is turned away until its next call is due.
+ * Moves admin clients that keep asking about groups or offsets. librdkafka's repeats no call, and
+ * addresses each from a cache that a close does not clear.
  *
- * <p>Any other client with the same {@link ClientName} is turned away too, from a node that leads
- * nothing.
+ * <p>It looks a coordinator up again only when it fails to connect to it with a call waiting. So a
+ * monitor that has been dismissed is turned away until its next call is due. Any other client with
+ * the same {@link ClientName} is turned away too, from a node that leads nothing.
+ *
+ * <p>It learns of new leaders only from the Metadata that it asks for when it connects. So one that
+ * needs both is let back in first, and turned away after its next dismissal.
  */
 public final class LagMonitors {
+  /** By default, librdkafka's cache of leaders expires in this time. */
+  private static final long REMEMBER_MS = 900_000;
+
+  /** What a client asked of this node as a leader, and how often. */
+  private record Lookups(Set<Integer> topics, long gapMs, long awaitedUntilMs) {
+    Lookups after(Lookups earlier) {
+      return new Lookups(
+          Stream.concat(topics.stream(), earlier.topics.stream())
+              .distinct()
+              .limit(AdminCalls.MAX_TOPICS)
+              .collect(toUnmodifiableSet()),
+          Math.max(gapMs, earlier.gapMs),
+          Math.max(awaitedUntilMs, earlier.awaitedUntilMs));
+    }
+  }
+
   private final LongSupplier nowMs;
 
   /** Bounded by the connections that were dismissed in the last 12 s. */
   private final Map<ClientName, Long> turnedAwayUntilMs = new ConcurrentHashMap<>();
+
+  /** Bounded by those that were dismissed since this node last led something. */
+  private final Map<ClientName, Lookups> lookups = new ConcurrentHashMap<>();
 
   LagMonitors(LongSupplier nowMs) {
     this.nowMs = nowMs;
@@ -28,24 +56,46 @@ public final class LagMonitors {
     return !turnedAwayUntilMs.isEmpty() && turnedAwayUntilMs.containsKey(new ClientName(client));
   }
 
+  /** For one that is let in. If it was dismissed, its calls will come as seldom as before. */
+  public void admitted(Client client) {
+    Lookups before = lookups.isEmpty() ? null : lookups.get(new ClientName(client));
+    if (before != null) {
+      client.profile().adminCalls().expectGap(before.gapMs());
+    }
+  }
+
+  /** The topics, by number, to add to the answer for a client that asks for brokers only. */
+  public Set<Integer> topicsToTell(Client client) {
+    Lookups before = lookups.isEmpty() ? null : lookups.get(new ClientName(client));
+    return before == null ? Set.of() : before.topics();
+  }
+
   void dismissed(Client client) {
-    long spanMs = SheddingPolicy.turnAwayMs(client.profile());
-    if (spanMs > 0) {
-      turnedAwayUntilMs.merge(new ClientName(client), nowMs.getAsLong() + spanMs, Math::max);
+    ClientProfile profile = client.profile();
+    long untilMs = nowMs.getAsLong() + SheddingPolicy.nextCallAwaitedMs(profile);
+    if (profile.keepsToLeader()) {
+      AdminCalls calls = profile.adminCalls();
+      var latest = new Lookups(Set.copyOf(calls.untoldTopics()), calls.longestGapMs(), untilMs);
+      lookups.merge(new ClientName(client), latest, (earlier, _) -> latest.after(earlier));
+    } else if (profile.keepsToCoordinator()) {
+      turnedAwayUntilMs.merge(new ClientName(client), untilMs, Math::max);
     }
   }
 
   /** Whether any monitor may have yet to call, and find out. */
   boolean isAwaitingAny() {
-    return !turnedAwayUntilMs.isEmpty();
+    return !turnedAwayUntilMs.isEmpty()
+        || lookups.values().stream().anyMatch(it -> it.awaitedUntilMs() > nowMs.getAsLong());
   }
 
   /** For a node that has work again. */
   void forgetAll() {
     turnedAwayUntilMs.clear();
+    lookups.clear();
   }
 
   void forgetExpired() {
     turnedAwayUntilMs.values().removeIf(untilMs -> untilMs <= nowMs.getAsLong());
+    lookups.values().removeIf(it -> it.awaitedUntilMs() + REMEMBER_MS <= nowMs.getAsLong());
   }
 }

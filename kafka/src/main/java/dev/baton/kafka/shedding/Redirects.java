@@ -96,6 +96,9 @@ public final class Redirects {
    * would fail the call is served, and counts as at work here until a close sends it on.
    */
   public boolean shed(PartitionId partition, Client client) {
+    if (client.profile().has(Trait.KEEPS_LEADERS)) {
+      client.profile().adminCalls().calledLeader(partition.topic(), broker.scheduler().nowMs());
+    }
     Redirect redirect = of(broker.route(partition));
     if (redirect == null || consumerDueInMs(partition, client) > 0) {
       return false;

@@ -1,6 +1,5 @@
 package dev.baton.kafka.shedding;
 
-import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_COORDINATOR;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
@@ -202,6 +201,7 @@ final class SheddingPolicy {
     ClientProfile profile = client.profile();
     return profile.has(REFRESHES_ON_CLOSE)
             && !profile.usesGroups()
+            && !profile.keepsToLeader()
             && !isAwaitingPause(client)
             && client.quietMs() >= STAY_MS + client.jitterMs()
         ? Action.CLOSE_IF_QUIET
@@ -284,11 +284,10 @@ final class SheddingPolicy {
     };
   }
 
-  /** For how long a dismissed client's new connections are refused. See {@link LagMonitors}. */
-  static long turnAwayMs(ClientProfile profile) {
-    return isLagMonitor(profile)
-        ? Math.min(profile.longestGroupReadGapMs() + TURN_AWAY_MARGIN_MS, LONGEST_TURN_AWAY_MS)
-        : 0;
+  /** For how long a dismissed client's next call is awaited. See {@link LagMonitors}. */
+  static long nextCallAwaitedMs(ClientProfile profile) {
+    return Math.min(
+        profile.adminCalls().longestGapMs() + TURN_AWAY_MARGIN_MS, LONGEST_TURN_AWAY_MS);
   }
 
   private static boolean isAwaitingPause(Snapshot client) {
@@ -305,7 +304,7 @@ final class SheddingPolicy {
   }
 
   private static boolean isLagMonitor(ClientProfile profile) {
-    return profile.onlyPollsGroups() && profile.has(KEEPS_COORDINATOR);
+    return profile.keepsToCoordinator() || profile.keepsToLeader();
   }
 
   /**
@@ -313,7 +312,7 @@ final class SheddingPolicy {
    * the close, since it would not be retried.
    */
   private static boolean isBadMomentForMonitor(Snapshot client, long overdueMs) {
-    long periodMs = client.profile().longestGroupReadGapMs();
+    long periodMs = client.profile().adminCalls().longestGapMs();
     long nextCallInMs = periodMs - client.quietMs();
     boolean tooEarly =
         periodMs <= SLOWEST_MONITOR_MS && nextCallInMs + TURN_AWAY_MARGIN_MS > LONGEST_TURN_AWAY_MS;

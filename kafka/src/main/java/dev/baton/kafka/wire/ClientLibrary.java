@@ -1,6 +1,7 @@
 package dev.baton.kafka.wire;
 
 import static dev.baton.kafka.wire.ClientLibrary.Trait.CHECKS_COMMIT_AGAINST_END;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.COMMITS_LIKE_ADMIN;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.FOLLOWS_BY_COMMITS;
@@ -8,6 +9,7 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.FRAGILE_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.HANGS_IN_LOGIN;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_COORDINATOR;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_EPOCH_OF_DELETED_TOPIC;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_LEADERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.LEAVES_GAPS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.NUMBERS_RECORDS_ONCE;
@@ -51,6 +53,8 @@ public enum ClientLibrary {
       REWINDS_TO_EPOCH_END,
       KEEPS_EPOCH_OF_DELETED_TOPIC,
       KEEPS_COORDINATOR,
+      KEEPS_LEADERS,
+      COMMITS_LIKE_ADMIN,
       LEAVES_GAPS,
       PIPELINES_COMMITS,
       FETCHES_PAST_SILENT_BROKER,
@@ -181,6 +185,18 @@ public enum ClientLibrary {
 
     /** Its admin client looks a coordinator up again only when it fails to connect to it. */
     KEEPS_COORDINATOR,
+
+    /**
+     * Its admin client caches leaders, and after a close asks for brokers only. But it takes in any
+     * topic that the answer has.
+     */
+    KEEPS_LEADERS,
+
+    /**
+     * Its admin client sends the same commit as a consumer that is no member, and takes a refusal
+     * as final. The consumer looks its coordinator up after a close.
+     */
+    COMMITS_LIKE_ADMIN,
 
     /** It never gives new records the sequences of stored ones, even after a failed send. */
     NUMBERS_RECORDS_ONCE,

@@ -35,10 +35,13 @@ public final class ClientProfile {
 
   private static final Pattern JAVA_4_OR_LATER = Pattern.compile("([4-9]|\\d\\d+)\\.");
 
+  private static final Pattern JAVA_40_TO_43 = Pattern.compile("4\\.[0-3]\\.");
+
   private static final Pattern SARAMA_46_TO_49 = Pattern.compile("v1\\.4[6-9]\\.");
 
   private final CommitRhythm commits = new CommitRhythm();
   private final CommitOutcomes outcomes = new CommitOutcomes();
+  private final AdminCalls adminCalls = new AdminCalls();
   private ClientLibrary library = ClientLibrary.UNKNOWN;
   private String software = "";
   private String softwareVersion = "";
@@ -47,6 +50,7 @@ public final class ClientProfile {
   private boolean pastHandshake;
   private boolean mayBeOldSarama;
   private boolean doneWork;
+  private boolean streams;
   private int roundTripMs = Integer.MAX_VALUE;
 
   private volatile long servedAtMs = NEVER;
@@ -63,12 +67,10 @@ public final class ClientProfile {
   private boolean knowsSuccessor;
 
   private boolean usesGroups;
-  private boolean changesGroups;
+  private boolean followsRefusals;
   private boolean classicMember;
   private boolean awaitsMemberId;
   private boolean rejoined;
-  private long readGroupAtMs = NEVER;
-  private long longestGroupReadGapMs = -1;
 
   /** It has sent ApiVersions. */
   public void introduced(String name, String version, @Nullable String id, short requestVersion) {
@@ -98,6 +100,7 @@ public final class ClientProfile {
   /** It has sent a request other than ApiVersions. */
   void sent(ApiKeys key, short version, @Nullable String id) {
     mayBeOldSarama |= apiVersionsVersion < 0 && ClientLibrary.isDefaultOfOldSarama(key, version);
+    streams |= key == ApiKeys.FETCH || key == ApiKeys.PRODUCE;
     if (!doneWork) {
       doneWork = !SETTING_UP.contains(key);
     }
@@ -213,6 +216,7 @@ public final class ClientProfile {
 
   public void forgetSuccessor() {
     knowsSuccessor = false;
+    adminCalls.told(Set.of());
   }
 
   public void sentGroupRequest(ApiKeys key, long nowMs) {
@@ -220,21 +224,21 @@ public final class ClientProfile {
       case FIND_COORDINATOR -> {
         return;
       }
-      case OFFSET_FETCH, DESCRIBE_GROUPS, CONSUMER_GROUP_DESCRIBE -> {
-        if (readGroupAtMs != NEVER) {
-          longestGroupReadGapMs = Math.max(longestGroupReadGapMs, nowMs - readGroupAtMs);
-        }
-        readGroupAtMs = nowMs;
-      }
+      case OFFSET_FETCH, DESCRIBE_GROUPS, CONSUMER_GROUP_DESCRIBE, OFFSET_DELETE, DELETE_GROUPS ->
+          adminCalls.calledCoordinator(nowMs);
       case OFFSET_COMMIT -> {
         commits.committed(nowMs);
-        changesGroups = true;
+        if (has(ClientLibrary.Trait.COMMITS_LIKE_ADMIN)) {
+          adminCalls.calledCoordinator(nowMs);
+        } else {
+          followsRefusals = true;
+        }
       }
       case JOIN_GROUP, SYNC_GROUP, HEARTBEAT -> {
         classicMember = true;
-        changesGroups = true;
+        followsRefusals = true;
       }
-      case CONSUMER_GROUP_HEARTBEAT -> changesGroups = true;
+      case CONSUMER_GROUP_HEARTBEAT -> followsRefusals = true;
       default -> {}
     }
     usesGroups = true;
@@ -325,6 +329,11 @@ public final class ClientProfile {
     return isJava4OrLater();
   }
 
+  /** Whether such a call waits for that leader to be listed, even if it has gone for good. */
+  public boolean awaitsRememberedLeaders() {
+    return library == ClientLibrary.JAVA && JAVA_40_TO_43.matcher(softwareVersion).lookingAt();
+  }
+
   private boolean isJava4OrLater() {
     return library == ClientLibrary.JAVA && JAVA_4_OR_LATER.matcher(softwareVersion).lookingAt();
   }
@@ -358,13 +367,20 @@ public final class ClientProfile {
     return classicMember;
   }
 
-  /** It has asked twice about groups, and has neither joined one nor committed. */
-  public boolean onlyPollsGroups() {
-    return longestGroupReadGapMs >= 0 && !changesGroups;
+  /** It keeps calling on groups, with no request whose refusal would send it on. */
+  public boolean keepsToCoordinator() {
+    return has(ClientLibrary.Trait.KEEPS_COORDINATOR)
+        && adminCalls.keepsCallingCoordinator()
+        && !followsRefusals;
   }
 
-  public long longestGroupReadGapMs() {
-    return longestGroupReadGapMs;
+  /** It has looked up offsets here by cached leaders, and no fetch or batch will correct those. */
+  public boolean keepsToLeader() {
+    return !streams && !adminCalls.untoldTopics().isEmpty();
+  }
+
+  public AdminCalls adminCalls() {
+    return adminCalls;
   }
 
   public CommitOutcomes outcomes() {
