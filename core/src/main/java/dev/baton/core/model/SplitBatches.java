@@ -9,6 +9,7 @@ import dev.baton.core.proto.Scheduled;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 import java.util.function.LongToIntFunction;
+import java.util.function.Predicate;
 
 /**
  * Completes an idempotent batch of which a recovery has kept only the <b>rest</b>: the records that
@@ -46,17 +47,22 @@ public final class SplitBatches {
   }
 
   /**
-   * The batch itself, unless a recovery has kept its rest.
+   * The batch itself, unless a recovery has kept its rest. One that has no rest becomes a
+   * stand-in's first batch if a recovery has skipped it, as its producer is past its sequences.
    *
    * @param firstCount gives the size of a stand-in's first batch, or zero
    */
-  public static Records withoutKeptRest(Records sent, LongToIntFunction firstCount) {
+  public static Records withoutKeptRest(
+      Records sent, LongToIntFunction firstCount, Predicate<Records> wasSkipped) {
     if (sent.getScheduledCount() == 0 || !sent.hasProducerId()) {
       return sent;
     }
     long standIn = standIn(name(sent));
     int kept = firstCount.applyAsInt(standIn);
     int missing = sent.getCount() - kept;
+    if (missing == 0 || (kept == 0 && sent.getPayload().isEmpty() && wasSkipped.test(sent))) {
+      return byStandIn(sent, standIn, 0).build();
+    }
     if (kept == 0 || missing < 1 || missing > sent.getScheduledCount()) {
       return sent;
     }
@@ -72,12 +78,8 @@ public final class SplitBatches {
     if (waiting.size() != missing) {
       return sent;
     }
-    return sent.toBuilder()
-        .setProducerId(standIn)
-        .setProducerEpoch(0)
-        .setFirstSequence(kept)
+    return byStandIn(sent, standIn, kept)
         .setCount(missing)
-        .clearPredecessor()
         .clearPast()
         .clearPayload()
         .setChecksum(Digests.checksum(ByteString.EMPTY))
@@ -85,5 +87,13 @@ public final class SplitBatches {
         .clearScheduled()
         .addAllScheduled(waiting)
         .build();
+  }
+
+  private static Records.Builder byStandIn(Records sent, long standIn, int sequence) {
+    return sent.toBuilder()
+        .setProducerId(standIn)
+        .setProducerEpoch(0)
+        .setFirstSequence(sequence)
+        .clearPredecessor();
   }
 }

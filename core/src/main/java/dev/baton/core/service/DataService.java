@@ -115,8 +115,9 @@ final class DataService implements Service {
   }
 
   private void produce(Records whole, Consumer<Reply> done) {
+    ProducerTable producers = replica.state().data().producers();
     Records sent =
-        SplitBatches.withoutKeptRest(whole, replica.state().data().producers()::firstCount);
+        SplitBatches.withoutKeptRest(whole, producers::firstCount, producers::wasSkippedByRecovery);
     Records records =
         sent.getPredecessor() == Records.Predecessor.LOST
                 && replica.state().data().hasWrittenSinceLoss(sent.getProducerId())

@@ -203,7 +203,7 @@ public final class DataContent implements Content {
    */
   public void noteStored(Records sent, long offset) {
     producers.leaveLegacyRules();
-    producers.dropIfOutrun(sent.getProducerId(), sent.getProducerEpoch(), sent.getFirstSequence());
+    producers.skipIfOutrun(sent.getProducerId(), sent.getProducerEpoch(), sent.getFirstSequence());
     producers.admit(
         sent.getProducerId(),
         sent.getProducerEpoch(),

@@ -9,6 +9,7 @@ import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.ForgetProducers;
 import dev.baton.core.proto.Producer;
 import dev.baton.core.proto.ProducerRange;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.ArrayList;
@@ -201,6 +202,23 @@ public final class ProducerTable {
     if (epoch > known.epoch() || (verdict != null && verdict.getStatus() == Status.SEQUENCE_GAP)) {
       rows.remove(id);
     }
+  }
+
+  /** As {@link #dropIfOutrun}, but within an epoch its batches stay known to their retries. */
+  void skipIfOutrun(long id, int epoch, int first) {
+    byte[] row = rows.get(id);
+    dropIfOutrun(id, epoch, first);
+    if (row != null && !rows.containsKey(id) && Sequences.of(row).epoch() == epoch) {
+      rows.put(id, Sequences.of(row).resumingAt(first).pack(row));
+    }
+  }
+
+  /** Whether a recovery has kept a later batch of this producer, and not this one. */
+  public boolean wasSkippedByRecovery(Records sent) {
+    byte[] row = rows.get(sent.getProducerId());
+    return row != null
+        && Sequences.isBehind(row, sent.getProducerEpoch(), sent.getFirstSequence())
+        && Sequences.of(row).wasSkippedByRecovery(sent.getFirstSequence(), sent.getCount());
   }
 
   Reply forget(ForgetProducers order) {

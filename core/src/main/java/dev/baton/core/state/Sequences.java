@@ -39,7 +39,7 @@ final class Sequences {
   /** Sequences wrap, so those within half the range count as ahead and the others as behind. */
   private static final int HALF_RANGE = 1 << 30;
 
-  /** Of a batch that a node of release 0.1.0 received or folded. It matches any. */
+  /** Of a batch that release 0.1.0 received or folded, or that a recovery found. It matches any. */
   private static final int NO_FINGERPRINT = 0;
 
   private static final int LENGTH_BYTES = 2;
@@ -70,7 +70,8 @@ final class Sequences {
   private int week;
 
   /**
-   * The first sequence that was stored. It is zero unless the producer came from a deleted topic.
+   * From this sequence on, none is missing. It is zero unless the producer came from a deleted
+   * topic, or went on after batches that were lost.
    */
   private int start;
 
@@ -268,6 +269,29 @@ final class Sequences {
     }
   }
 
+  /** Goes on after sequences that were lost. The batches before them stay known. */
+  Sequences resumingAt(int sequence) {
+    next = sequence;
+    start = sequence;
+    return this;
+  }
+
+  /** Whether these sequences lie in a gap before a batch that a recovery found in a store. */
+  boolean wasSkippedByRecovery(int first, int count) {
+    if (!isBeforeStart(first)) {
+      return false;
+    }
+    for (int i = 0; i < size; i++) {
+      Batch batch = batches[i];
+      if (wrap(first - batch.first) < batch.count) {
+        return false;
+      } else if (wrap(batch.first - first) < HALF_RANGE) {
+        return wrap(batch.first - first) >= count && batch.fingerprint == NO_FINGERPRINT;
+      }
+    }
+    return false;
+  }
+
   Sequences shrunkToLastBatch() {
     while (size > 1) {
       remove(0);
@@ -277,11 +301,6 @@ final class Sequences {
 
   /** After a failed send, clients give its sequences to other records. So those must match too. */
   private Reply original(int first, int count, int fingerprint) {
-    if (start != 0 && wrap(next - first) > wrap(next - start)) {
-      return Replies.of(
-          Status.OUT_OF_SEQUENCE,
-          "the producer began here at sequence " + start + ", not " + first);
-    }
     long storedBefore = 0;
     for (int i = size - 1; i >= 0; i--) {
       Batch batch = batches[i];
@@ -297,12 +316,21 @@ final class Sequences {
         storedBefore = batch.offset;
       }
     }
+    if (isBeforeStart(first)) {
+      return Replies.of(
+          Status.OUT_OF_SEQUENCE,
+          "the producer began here at sequence " + start + ", not " + first);
+    }
     // Sequences have no gaps, so it is stored. An error would make the client store it again.
     return Reply.newBuilder()
         .setOffset(DataContent.NO_OFFSET)
         .setStoredBefore(storedBefore)
         .setPresumedRetry(true)
         .build();
+  }
+
+  private boolean isBeforeStart(int first) {
+    return start != 0 && wrap(next - first) > wrap(next - start);
   }
 
   private static boolean matches(Batch batch, int fingerprint) {

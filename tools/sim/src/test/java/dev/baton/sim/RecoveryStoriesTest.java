@@ -50,8 +50,12 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -221,6 +225,60 @@ class RecoveryStoriesTest extends Stories {
 
     assertThat(clients.readFrom(partition, 0)).map(Batch::getPayload).containsExactly(rest, LATER);
     produce(3, Records.Predecessor.LOST);
+  }
+
+  /** An error for any of the three would make Java send them all again in a new epoch. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "true, 1", "false, 1"})
+  void norAreTheBatchesAroundItStoredAgain(boolean hasRest, int plainBefore) {
+    begin(3, 0);
+    Machine survivor = follower(0);
+    isolate(survivor);
+    Entry.Builder scheduled = scheduledBatch(60_000);
+    Records.Builder records = scheduled.getRecordsBuilder().setFirstSequence(plainBefore);
+    if (hasRest) {
+      ByteString rest = header(SplitBatches.name(records.setCount(2)), 0);
+      records.setPayload(rest).setChecksum(Digests.checksum(rest));
+    }
+    Supplier<List<Long>> sendAll =
+        () -> {
+          var offsets = new ArrayList<Long>();
+          IntStream.range(0, plainBefore).forEach(it -> offsets.add(produce(it).getOffset()));
+          insistOn(scheduled, Replies::isOk);
+          offsets.add(produce(plainBefore + records.getCount()).getOffset());
+          return offsets;
+        };
+    List<Long> offsets = sendAll.get();
+    List<Batch> stored = clients.readFrom(partition, 0);
+    loseAllBut(survivor, stored);
+
+    assertThat(sendAll.get()).isEqualTo(offsets);
+    assertThat(sendAll.get()).isEqualTo(offsets);
+    scenario.runFor(60_000);
+
+    assertThat(clients.readFrom(partition, 0))
+        .map(Batch::getPayload)
+        .containsExactlyElementsOf(
+            Stream.concat(stored.stream().map(Batch::getPayload), Stream.of(LATER)).toList());
+  }
+
+  @Test
+  void norIsOneWhoseTimesHadAllPassed() {
+    begin(3, 0);
+    Machine survivor = follower(0);
+    isolate(survivor);
+    Entry.Builder whole = scheduledBatch(-1);
+    Records.Builder records = whole.getRecordsBuilder();
+    ByteString rest = header(SplitBatches.name(records), 0);
+    Records.Builder past =
+        records.clone().clearScheduled().setPayload(rest).setChecksum(Digests.checksum(rest));
+    insistOn(Entry.newBuilder().setRecords(past), Replies::isOk);
+    loseAllBut(survivor, clients.readFrom(partition, 0));
+
+    insistOn(whole, Replies::isOk);
+    scenario.runFor(5_000);
+
+    assertThat(clients.readFrom(partition, 0)).map(Batch::getPayload).containsExactly(rest);
   }
 
   @Test
