@@ -72,7 +72,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     var committers = new Committers(log, topicIndex, store, sequencer);
     var starts = new StartingPoints(shard, log, kafka);
     membership = new Membership(shard, log, kafka, sequencer, starts);
-    writer = new OffsetWriter(broker, log, kafka, topicIndex, store, sequencer, committers);
+    writer = new OffsetWriter(broker, log, kafka, topicIndex, store, sequencer, committers, starts);
     reader = new OffsetReader(broker, log, kafka, topicIndex, store, starts);
     var cleaner = new OffsetCleaner(shard, log, topicIndex, store);
     admin =

@@ -44,6 +44,25 @@ final class StartingPointTest extends RealmFixture {
   }
 
   @Test
+  void eachSeekToTheEndIsANewStart() {
+    client.commit(member, 7);
+    for (long end : new long[] {9, 12}) {
+      client.heartbeat(member);
+      realm.clock.advance(31_000);
+      realm.endOffset = end;
+      client.commit(member, -1);
+      startsOf(client, 0);
+    }
+    realm.endOffset = 15;
+    shard.handOff(realm.two);
+
+    Connection again = rejoin(realm.two);
+
+    assertThat(startsOf(again, 0)).containsExactly(12L);
+    assertThat(startsOf(again, 1)).containsExactly(5L);
+  }
+
+  @Test
   void saramaAsksByAnotherConnectionThanItJoinedBy() {
     rejoin(realm.two);
 

@@ -347,6 +347,21 @@ class RejoinTest extends OnFakeRealm {
     assertThat(end(consumer, IsolationLevel.READ_UNCOMMITTED, 1)).isOne();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "one that is stuck on its first record asks alike, and needs its start",
+      withExceptions = AssertionError.class)
+  void aLaggingSaramaMemberIsToldNoEndBelowTheOffsetThatItKeepsElsewhere() throws IOException {
+    realm.moveGroups();
+    startedAt(0, /* groupCommits= */ false);
+    rejoin(-1);
+
+    try (var placeless = new RawClient(realm.old, "app")) {
+      greetAs("sarama", placeless);
+      assertThat(end(placeless, IsolationLevel.READ_UNCOMMITTED, 4)).isOne();
+    }
+  }
+
   private void startedAt(long offset, boolean groupCommits) {
     var start =
         Standing.Start.newBuilder()

@@ -20,6 +20,7 @@ import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.Sequencer;
 import dev.baton.groups.shard.ShardLog;
+import dev.baton.groups.shard.StartingPoints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ public final class OffsetWriter {
   private final OffsetStore store;
   private final Sequencer sequencer;
   private final Committers committers;
+  private final StartingPoints starts;
   private final HashStream64 hasher = Hashing.xxh3_64().hashStream();
 
   public OffsetWriter(
@@ -67,7 +69,9 @@ public final class OffsetWriter {
       GroupTopicIndex topicIndex,
       OffsetStore store,
       Sequencer sequencer,
-      Committers committers) {
+      Committers committers,
+      StartingPoints starts) {
+    this.starts = starts;
     this.broker = broker;
     this.log = log;
     this.kafka = kafka;
@@ -369,7 +373,11 @@ public final class OffsetWriter {
       long identity = identity();
       long nowMs = broker.scheduler().nowMs();
       Origin origin = pending.origin();
+      var sought = new ArrayList<PartitionId>();
       for (Write write : writes) {
+        if (generation() > 0 && write.commit.getOffset() < 0) {
+          sought.add(write.partition);
+        }
         Route route = broker.route(write.partition);
         write.partitionEpoch = route == null ? 0 : route.getLeaderEpoch();
         write.isRepeat =
@@ -399,6 +407,9 @@ public final class OffsetWriter {
             pending.isLocal(),
             nowMs,
             sequencer.term().openedAtMs());
+      }
+      if (!sought.isEmpty()) {
+        starts.onSeekToEnd(group, sought);
       }
       store.write(pending, group, writes, this::written);
     }

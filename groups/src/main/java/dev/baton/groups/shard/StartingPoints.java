@@ -41,6 +41,7 @@ public final class StartingPoints {
 
   private static final int MAX_RECENT = 4_096;
   private static final long UNKNOWN = -1;
+  private static final long SOUGHT = -2;
 
   private record Key(int topic, String group) {
     static Key parse(String text) {
@@ -105,18 +106,17 @@ public final class StartingPoints {
     // The join may have gone to the last coordinator.
     boolean rejoined =
         isRecent(rejoinedAtMs, origin, group) || (origin.getMayBeForced() && isRecent(termSinceMs));
-    if (!rejoined && !isRecent(termSinceMs) && !isRecent(syncedAtMs, origin, group)) {
-      done.accept(Standing.newBuilder().setOutsider(true).build());
-      return;
-    }
+    boolean outsider = !rejoined && !isRecent(termSinceMs) && !isRecent(syncedAtMs, origin, group);
     long generation = generationOf(group);
-    var standing = Standing.newBuilder().setRejoined(rejoined);
+    var standing = Standing.newBuilder().setRejoined(rejoined).setOutsider(outsider);
     var known = new HashMap<Key, List<Long>>();
     var gather = new Gather();
     for (PartitionId partition : generation == 0 ? List.<PartitionId>of() : partitions) {
       var key = new Key(partition.topic(), group);
       List<Long> ends = known.computeIfAbsent(key, _ -> endsOf(key, generation));
-      if (endOf(ends, partition.index()) == UNKNOWN) {
+      long end = endOf(ends, partition.index());
+      // A member that has sought to the end asks long after its sync, as an outsider does.
+      if (end == SOUGHT || (end == UNKNOWN && !outsider)) {
         gather.partStarted();
         learn(key, generation, gather::partDone);
       } else if (rejoined) {
@@ -124,11 +124,34 @@ public final class StartingPoints {
             .addStartsBuilder()
             .setTopic(partition.topic())
             .setIndex(partition.index())
-            .setOffset(ends.get(partition.index()))
+            .setOffset(end)
             .setGroupCommits(committed.getTopicsList().contains(partition.topic()));
       }
     }
     gather.then(() -> log.afterWrites(pending, () -> done.accept(standing.build())));
+  }
+
+  /** A member seeks to the end by a negative commit. It then asks again, and starts anew. */
+  public void onSeekToEnd(String group, List<PartitionId> partitions) {
+    long generation = generationOf(group);
+    var changed = new LinkedHashMap<Key, List<Long>>();
+    for (PartitionId partition : generation == 0 ? List.<PartitionId>of() : partitions) {
+      List<Long> ends =
+          changed.computeIfAbsent(
+              new Key(partition.topic(), group), key -> new ArrayList<>(endsOf(key, generation)));
+      while (ends.size() <= partition.index()) {
+        ends.add(UNKNOWN);
+      }
+      ends.set(partition.index(), SOUGHT);
+    }
+    changed.forEach(
+        (key, ends) -> {
+          List<Long> known = endsOf(key, generation);
+          if (!ends.equals(known) && (!known.isEmpty() || kafka.budget().hasRoomToSpare())) {
+            store(
+                key, TopicEnds.newBuilder().setGeneration(generation).addAllOffsets(ends).build());
+          }
+        });
   }
 
   /** Drops those of past generations. */
@@ -165,7 +188,7 @@ public final class StartingPoints {
     for (int next = 0; next < topic.getFirstLegsCount(); next++) {
       int index = next;
       ends.addOffsets(endOf(known, index));
-      if (ends.getOffsets(index) == UNKNOWN) {
+      if (ends.getOffsets(index) < 0) {
         broker.call(
             new PartitionId(key.topic(), index),
             Requests.BARRIER,
