@@ -61,6 +61,7 @@ final class Connection {
 
   long sparedMs;
   boolean mayBeForced;
+  boolean admin;
   boolean rejoinsToFollow;
   Standing standing = Standing.getDefaultInstance();
   Set<Integer> newBrokers = Set.of();
@@ -150,6 +151,7 @@ final class Connection {
             newBrokers,
             mayBeForced,
             /* seeks= */ false,
+            admin,
             rejoinsToFollow ? it -> standing = it : null),
         new RequestHeader(call.key(), call.version(), "app", 0),
         parsed,

@@ -409,6 +409,16 @@ final class LateRequestTest extends RealmFixture {
   }
 
   @Test
+  void anAdminClientResetsByTheConnectionThatItHadOpenedForOtherCalls() {
+    var older = Connection.ofLibrdkafka(realm.one);
+    older.admin = true;
+    Connection.ofLibrdkafka(realm.two).commit(Member.NONE, 500);
+
+    assertThat(older.commit(Member.NONE, 600)).isEqualTo(Errors.NONE);
+    assertThat(older.committed()).isEqualTo(600);
+  }
+
+  @Test
   @ExpectedToFail("It is byte for byte a commit that a consumer has left behind at a proxy")
   void theOlderOfTwoAdminClientsOfOneNameResetsAtTheFirstTry() {
     var older = Connection.ofLibrdkafka(realm.one);

@@ -278,6 +278,7 @@ public final class OffsetWriter {
     /** A consumer may have left a commit behind on a connection whose close has yet to arrive. */
     private boolean isByAdmin(Write write, Committer last, long identity) {
       return request == null
+          || (request.generationIdOrMemberEpoch() < 0 && pending.origin().getAdmin())
           || (request.generationIdOrMemberEpoch() < 0
               && write.commit.getLeaderEpoch() < 0
               && (last.identity != identity || last.isPosition));

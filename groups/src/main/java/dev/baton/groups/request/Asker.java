@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param newBrokers the nodes that its Metadata left out a moment ago
  * @param mayBeForced whether a change of leader or coordinator may have made the client rejoin
  * @param seeks whether the request is a commit that is known to be a seek back
+ * @param admin whether the connection is known to be an admin client's
  * @param standing null unless its library may have to do so. It is called before the answer
  */
 public record Asker(
@@ -23,8 +24,9 @@ public record Asker(
     Set<Integer> newBrokers,
     boolean mayBeForced,
     boolean seeks,
+    boolean admin,
     @Nullable Consumer<Standing> standing) {
   public Asker(Sender sender, long sparedMs, AnswerRoom room) {
-    this(sender, sparedMs, room, Set.of(), false, false, null);
+    this(sender, sparedMs, room, Set.of(), false, false, false, null);
   }
 }

@@ -137,6 +137,9 @@ public final class RequestQueue implements PendingRequest.Caller {
     if (asker.mayBeForced()) {
       call = call.from(call.origin().toBuilder().setMayBeForced(true).build());
     }
+    if (asker.admin()) {
+      call = call.from(call.origin().toBuilder().setAdmin(true).build());
+    }
     if (asker.seeks()) {
       call = call.from(call.origin().toBuilder().setKeepsOrder(true).build());
     }

@@ -252,6 +252,7 @@ public final class GroupTraffic {
         newBrokers,
         forced,
         kind == Seeks.Kind.SEEK,
+        profile.isKnownAdmin(),
         mayRejoin ? standing::mergeFrom : null);
   }
 

@@ -2,6 +2,7 @@ package dev.baton.kafka.wire;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
+import java.util.EnumSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -25,6 +26,14 @@ public final class ClientProfile {
           ApiKeys.SASL_AUTHENTICATE,
           ApiKeys.METADATA,
           ApiKeys.INIT_PRODUCER_ID);
+
+  /** librdkafka's consumer has a connection apart for its group, which carries none of these. */
+  private static final Set<ApiKeys> NEVER_TO_CONSUMERS_COORDINATOR =
+      EnumSet.of(
+          ApiKeys.LIST_OFFSETS,
+          ApiKeys.DELETE_RECORDS,
+          ApiKeys.DESCRIBE_GROUPS,
+          ApiKeys.CONSUMER_GROUP_DESCRIBE);
 
   /** Old Sarama's traits that do another library no harm. */
   private static final Set<ClientLibrary.Trait> SAFE_TO_SUSPECT =
@@ -51,6 +60,7 @@ public final class ClientProfile {
   private boolean mayBeOldSarama;
   private boolean doneWork;
   private boolean streams;
+  private boolean sentAdminRequest;
   private int roundTripMs = Integer.MAX_VALUE;
 
   private volatile long servedAtMs = NEVER;
@@ -101,6 +111,7 @@ public final class ClientProfile {
   void sent(ApiKeys key, short version, @Nullable String id) {
     mayBeOldSarama |= apiVersionsVersion < 0 && ClientLibrary.isDefaultOfOldSarama(key, version);
     streams |= key == ApiKeys.FETCH || key == ApiKeys.PRODUCE;
+    sentAdminRequest |= NEVER_TO_CONSUMERS_COORDINATOR.contains(key);
     if (!doneWork) {
       doneWork = !SETTING_UP.contains(key);
     }
@@ -377,6 +388,11 @@ public final class ClientProfile {
   /** It has looked up offsets here by cached leaders, and no fetch or batch will correct those. */
   public boolean keepsToLeader() {
     return !streams && !adminCalls.untoldTopics().isEmpty();
+  }
+
+  /** Whether a commit by this connection is known to be a reset, and not a consumer's. */
+  public boolean isKnownAdmin() {
+    return sentAdminRequest && has(ClientLibrary.Trait.COMMITS_LIKE_ADMIN);
   }
 
   public AdminCalls adminCalls() {
