@@ -3,7 +3,9 @@ package dev.baton.kafka.produce;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class Fingerprint {
   private final CRC32C crc = new CRC32C();
 
-  static int of(Iterable<Record> records) {
+  /** Expands one record at a time, as the whole may be larger than the heap. */
+  static int of(RecordBatch batch) {
     var fingerprint = new Fingerprint();
-    for (Record record : records) {
-      fingerprint.add(record.key());
-      fingerprint.add(record.value());
+    try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
+      while (records.hasNext()) {
+        Record record = records.next();
+        fingerprint.add(record.key());
+        fingerprint.add(record.value());
+      }
     }
     return fingerprint.value();
   }

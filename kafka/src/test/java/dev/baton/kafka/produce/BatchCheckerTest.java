@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.proto.Records;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,10 +89,22 @@ class BatchCheckerTest {
         new Summary(
             records.size(),
             maxTimestamp,
-            Fingerprint.of(records),
+            Fingerprint.of(onlyStreamed(batch)),
             batch.producerId(),
             batch.producerEpoch(),
             batch.baseSequence()));
+  }
+
+  /** A batch's plain iterator expands all of it at once, which can fill a heap. */
+  private static RecordBatch onlyStreamed(RecordBatch batch) {
+    return (RecordBatch)
+        Proxy.newProxyInstance(
+            RecordBatch.class.getClassLoader(),
+            new Class<?>[] {RecordBatch.class},
+            (_, method, arguments) -> {
+              assertThat(method.getName()).isNotEqualTo("iterator");
+              return method.invoke(batch, arguments);
+            });
   }
 
   private byte[] batch(CompressionType codec) {
