@@ -124,7 +124,10 @@ public final class NodeStorage implements AutoCloseable {
     replay(consumer, () -> true);
   }
 
-  /** The same for a consumer that may give up. If it has, the only thing left to do is to close. */
+  /**
+   * The same for a consumer that may give up. If it has, damage is left for the next start to find,
+   * and the only thing left to do is to close.
+   */
   public void replay(Consumer<JournalRecord> consumer, BooleanSupplier tookAll) throws IOException {
     try {
       journal.replay(
@@ -136,9 +139,13 @@ public final class NodeStorage implements AutoCloseable {
         throw new DamagedFileException("it could not be copied");
       }
     } catch (DamagedFileException damage) {
-      throw new DamagedJournalException(
-          "%s in %s is damaged: %s".formatted(identity.journalFolder(), disk, damage.getMessage()),
-          damage);
+      // A reset saves only those of the journal's records that the consumer has given the store.
+      if (tookAll.getAsBoolean()) {
+        throw new DamagedJournalException(
+            "%s in %s is damaged: %s"
+                .formatted(identity.journalFolder(), disk, damage.getMessage()),
+            damage);
+      }
     }
     if (tookAll.getAsBoolean()) {
       stores.start(journal::resume);

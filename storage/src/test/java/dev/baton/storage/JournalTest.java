@@ -103,6 +103,19 @@ class JournalTest {
     }
   }
 
+  /** A reset would set aside a store that lacks the records which the consumer passed over. */
+  @Example
+  void damageIsLeftToTheNextStartIfTheConsumerHasGivenUp() throws IOException {
+    var node = started(1);
+    appendDurably(node, 40);
+    journalFolder(node).delete("1.log");
+    node.open();
+
+    node.storage.replay(_ -> {}, () -> false);
+
+    assertThatThrownBy(node::start).isInstanceOf(DamagedJournalException.class);
+  }
+
   @Example
   void aResetGivesANewIdAndAnEmptyJournalAndSetsTheRecordsAside() throws IOException {
     var node = started(1);
