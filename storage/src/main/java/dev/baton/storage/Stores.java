@@ -12,7 +12,6 @@ import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.segments.SegmentFiles;
 import dev.baton.storage.store.BufferedStore;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -33,7 +32,6 @@ final class Stores implements DataFolder {
   private static final Logger LOG = LoggerFactory.getLogger(Stores.class);
   private static final String ASIDE = "-aside-";
   private static final String SCRUB_FILE = "scrub";
-  private static final String TURN_BACK_FILE = "turn-back";
 
   private final Disk disk;
   private final Disk folder;
@@ -82,12 +80,7 @@ final class Stores implements DataFolder {
             .loadIfSound(disk, SCRUB_FILE)
             .map(fields -> new ScrubMark(PartitionId.unpack(fields.getLong()), fields.getLong()))
             .orElse(ScrubMark.START);
-    turnBackMark =
-        FileKind.TURN_BACK
-            .loadIfSound(disk, TURN_BACK_FILE)
-            .filter(ByteBuffer::hasRemaining)
-            .map(Stores::readTurnBack)
-            .orElse(TurnBackMark.NONE);
+    turnBackMark = TurnBackFile.load(disk);
   }
 
   BufferedStore current() {
@@ -168,19 +161,7 @@ final class Stores implements DataFolder {
 
   /** Background tasks keep no order, so each writes the latest. */
   private synchronized void writeTurnBack() throws IOException {
-    TurnBackMark mark = turnBackToSave;
-    var fields = ByteBuffer.allocate((1 + mark.runs().size()) * Long.BYTES).putLong(mark.lead());
-    mark.runs().forEach(fields::putLong);
-    FileKind.save(disk, TURN_BACK_FILE, FileKind.TURN_BACK.header(fields.flip()));
-  }
-
-  private static TurnBackMark readTurnBack(ByteBuffer fields) {
-    long lead = fields.getLong();
-    var runs = new ArrayList<Long>();
-    while (fields.hasRemaining()) {
-      runs.add(fields.getLong());
-    }
-    return new TurnBackMark(lead, runs);
+    TurnBackFile.save(disk, turnBackToSave);
   }
 
   private String unusedName() throws IOException {
