@@ -283,8 +283,10 @@ final class Abandonment {
       return Replies.OK;
     }
     var earlier = new TreeSet<>(inventory.nodesThatLeaveNoGaps());
-    heirs.stream().flatMap(this::nodesWithoutGaps).forEach(earlier::add);
-    if (!earlier.isEmpty() && leaping.stream().anyMatch(PartitionId::isData)) {
+    if (leaping.stream().anyMatch(PartitionId::isData)) {
+      heirs.stream().flatMap(this::nodesWithoutGaps).forEach(earlier::add);
+    }
+    if (!earlier.isEmpty() && leaping.stream().anyMatch(Leaps::decidesOffsets)) {
       return Replies.refused(
           "nodes " + earlier + " would use lost offsets again: start them with this build");
     }

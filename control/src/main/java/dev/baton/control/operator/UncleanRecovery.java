@@ -195,7 +195,9 @@ final class UncleanRecovery {
   private static List<Integer> unfitToLeap(List<LostPartition> lost, Inventory inventory) {
     return inventory.nodesThatLeaveNoGaps().stream()
         .filter(
-            node -> lost.stream().anyMatch(it -> it.best().getNode() == node && it.id().isData()))
+            node ->
+                lost.stream()
+                    .anyMatch(it -> it.best().getNode() == node && Leaps.decidesOffsets(it.id())))
         .toList();
   }
 

@@ -73,6 +73,11 @@ public final class Leaps {
 
   private Leaps() {}
 
+  /** Whether its leap decides where new records begin. The catalog's does for new partitions. */
+  public static boolean decidesOffsets(PartitionId partition) {
+    return partition.isData() || partition.equals(PartitionId.CATALOG);
+  }
+
   /** The time of a leap that the partition makes now. */
   public static long timeS(Route route, CatalogContent catalog, long wallClockMs) {
     long knownS = Math.max(timeOf(route), mark(catalog, HIGHEST_TIME));

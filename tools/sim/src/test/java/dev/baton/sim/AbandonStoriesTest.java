@@ -364,9 +364,26 @@ class AbandonStoriesTest extends Stories {
     assertThat(isOn(NEW)).isTrue();
   }
 
+  @Test
+  void norToGoOnWithTheCatalog() {
+    start(3, 3);
+    var onlyOrders = new MoveRequest(OLD, NEW, List.of("orders"), 0, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(onlyOrders, done));
+    awaitOpenOn(NEW);
+    awaitRelease();
+    realm.retired(OLD);
+    Machine earlier = realm.cluster(NEW).getLast();
+    answerAsAnEarlierRelease(earlier);
+
+    assertThat(refusalToAbandon(OLD))
+        .isEqualTo(
+            "nodes [%d] would use lost offsets again: start them with this build"
+                .formatted(earlier.id()));
+  }
+
   private String refusalToAbandon(String lost) {
     scenario.runFor(11_000);
-    Incarnation server = realm.cluster(OLD).getFirst().process();
+    Incarnation server = realm.cluster(lost.equals(OLD) ? NEW : OLD).getFirst().process();
     var request = new AbandonRequest(lost, true);
     var refusals = new ArrayList<Reply>();
     server.run(() -> server.operator().abandon(request, _ -> {}, refusals::add));

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.control.salvage.Leaps;
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.FeatureLevel;
@@ -411,13 +412,13 @@ class RecoveryStoriesTest extends Stories {
     Machine survivor = leader();
     List<Machine> others = realm.allBut(List.of(survivor));
     lose(others);
-    answerAsAnEarlierRelease(survivor);
     // The others can be asked only once they have the catalog.
     while (!(scenario.askToRecover(survivor, true) instanceof RecoveryPlan plan
         && plan.partitions().stream()
             .anyMatch(it -> it.partition().equals("catalog") && it.recovered()))) {
       scenario.runFor(200);
     }
+    answerAsAnEarlierRelease(survivor);
     var answers = new ArrayList<Object>();
 
     for (int round = 0; round < 10; round++) {
@@ -426,6 +427,24 @@ class RecoveryStoriesTest extends Stories {
     }
 
     assertThat(answers.getLast()).asString().contains("could use lost offsets again");
+  }
+
+  /** It would not mark the catalog, so partitions that are created again would start at zero. */
+  @Test
+  void norToRecoverTheCatalog() {
+    begin(3, 3);
+    var onlyOrders = new MoveRequest(OLD, NEW, List.of("orders"), 0, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(onlyOrders, done));
+    awaitOpenOn(NEW);
+    awaitRelease();
+    scenario.runFor(5_000);
+    Machine survivor = realm.cluster(OLD).getFirst();
+    lose(realm.cluster(OLD).subList(1, 3));
+    answerAsAnEarlierRelease(survivor);
+
+    assertThat(scenario.askToRecover(realm.cluster(NEW).getFirst(), true))
+        .asString()
+        .contains("could use lost offsets again");
   }
 
   @Test
