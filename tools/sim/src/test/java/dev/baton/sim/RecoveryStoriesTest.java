@@ -264,6 +264,34 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
+  @ExpectedToFail("A stand-in's batch leaves a gap, which a producer that has written may not skip")
+  void itsProducerGoesOnThoughAnEarlierBatchHasFallenDueMeanwhile() {
+    begin(3, 0);
+    Machine survivor = follower(0);
+    isolate(survivor);
+    Entry.Builder first = scheduledBatch(30_000);
+    Entry.Builder second = scheduledBatch(HOUR_MS);
+    Records.Builder records = second.getRecordsBuilder().setFirstSequence(1).setCount(2);
+    ByteString rest = header(SplitBatches.name(records), 0);
+    records.setPayload(rest).setChecksum(Digests.checksum(rest));
+    insistOn(first, Replies::isOk);
+    insistOn(second, Replies::isOk);
+    loseAllBut(survivor, clients.readFrom(partition, 0));
+    scenario.runFor(30_000);
+    first
+        .getRecordsBuilder()
+        .getPastBuilder()
+        .setDueMs(first.getRecords().getScheduled(0).getDueMs())
+        .setPayload(LATER)
+        .setChecksum(Digests.checksum(LATER));
+
+    insistOn(first, Replies::isOk);
+    insistOn(second, Replies::isOk);
+
+    assertThat(produce(3, Records.Predecessor.LOST, _ -> true).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
   void norIsOneWhoseTimesHadAllPassed() {
     begin(3, 0);
     Machine survivor = follower(0);
