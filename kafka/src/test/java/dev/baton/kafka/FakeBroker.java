@@ -5,6 +5,7 @@ import dev.baton.core.api.Catalog;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.Sender;
 import dev.baton.core.model.DiskSpace;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
@@ -38,6 +39,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   volatile InetSocketAddress address;
   boolean serving = true;
   boolean shedding;
+  boolean stalled;
   boolean vacating;
   boolean cutOff;
   boolean starved;
@@ -93,12 +95,21 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   FakeBroker(FakeRealm realm, int id, String cluster) {
     this.realm = realm;
-    this.self = NodeInfo.newBuilder().setId(id).setCluster(cluster).build();
+    this.self =
+        NodeInfo.newBuilder()
+            .setId(id)
+            .setCluster(cluster)
+            .setMaxFeatureLevel(FeatureLevel.LATEST)
+            .build();
   }
 
   void listenOn(InetSocketAddress bound) {
     address = bound;
     self = self.toBuilder().setKafkaAddress(bootstrap()).build();
+  }
+
+  void runEarlierRelease() {
+    self = self.toBuilder().setMaxFeatureLevel(FeatureLevel.FENCES).build();
   }
 
   String bootstrap() {
@@ -134,6 +145,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public List<NodeInfo> sheddingBrokers() {
     return Stream.of(realm.old, realm.fresh).filter(b -> b.shedding).map(b -> b.self).toList();
+  }
+
+  @Override
+  public List<NodeInfo> stalledBrokers() {
+    return Stream.of(realm.old, realm.fresh).filter(b -> b.stalled).map(b -> b.self).toList();
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -46,8 +47,11 @@ import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SheddingTest extends OnFakeRealm {
@@ -398,6 +402,27 @@ class SheddingTest extends OnFakeRealm {
 
     realm.run(() -> realm.old.shedding = false);
     assertThat(listedBrokers()).containsExactly(2);
+  }
+
+  /** Unlisting it would make librdkafka send again what that node is about to store. */
+  @ParameterizedTest
+  @CsvSource({"librdkafka, false, 2", "librdkafka, true, 1", "apache-kafka-java, false, 1"})
+  void listsAStalledNodeToLibrdkafkaWithoutIdempotence(
+      String library, boolean idempotent, int listed) throws IOException {
+    client.call(Samples.hello(library), 3, ApiVersionsResponseData.class);
+    var record = new SimpleRecord(new byte[1]);
+    MemoryRecords batch =
+        idempotent
+            ? MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, record)
+            : MemoryRecords.withRecords(Compression.NONE, record);
+    client.call(Samples.produce(0, batch), 8, ProduceResponseData.class);
+    realm.run(
+        () -> {
+          realm.fresh.serving = false;
+          realm.fresh.stalled = true;
+        });
+
+    assertThat(listedBrokers()).hasSize(listed);
   }
 
   private List<Integer> listedBrokers() throws IOException {

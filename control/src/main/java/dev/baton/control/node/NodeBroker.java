@@ -89,6 +89,13 @@ record NodeBroker(
   }
 
   @Override
+  public List<NodeInfo> stalledBrokers() {
+    return host.directory().nodes().stream()
+        .filter(node -> host.directory().isStalled(node.getId()))
+        .toList();
+  }
+
+  @Override
   public @Nullable NodeInfo node(int id) {
     NodeInfo node = host.directory().info(id);
     return node == null || catalog.content().isRetired(node.getCluster()) ? null : node;

@@ -31,6 +31,11 @@ public interface RealmView {
    */
   List<NodeInfo> sheddingBrokers();
 
+  /** Nodes that went down while they served, so lately that they may yet store what they hold. */
+  default List<NodeInfo> stalledBrokers() {
+    return List.of();
+  }
+
   /** Any known node of a cluster that is not retired, alive or not. */
   @Nullable NodeInfo node(int id);
 

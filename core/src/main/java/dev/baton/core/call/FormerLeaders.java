@@ -3,6 +3,7 @@ package dev.baton.core.call;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Reply;
@@ -62,7 +63,7 @@ final class FormerLeaders {
   void onOwnBatch(PartitionId partition, int writer) {
     silent.removeIf(node -> host.directory().downForMs(node) > LAST_TIMEOUT_MS);
     for (int node : silent) {
-      if (host.directory().downForMs(node) >= NumberedCalls.STALL_MS) {
+      if (host.directory().downForMs(node) >= NodeDirectory.STALL_MS) {
         fence(new Key(node, partition, writer));
       }
     }

@@ -2,6 +2,7 @@ package dev.baton.core.call;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Answer;
 import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Member;
@@ -25,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * That node runs only the next in order, and keeps each answer until the caller has it.
  */
 final class NumberedCalls {
-  /** The longest silence that a node is expected back from. Clients wait for 30 s. */
-  static final long STALL_MS = 10_000;
 
   /** A node whose connection has closed has mostly ended. If not, it dials again at once. */
   private static final long REDIAL_MS = 500;
@@ -68,7 +67,9 @@ final class NumberedCalls {
 
   /** For how long the node's link may be down before its answers are given up. */
   long patienceMs(int node) {
-    return host.peers().isHeard(node) || host.peers().isSilent(node) ? STALL_MS : REDIAL_MS;
+    return host.peers().isHeard(node) || host.peers().isSilent(node)
+        ? NodeDirectory.STALL_MS
+        : REDIAL_MS;
   }
 
   /** If the link is down, the call waits for it. */

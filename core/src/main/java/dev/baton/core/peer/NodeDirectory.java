@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes that this one knows of, itself included, and how each of them stands. */
 public final class NodeDirectory {
+  /** The longest silence that a node is expected back from. Clients wait for 30 s. */
+  public static final long STALL_MS = 10_000;
+
   /** By then all the neighbours of a node that has failed say so, and not just this one. */
   public static final long CUT_AFTER_MS = 1_500;
 
@@ -336,6 +339,16 @@ public final class NodeDirectory {
   public long downForMs(int node) {
     Link link = links.get(node);
     return link == null || link.up ? 0 : scheduler.nowMs() - link.changedAtMs;
+  }
+
+  /** Whether the node went down while it served, and is still expected back. */
+  public boolean isStalled(int node) {
+    Link link = links.get(node);
+    return link != null
+        && !link.up
+        && downForMs(node) < STALL_MS
+        && link.nodeState.getStage() == NodeState.Stage.SERVING
+        && link.nodeState.getDrain() != NodeState.Drain.EMPTY;
   }
 
   /** Zero for a node that is down, or not known. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.PeerMessage;
@@ -90,7 +91,7 @@ class PlainBatchesTest {
     realm.setWeather(SILENCE);
     write("first");
 
-    realm.scheduler.runFor(NumberedCalls.STALL_MS + 1_000);
+    realm.scheduler.runFor(NodeDirectory.STALL_MS + 1_000);
 
     assertThat(answers).containsExactly(Status.OUTCOME_UNKNOWN);
   }
@@ -127,7 +128,7 @@ class PlainBatchesTest {
   void anOldLeaderThatIsGivenUpIsFencedUntilItConfirms() {
     realm.setWeather(SILENCE);
     awaitOldLeader();
-    realm.scheduler.runFor(NumberedCalls.STALL_MS);
+    realm.scheduler.runFor(NodeDirectory.STALL_MS);
     assertThat(released).hasSize(1);
     heal();
 

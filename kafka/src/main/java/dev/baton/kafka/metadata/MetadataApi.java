@@ -104,7 +104,7 @@ public final class MetadataApi {
       return;
     }
     ClientProfile profile = exchange.client().profile();
-    if (profile.hasProducedWithoutIdempotence() || !profile.hasDoneWork()) {
+    if (mayBePlainProducer(profile)) {
       whenCurrent(exchange, named, MAX_CHECKS, () -> answer(exchange, request, named, wantsAll));
     } else {
       answer(exchange, request, named, wantsAll);
@@ -138,6 +138,10 @@ public final class MetadataApi {
     }
   }
 
+  private static boolean mayBePlainProducer(ClientProfile profile) {
+    return profile.hasProducedWithoutIdempotence() || !profile.hasDoneWork();
+  }
+
   private void goOn(Exchange exchange, Runnable step) {
     broker.scheduler().soon(() -> exchange.guard(step));
   }
@@ -162,6 +166,9 @@ public final class MetadataApi {
     var alsoListed = new HashSet<Endpoint>();
     if (!profile.has(Trait.KEEPS_UNLISTED_BROKERS)) {
       alsoListed.addAll(metadataCache.shedding());
+    }
+    if (profile.has(Trait.DROPS_UNLISTED_BROKERS) && mayBePlainProducer(profile)) {
+      broker.stalledBrokers().forEach(node -> alsoListed.add(Endpoint.of(node)));
     }
     if (wantsAll) {
       broker.catalog().topics().forEach(topic -> addTopic(response, topic, serving, alsoListed));

@@ -217,6 +217,11 @@ public final class Mirror implements RealmView {
     return nodes.shedding();
   }
 
+  @Override
+  public List<NodeInfo> stalledBrokers() {
+    return nodes.stalled();
+  }
+
   /** See {@link Broker#departedNodes}. */
   public List<Integer> departedNodes() {
     return nodes.departed();

@@ -3,12 +3,14 @@ package dev.baton.kafka.produce;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Records.Predecessor;
 import dev.baton.core.proto.Reply;
@@ -254,7 +256,7 @@ public final class ProduceApi {
           Request.newBuilder().setFindRetry(header).build(),
           reply -> {
             if (reply.getStatus() == Status.REFUSED) {
-              write.fail(error, cause);
+              refuseOrRefer(write, partition, error, cause);
               partDone();
             } else if (write.overLimit == null) {
               written(write, partition, reply);
@@ -263,6 +265,21 @@ public final class ProduceApi {
               answer(write, partition, OldRetries.ofUnread(reply, once));
             }
           });
+    }
+
+    /** An earlier release refuses the question, so it must judge by its own limits. */
+    private void refuseOrRefer(
+        PartitionWrite write, PartitionId partition, Errors error, @Nullable String cause) {
+      Redirect redirect = redirects.of(broker.route(partition));
+      NodeInfo leader = redirect == null ? null : broker.node(redirect.leader().id());
+      if (redirect != null
+          && leader != null
+          && leader.getMaxFeatureLevel() < FeatureLevel.CLUSTER_LEASES) {
+        write.fail(Errors.NOT_LEADER_OR_FOLLOWER, cause);
+        hint(write, partition, redirect);
+      } else {
+        write.fail(error, cause);
+      }
     }
 
     /** Only a deleted topic or a recovery gives a producer a reason to skip sequences. */

@@ -2,8 +2,11 @@ package dev.baton.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Broker;
 import dev.baton.core.model.Replies;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
@@ -157,5 +160,20 @@ class BatchesInDoubtStoriesTest extends Stories {
     deposed.resume();
     scenario.runUntil("an answer", () -> !replies.isEmpty());
     return replies.getFirst().orElseThrow();
+  }
+
+  @Test
+  void aNodeCountsAsStalledForAsLongAsItsBatchesAreWaitedFor() {
+    start(3, 0);
+    Machine stalled = leader();
+    Broker witness = follower(0).process().broker();
+    assertThat(witness.stalledBrokers()).isEmpty();
+
+    stalled.pause();
+    scenario.runFor(NodeDirectory.STALL_MS);
+    assertThat(witness.stalledBrokers()).map(NodeInfo::getId).containsExactly(stalled.id());
+
+    scenario.runFor(2_000);
+    assertThat(witness.stalledBrokers()).isEmpty();
   }
 }
