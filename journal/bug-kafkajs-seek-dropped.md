@@ -18,6 +18,10 @@ A lower commit that is neither is stored. If that node cannot vouch for the memb
 On real processes the seek still failed at first. kafkajs had rejoined by a connection that was older than its last commit, so the fence refused its first commit there as late.
 A member syncs only once it has read its join's answer, so a sync now dates what follows it.
 
+A model tester then had twelve groups seek at each rejoin of a planned move, and three stopped for good. A seek from `GROUP_JOIN` can come before the member is told
+its commit, and is refused with one more rejoin. That counted as a failed commit, so the next seek got the fatal code. kafkajs repeats no commit after `REBALANCE_IN_PROGRESS`, so it no longer counts.
+Others had rejoined for a new leader just before their coordinator moved, and sought by the old connection. That node now vouches for such a member itself.
+
 **What was rejected.**
 
 - A retriable code. By its source, kafkajs forgets a seek at any error, and repeats only the commits that must not pass.
@@ -26,6 +30,7 @@ A member syncs only once it has read its join's answer, so a sync now dates what
 
 **What remains.** A seek to a record that it has read since the rejoin is still dropped for 10 s, as it may be a mixed-up position. Storing those lets an offset fall in a planned step,
 and the other code stops members that made no seek. `SeekAfterRejoinTest.aSeekToWhatItHasReadSinceItsRejoinPassesToo` is expected to fail.
+So is `soDoesOneBetweenTheChangeAndItsRejoin`: a member that has not rejoined at all is not vouched for, so its seek stops it, as in the last release. A seek that comes before the member is told its commit is still dropped.
 
 **Cost.** A call between nodes at a rejoin, a lock at each heartbeat of these libraries, and an optional field.
 

@@ -69,6 +69,20 @@ class SeekAfterRejoinTest extends OnFakeRealm {
   }
 
   @Test
+  void andIfItRejoinedAtItsOldCoordinatorJustBeforeThatMoved() throws IOException {
+    realm.move(TOPIC, 0);
+    after.close();
+    after = before;
+    rejoin();
+    realm.skipMs(500);
+    realm.moveGroups();
+
+    assertThat(commit(after, 49, Errors.NONE).getKeepsOrder()).isTrue();
+    commit(after, 48, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(commit(after, 48, Errors.NONE).getKeepsOrder()).isFalse();
+  }
+
+  @Test
   void oneThatItMayHaveMixedUpIsNot() throws IOException {
     sendAway();
     rejoin();
@@ -95,6 +109,16 @@ class SeekAfterRejoinTest extends OnFakeRealm {
     commit(after, 10, Errors.COORDINATOR_LOAD_IN_PROGRESS);
 
     assertThat(commit(after, 10, Errors.NONE).getKeepsOrder()).isFalse();
+  }
+
+  @Test
+  void butNotIfThatOneOnlyMadeItRejoin() throws IOException {
+    sendAway();
+    rejoin();
+    commit(after, 10, Errors.REBALANCE_IN_PROGRESS);
+    rejoin();
+
+    assertThat(commit(after, 10, Errors.NONE).getKeepsOrder()).isTrue();
   }
 
   @Test
@@ -128,6 +152,16 @@ class SeekAfterRejoinTest extends OnFakeRealm {
     commit(after, 60, Errors.NONE);
 
     assertThat(commit(after, 55, Errors.NONE).getKeepsOrder()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a rejoin since the change shows that it has no commit to repeat",
+      withExceptions = AssertionError.class)
+  void soDoesOneBetweenTheChangeAndItsRejoin() throws IOException {
+    realm.moveGroups();
+
+    assertThat(commit(before, 49, Errors.NONE).getKeepsOrder()).isTrue();
   }
 
   private void sendAway() throws IOException {

@@ -63,9 +63,13 @@ final class Seeks {
       commits.heard(hash(beat.memberId()), connection);
     } else if (response instanceof OffsetCommitResponseData results) {
       connection.answered(
-          GroupTraffic.resultsOf(results).anyMatch(it -> it.errorCode() != Errors.NONE.code()),
-          nowMs);
+          GroupTraffic.resultsOf(results).anyMatch(it -> mayBeRepeated(it.errorCode())), nowMs);
     }
+  }
+
+  /** A member that is told to rejoin gives its commit up, and may seek anew as it joins. */
+  private static boolean mayBeRepeated(short code) {
+    return code != Errors.NONE.code() && code != Errors.REBALANCE_IN_PROGRESS.code();
   }
 
   /** A member that has rejoined is about to be told these commits, which are negative if none. */
@@ -107,9 +111,14 @@ final class Seeks {
       return Kind.ANY;
     }
     ShardLeader leader = leaders.leaderOfGroup(commit.groupId());
-    return leader != null && connection.hasNoRepeats(leader.sinceMs(), broker.scheduler().nowMs())
-        ? Kind.SEEK
-        : Kind.SEEK_OR_REPEAT;
+    return leader != null && hasNoRepeats(connection, leader) ? Kind.SEEK : Kind.SEEK_OR_REPEAT;
+  }
+
+  /** A member that has yet to leave its last coordinator needs no other node to vouch for it. */
+  private boolean hasNoRepeats(CommitOutcomes connection, ShardLeader leader) {
+    long nowMs = broker.scheduler().nowMs();
+    return connection.hasNoRepeats(leader.sinceMs(), nowMs)
+        || (leader.former() == broker.self().getId() && connection.areAllSettled(nowMs));
   }
 
   private static long hash(String member) {
