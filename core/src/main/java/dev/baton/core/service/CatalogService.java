@@ -8,6 +8,9 @@ import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Duty;
+import dev.baton.core.proto.MaintenanceChange;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
@@ -15,11 +18,13 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.CatalogContent;
 import dev.baton.core.state.RecentChanges;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Lets a change into the catalog once, in its turn, and if there is room. It starts once the term
@@ -49,6 +54,9 @@ final class CatalogService implements Service {
 
   /** How many proposals that have yet to commit alter each subject, by their effects. */
   private final Map<Integer, Map<UUID, Integer>> proposed = new HashMap<>();
+
+  /** The nodes whose removal has yet to commit, once for each proposal. */
+  private final List<Integer> proposedRemovals = new ArrayList<>();
 
   private long proposedVersions;
   private long proposedBytes;
@@ -84,6 +92,8 @@ final class CatalogService implements Service {
               .setOvertaken(true)
               .setIndex(term.lastIndex())
               .build());
+    } else if (seatsRemovedNode(catalog, change)) {
+      done.accept(Replies.of(Status.NOT_YET, "one of its nodes has just been decommissioned"));
     } else if (growth > 0 && catalog.bytes() + proposedBytes + growth > maxBytes) {
       done.accept(
           Replies.refused(
@@ -117,6 +127,19 @@ final class CatalogService implements Service {
       }
     }
     return least;
+  }
+
+  /** First legs are chosen by the node that was asked, and a whole decommission can pass them. */
+  private boolean seatsRemovedNode(CatalogContent catalog, CatalogChange change) {
+    return Stream.concat(
+            change.getCreateTopic().getFirstLegsList().stream(),
+            change.getGrowTopic().getFirstLegsList().stream())
+        .flatMap(leg -> leg.getMembersList().stream())
+        .map(Member::getNode)
+        .anyMatch(
+            node ->
+                catalog.maintenance().duty(node) == Duty.REMOVED
+                    || proposedRemovals.contains(node));
   }
 
   private boolean isOvertaken(RecentChanges recent, CatalogChange change, UUID effect) {
@@ -171,6 +194,10 @@ final class CatalogService implements Service {
     subjects.forEach(it -> countProposed(it, effect, 1));
     int partitions = newPartitions(request.getWrite().getCatalogChange());
     int versions = request.getWrite().getCatalogChange().hasAction() ? 0 : 1;
+    MaintenanceChange.Assign assign =
+        request.getWrite().getCatalogChange().getMaintenance().getAssign();
+    List<Integer> removals = assign.getDuty() == Duty.REMOVED ? assign.getNodesList() : List.of();
+    proposedRemovals.addAll(removals);
     proposedVersions += versions;
     proposedBytes += growth;
     proposedPartitions += partitions;
@@ -178,6 +205,7 @@ final class CatalogService implements Service {
         request,
         reply -> {
           subjects.forEach(it -> countProposed(it, effect, -1));
+          removals.forEach(proposedRemovals::remove);
           proposedVersions -= versions;
           proposedBytes -= growth;
           proposedPartitions -= partitions;

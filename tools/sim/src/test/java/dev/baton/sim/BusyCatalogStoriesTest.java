@@ -72,6 +72,32 @@ class BusyCatalogStoriesTest extends MaintenanceStories {
     assertThat(replies.getFirst().getStatus()).isNotEqualTo(Status.OK);
   }
 
+  @Test
+  void aCreationThatIsHeldUpSeatsNoRemovedNode() {
+    start(7, 0);
+    realm.keepRemovedNodes();
+    Machine asked = realm.machines().getFirst();
+    Machine leaving = realm.machines().get(5);
+    Machine late = realm.machines().getLast();
+    var replies = new ArrayList<Reply>();
+    realm.wires().cutOneWay(List.of(late), realm.allBut(List.of(late)));
+    Incarnation server = late.process();
+    server.run(() -> server.broker().topics().create("late", 14, 3, Map.of(), replies::add));
+    scenario.runFor(20);
+    late.pause();
+    realm.wires().heal();
+    assertThatItEnds(
+        asked, done -> asked.process().maintenance().beginDecommission(ids(leaving), done));
+    scenario.runFor(30_000);
+    assertThatItEnds(asked, done -> finish(asked, leaving, done));
+
+    late.resume();
+    scenario.runUntil("an answer", () -> !replies.isEmpty());
+
+    assertThat(asked.process().broker().catalog().topic("late")).isNull();
+    assertThat(replies.getFirst().getReason()).contains("decommissioned");
+  }
+
   private void begin(Machine leaving) {
     order((core, done) -> core.beginDecommission(ids(leaving), done));
     scenario.runUntil("it has no seats", () -> seatsOf(leaving) == 0);
