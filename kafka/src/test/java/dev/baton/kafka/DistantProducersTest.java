@@ -8,8 +8,10 @@ import static dev.baton.kafka.Samples.metadata;
 import static dev.baton.kafka.Samples.only;
 import static dev.baton.kafka.Samples.produce;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -44,6 +46,72 @@ class DistantProducersTest extends OnFakeRealm {
     pass(write().throttleTimeMs() + 1_000);
 
     assertThat(only(write()).errorCode()).isZero();
+  }
+
+  /** It drops the answers that it reads together with a close, and stores their batches again. */
+  @Test
+  void kafkaPythonIsPromptedAndNotClosedWhileItMayHaveAnswersUnread() throws Exception {
+    connectAndMove("kafka-python", 70);
+
+    for (int offset = 0; offset < 2; offset++) {
+      assertThat(only(write()).baseOffset()).isEqualTo(offset);
+      pass(1_100);
+      assertThat(client.isPrompted()).isTrue();
+      pass(20_000);
+    }
+
+    assertThat(only(write()).baseOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void aVacantNodePromptsAnIdleKafkaPython() throws Exception {
+    connect("kafka-python", 70);
+    write();
+    realm.run(() -> realm.old.vacating = true);
+    realm.move(TOPIC, 0);
+    realm.move(TOPIC, 1);
+
+    pass(3_000);
+    pass(11_000);
+    pass(1_000);
+
+    assertThat(client.isPrompted()).isTrue();
+  }
+
+  @Test
+  void kafkaPythonIsWokenByACloseIfItSleepsThroughItsPrompt() throws Exception {
+    promptKafkaPython();
+
+    realm.skipMs(30_000);
+
+    assertThat(client.isClosedByBroker()).as("the prompt").isFalse();
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a producer that is paused cannot be told from one that sleeps in its throttle",
+      withExceptions = AssertionError.class)
+  void kafkaPythonIsNotClosedHoweverLongItIsPaused() throws Exception {
+    promptKafkaPython();
+
+    realm.skipMs(30_000);
+
+    assertThat(client.isClosedByBroker()).as("the prompt").isFalse();
+    assertThatThrownBy(client::isClosedByBroker).isInstanceOf(SocketTimeoutException.class);
+  }
+
+  @Test
+  void oneThatHeedsNoPromptIsNotThrottledForEver() throws Exception {
+    connectAndMove("kafka-python", 70);
+    assertThat(write().throttleTimeMs()).isPositive();
+
+    for (int i = 0; i < 4; i++) {
+      realm.skipMs(25_000);
+      write();
+    }
+
+    assertThat(write().throttleTimeMs()).isZero();
   }
 
   @Test
@@ -116,6 +184,13 @@ class DistantProducersTest extends OnFakeRealm {
     connect(software, roundTripMs);
     realm.move(TOPIC, 0);
     realm.skipMs(2_100);
+  }
+
+  private void promptKafkaPython() throws Exception {
+    connectAndMove("kafka-python", 70);
+    write();
+    pass(1_100);
+    assertThat(client.isPrompted()).isTrue();
   }
 
   private ProduceResponseData write() throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.kafka.socket.Introduction;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.PushbackInputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.requests.ResponseHeader;
 final class RawClient implements AutoCloseable {
   private final String clientId;
   private final Socket socket;
+  private final PushbackInputStream ahead;
   private final DataInputStream in;
   private final Queue<RequestHeader> unanswered = new ArrayDeque<>();
   private int correlationId;
@@ -48,7 +50,8 @@ final class RawClient implements AutoCloseable {
     socket.connect(broker.address);
     socket.setSoTimeout(20_000);
     socket.setTcpNoDelay(true);
-    in = new DataInputStream(socket.getInputStream());
+    ahead = new PushbackInputStream(socket.getInputStream());
+    in = new DataInputStream(ahead);
   }
 
   <T extends ApiMessage> T call(ApiMessage request, int version, Class<T> type) throws IOException {
@@ -94,6 +97,15 @@ final class RawClient implements AutoCloseable {
 
   ByteBuffer receiveFrame() throws IOException {
     return ByteBuffer.wrap(in.readNBytes(in.readInt()));
+  }
+
+  /** Waits for a byte that no request has asked for, and leaves it unread. */
+  boolean isPrompted() throws IOException {
+    int first = in.read();
+    if (first >= 0) {
+      ahead.unread(first);
+    }
+    return first == 0;
   }
 
   /** Fails if the connection is reset instead. */

@@ -158,12 +158,13 @@ class SheddingTest extends OnFakeRealm {
   }
 
   @Test
-  void closesKafkaPythonOnceMoreIfItComesBackInItsPauseAndSaysNothing() throws Exception {
+  void closesKafkaPythonIfItComesBackInItsPauseAndSaysNothing() throws Exception {
     realm.move(TOPIC, 0);
     while (client.call(produce(0, batch(1)), 8, ProduceResponseData.class).throttleTimeMs() == 0) {
       Thread.sleep(20);
     }
-    assertThat(client.isClosedByBroker()).isTrue();
+    assertThat(client.isPrompted()).isTrue();
+    client.close();
 
     try (var again = new RawClient(realm.old)) {
       assertThat(again.isClosedByBroker()).isTrue();

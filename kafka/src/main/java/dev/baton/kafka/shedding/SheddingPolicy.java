@@ -16,12 +16,14 @@ import dev.baton.kafka.wire.ClientProfile;
 final class SheddingPolicy {
   enum Action {
     KEEP,
+    PROMPT_IF_QUIET,
     CLOSE_IF_QUIET,
     CLOSE_AFTER_ANSWERS;
 
     void applyTo(Client client) {
       switch (this) {
         case KEEP -> {}
+        case PROMPT_IF_QUIET -> client.promptIfQuiet();
         case CLOSE_IF_QUIET -> client.closeIfQuiet();
         case CLOSE_AFTER_ANSWERS -> client.closeAfterAnswers();
       }
@@ -33,10 +35,21 @@ final class SheddingPolicy {
    *
    * @param jitterMs its own part of a second, which keeps clients from all acting at once
    */
-  record Snapshot(ClientProfile profile, long nowMs, long ageMs, long quietMs, long jitterMs) {
+  record Snapshot(
+      ClientProfile profile,
+      long nowMs,
+      long ageMs,
+      long quietMs,
+      long jitterMs,
+      boolean prompted) {
     static Snapshot of(Client client, long nowMs) {
       return new Snapshot(
-          client.profile(), nowMs, client.ageMs(), client.quietMs(), client.jitterMs(1_000));
+          client.profile(),
+          nowMs,
+          client.ageMs(),
+          client.quietMs(),
+          client.jitterMs(1_000),
+          client.isPrompted());
     }
   }
 
@@ -61,8 +74,14 @@ final class SheddingPolicy {
   /** A producer that needs a pause, and sends this rarely, gets no answer to pause it with. */
   private static final long DORMANT_MS = 10_000;
 
-  /** The silence after which even a busy kafka-python has read its last answer. */
+  /** The silence after which a busy kafka-python has read its last answer, unless it is paused. */
   static final long LONG_QUIET_MS = 1_000;
+
+  /**
+   * A kafka-python that reads a prompt together with its throttle can sleep until its batches
+   * expire. So it is closed after all, once it has been silent for its default request timeout.
+   */
+  private static final long UNHEEDED_PROMPT_MS = 30_000;
 
   /** In a wave of handoffs, a producer is made to reconnect at most this often. */
   private static final long MIN_CONNECTION_AGE_MS = 2_000;
@@ -115,10 +134,12 @@ final class SheddingPolicy {
 
   /** The throttle time for an answer to a misdirected producer. */
   static int throttleMs(Snapshot client) {
-    if (producerOverdueMs(client) < 0) {
+    ClientProfile profile = client.profile();
+    long overdueMs = producerOverdueMs(client);
+    // One that heeds no prompt is another library, and must not be slowed for ever.
+    if (overdueMs < 0 || (needsPrompt(profile) && overdueMs >= PATIENCE_MS)) {
       return 0;
     }
-    ClientProfile profile = client.profile();
     if (needsPause(profile)) {
       return (int) (silenceMs(profile) + CLOSING_MS + SPARE_THROTTLE_MS);
     }
@@ -141,6 +162,26 @@ final class SheddingPolicy {
       case LONG_THROTTLE -> true;
       case CLOSE, REFUSE, REFUSE_IN_LULL, NONE -> false;
     };
+  }
+
+  /**
+   * Whether a close would make it store again the batches whose answers it has yet to read. No
+   * silence shows that it has read them, so only the client knows when a close is safe.
+   */
+  private static boolean needsPrompt(ClientProfile profile) {
+    return profile.library().redirection() == Redirection.LONG_THROTTLE
+        && profile.hasProducedWithoutIdempotence()
+        && !profile.hasProducedWithoutAcks();
+  }
+
+  private static Action dismissIfQuiet(Snapshot client) {
+    if (!needsPrompt(client.profile())) {
+      return Action.CLOSE_IF_QUIET;
+    }
+    if (!client.prompted()) {
+      return Action.PROMPT_IF_QUIET;
+    }
+    return client.quietMs() >= UNHEEDED_PROMPT_MS ? Action.CLOSE_IF_QUIET : Action.KEEP;
   }
 
   /** How long after a throttled answer a producer that has sent nothing more is to be closed. */
@@ -167,9 +208,9 @@ final class SheddingPolicy {
       return Action.KEEP;
     }
     if (isPaused(client)) {
-      return Action.CLOSE_IF_QUIET;
+      return dismissIfQuiet(client);
     }
-    if (needsPause(client.profile())) {
+    if (needsPause(client.profile()) && !needsPrompt(client.profile())) {
       return Action.KEEP;
     }
     // Only a producer that takes no answers is misdirected where a refusal would do.
@@ -177,7 +218,7 @@ final class SheddingPolicy {
     if (needsNoPause && overdueMs >= BUSY_MS) {
       return Action.CLOSE_AFTER_ANSWERS;
     }
-    return client.quietMs() > LONG_QUIET_MS ? Action.CLOSE_IF_QUIET : Action.KEEP;
+    return client.quietMs() > LONG_QUIET_MS ? dismissIfQuiet(client) : Action.KEEP;
   }
 
   /** Whether the client would suffer if this node went away now. */
@@ -231,7 +272,7 @@ final class SheddingPolicy {
       return Action.CLOSE_AFTER_ANSWERS;
     }
     return client.quietMs() >= idleMs || (survives && overdueMs >= 0)
-        ? Action.CLOSE_IF_QUIET
+        ? dismissIfQuiet(client)
         : Action.KEEP;
   }
 

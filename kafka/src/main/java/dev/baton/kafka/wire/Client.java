@@ -49,6 +49,7 @@ public final class Client {
   private Moment accepted = Moment.EARLIEST;
   private long lastBusyMs;
   private long requestsSeen;
+  private long requestsSeenAtPrompt = -1;
   private int requestsInFlight;
 
   /** Another loop may ask, on behalf of the same client. */
@@ -192,6 +193,22 @@ public final class Client {
   public void closeIfQuiet() {
     long seen = requestsSeen;
     toSocket.execute(() -> connection.closeIfQuiet(seen));
+  }
+
+  /**
+   * Sends the first byte of the next answer ahead of its request, unless one is in flight or has
+   * begun to arrive. kafka-python closes a connection on which it awaits nothing and gets a byte.
+   * If it does await an answer, it just reads on, and the stream stays valid.
+   */
+  public void promptIfQuiet() {
+    long seen = requestsSeen;
+    requestsSeenAtPrompt = seen;
+    toSocket.execute(() -> connection.promptIfQuiet(seen));
+  }
+
+  /** Whether it has sent nothing since {@link #promptIfQuiet}. */
+  public boolean isPrompted() {
+    return requestsSeenAtPrompt == requestsSeen;
   }
 
   /** Answers the requests that have started, starts no more, and closes the connection. */

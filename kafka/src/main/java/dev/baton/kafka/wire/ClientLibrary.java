@@ -145,7 +145,10 @@ public enum ClientLibrary {
     /** It requeues unanswered batches in reverse, so it is closed only while it is throttled. */
     THROTTLE,
 
-    /** It also drops an answer that it reads together with the close, so that comes much later. */
+    /**
+     * It also drops an answer that it reads together with the close, so that comes much later.
+     * Without idempotence it is prompted to close the connection itself.
+     */
     LONG_THROTTLE,
 
     /** It may ignore a throttle, and is then closed behind its last answer. */

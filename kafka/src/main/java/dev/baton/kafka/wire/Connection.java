@@ -87,6 +87,9 @@ final class Connection implements ClientSocket.Owner {
   private long requestsStarted;
   private boolean resting;
 
+  /** The first byte of the next answer has been sent, and its request has yet to come. */
+  private boolean prompted;
+
   /** The size of the next request, once the budget has granted it. */
   private int reservedBytes;
 
@@ -206,20 +209,35 @@ final class Connection implements ClientSocket.Owner {
         socket, loop.events(), () -> beginAnswer(exchange), () -> toHandlers.execute(done));
   }
 
-  /** An answer begins with its size, whose first byte is zero below 16 MiB. */
   private boolean beginAnswer(Exchange exchange) {
     if (exchange.isNextToBeAnswered() && !exchange.isFinished() && !exchange.isAnswerBegun) {
       exchange.isAnswerBegun = true;
-      socket.outgoing(1).put((byte) 0);
-      socket.flush();
+      sendFirstByte();
     }
     return exchange.isAnswerBegun && socket.unsentBytes() == 0;
   }
 
+  /** An answer begins with its size, whose first byte is zero below 16 MiB. */
+  private void sendFirstByte() {
+    socket.outgoing(1).put((byte) 0);
+    socket.flush();
+  }
+
+  void promptIfQuiet(long requestsSeen) {
+    if (state == State.OPEN && !prompted && isQuiet(requestsSeen)) {
+      prompted = true;
+      sendFirstByte();
+    }
+  }
+
   void closeIfQuiet(long requestsSeen) {
-    if (requestsSeen == requestsStarted && oldest == null && unread == null) {
+    if (isQuiet(requestsSeen)) {
       closeAfterAnswers();
     }
+  }
+
+  private boolean isQuiet(long requestsSeen) {
+    return requestsSeen == requestsStarted && oldest == null && unread == null;
   }
 
   void closeAfterAnswers() {
@@ -424,10 +442,13 @@ final class Connection implements ClientSocket.Owner {
         budget.skipNext();
         return;
       }
+      exchange = new Exchange(client, request.header(), size, room);
       if (request.isSentOnce() && request.header().apiKey() == ApiKeys.PRODUCE) {
         socket.resetOnClose();
+      } else if (prompted) {
+        prompted = false;
+        exchange.isAnswerBegun = true;
       }
-      exchange = new Exchange(client, request.header(), size, room);
       exchange.arrivedAfterMs = arrivals.afterMs();
       exchange.work = request.api().handler().prepare(exchange, request.body());
       work = Admission.workOf(exchange.requestBytes, request.fields());
