@@ -62,14 +62,17 @@ final class Reassigner {
     }
     // A cluster that shrinks below five nodes keeps control on three: four would outlast no zone.
     int count = placer.replicas(item.id(), item.topic().getReplicas());
+    List<Integer> undrained = undrained(staying);
+    // Drained members are spared a copy only while they are a minority.
+    boolean keepsDrained = !leaving || staying.size() - undrained.size() < count - count / 2;
     List<Integer> chosen =
         placer.choose(
             count,
             List.of(),
-            staying,
+            keepsDrained ? staying : undrained,
             node -> staying.contains(node) || mayTakeSeat(item, node, leaving));
     if (chosen.size() < count
-        || chosen.stream().filter(it -> !host.directory().isDraining(it)).count() <= count / 2
+        || undrained(chosen).size() <= count / 2
         || !(leaving || placer.spread().isBetterSpread(chosen, members))) {
       return false;
     }
@@ -77,6 +80,10 @@ final class Reassigner {
     int leader = chosen.contains(route.getLeader()) ? route.getLeader() : chosen.getFirst();
     placementClient.plan(item, route.getMoveId(), placer.reassign(route, chosen, leader));
     return true;
+  }
+
+  private List<Integer> undrained(List<Integer> nodes) {
+    return nodes.stream().filter(node -> !host.directory().isDraining(node)).toList();
   }
 
   /** A better spread is not worth filling a disk, but a leaving node's seat must go somewhere. */

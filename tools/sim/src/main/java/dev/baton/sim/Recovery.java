@@ -93,7 +93,7 @@ final class Recovery {
         .min(Comparator.comparing(node -> cramped && !node.duty().startsWith("drain")));
   }
 
-  /** Whether a leaving node has a seat that only a drained node could take. */
+  /** Whether a leaving node has a seat, or a planned one, that only a drained node could take. */
   private boolean isCramped(RealmStatus.ClusterStatus cluster) {
     List<Integer> leaving =
         cluster.nodes().stream()
@@ -103,9 +103,12 @@ final class Recovery {
     return Stream.concat(Stream.of(PartitionId.control(cluster.name())), realmPartitions().stream())
         .anyMatch(
             partition -> {
-              List<Integer> members = Routes.nodes(scenario.route(partition).getLeg());
-              return !Collections.disjoint(members, leaving)
-                  && needsADrainedNode(partition, members, cluster);
+              Route route = scenario.route(partition);
+              List<Integer> members = Routes.nodes(route.getLeg());
+              boolean holdsSeat =
+                  !Collections.disjoint(members, leaving)
+                      || !Collections.disjoint(route.getPlanned().getNodesList(), leaving);
+              return holdsSeat && needsADrainedNode(partition, members, cluster);
             });
   }
 

@@ -274,6 +274,17 @@ class DrainStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void drainedMembersGiveWayIfTheyWouldBeMostOfThoseThatStay() {
+    start(7, 0);
+    scenario.write(partition, 1);
+    Machine leaving = leader();
+    scenario.followers(partition).forEach(this::drain);
+
+    assertThat(order((core, done) -> core.decommission(ids(leaving), done)).getStatus())
+        .isEqualTo(Status.OK);
+  }
+
+  @Test
   void aMoveThatWaitsForADrainedTargetHoldsUpNoDecommissionOnItsSource() {
     start(5, 3, 30);
     scenario.write(partition, 5);
