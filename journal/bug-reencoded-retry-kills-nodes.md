@@ -9,4 +9,4 @@ Each 256 MiB node that got the retry ran out of memory.
 
 **Fix.** `Fingerprint` streams them. No other code of the nodes takes that iterator.
 
-**Test.** `BatchCheckerTest` fails if it is taken.
+**Test.** `BatchCheckerTest` fails if the comparison allocates a quarter of what the batch expands to.

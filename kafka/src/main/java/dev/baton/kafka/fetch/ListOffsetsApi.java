@@ -21,6 +21,7 @@ import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Rejoins;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.OutgoingRecords;
+import dev.baton.kafka.wire.StoredRecords;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +32,6 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -212,9 +212,8 @@ public final class ListOffsetsApi {
 
     private void scan(Batch batch, long fromOffset) {
       var stored = OutgoingRecords.copyOf(batch).firstBatch();
-      try (var records = stored.streamingIterator(BufferSupplier.NO_CACHING)) {
-        while (records.hasNext() && (best == null || timestamp == MAX_TIMESTAMP)) {
-          var record = records.next();
+      try (var record = new StoredRecords(stored)) {
+        while ((best == null || timestamp == MAX_TIMESTAMP) && record.next()) {
           boolean better =
               best == null ? record.timestamp() >= timestamp : record.timestamp() > best.timestamp;
           if (better && record.offset() >= fromOffset) {

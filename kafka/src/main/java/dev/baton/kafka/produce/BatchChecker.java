@@ -36,6 +36,9 @@ final class BatchChecker {
   /** What a smaller record counts as, since checking it takes as long. */
   private static final int MIN_RECORD_BYTES = 128;
 
+  /** Splitting a batch makes some 200 bytes of objects for each header of a record. */
+  private static final int MAX_SPLIT_HEADERS = 10_000;
+
   private static final short FIRST_VERSION_WITH_ZSTD = 7;
 
   private static final class RecordOverLimit extends InvalidRecordException {
@@ -165,6 +168,11 @@ final class BatchChecker {
     if (scanner.hasScheduled()) {
       if (bytes.limit() > Limits.SPLIT_BYTES) {
         throw new RecordTooLargeException(BatchLimit.refusal(bytes.limit(), Limits.BATCH_BYTES));
+      }
+      if (scanner.mostHeaders() > MAX_SPLIT_HEADERS) {
+        throw new RecordOverLimit(
+            "A record has %d headers, where the limit in a batch with scheduled records is %d"
+                .formatted(scanner.mostHeaders(), MAX_SPLIT_HEADERS));
       }
       RecordBatch whole = inKafkasClass(bytes);
       try (var each = whole.streamingIterator(buffers, RECORD_BYTES)) {

@@ -1,11 +1,10 @@
 package dev.baton.kafka.produce;
 
+import dev.baton.kafka.wire.StoredRecords;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +20,10 @@ final class Fingerprint {
   /** Expands one record at a time, as the whole may be larger than the heap. */
   static int of(RecordBatch batch) {
     var fingerprint = new Fingerprint();
-    try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
-      while (records.hasNext()) {
-        Record record = records.next();
-        fingerprint.add(record.key());
-        fingerprint.add(record.value());
+    try (var records = new StoredRecords(batch)) {
+      while (records.next()) {
+        fingerprint.add(records.key());
+        fingerprint.add(records.value());
       }
     }
     return fingerprint.value();

@@ -20,12 +20,14 @@ final class RecordScanner {
   private int scanned;
   private long maxTimestamp;
   private boolean hasScheduled;
+  private int mostHeaders;
 
   void startBatch(long timestampOfBase) {
     baseTimestamp = timestampOfBase;
     scanned = 0;
     maxTimestamp = -1;
     hasScheduled = false;
+    mostHeaders = 0;
     fingerprint.reset();
   }
 
@@ -36,6 +38,11 @@ final class RecordScanner {
 
   boolean hasScheduled() {
     return hasScheduled;
+  }
+
+  /** On any one record. */
+  int mostHeaders() {
+    return mostHeaders;
   }
 
   int fingerprint() {
@@ -70,6 +77,7 @@ final class RecordScanner {
     if (headers < 0) {
       throw new InvalidRecordException("Record " + scanned + " has " + headers + " headers");
     }
+    mostHeaders = Math.max(mostHeaders, headers);
     for (; headers > 0; headers--) {
       int keyBytes = skipField(in);
       if (keyBytes < 0) {

@@ -2,11 +2,14 @@ package dev.baton.kafka.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.proto.Records;
-import java.lang.reflect.Proxy;
+import dev.baton.kafka.wire.StoredRecords;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -23,6 +26,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.xerial.snappy.SnappyError;
@@ -51,6 +55,26 @@ class BatchCheckerTest {
     assertThat(taken).isBetween(500, 1_900);
   }
 
+  @Test
+  void onlyABatchThatMustBeSplitHasALimitOnHeaders() {
+    var gzip = CompressionType.GZIP;
+    assertThat(check(withHeaders(gzip, 2, 10_000, ScheduleSplitter.HEADER))).isPresent();
+    assertThat(check(withHeaders(gzip, 1, 10_001, ScheduleSplitter.HEADER))).isEmpty();
+    assertThat(check(withHeaders(gzip, 1, 10_001, "other"))).isPresent();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "GZIP"})
+  void aStoredBatchIsReadInTheRoomOfOneRecordWhateverItsHeaders(CompressionType codec) {
+    RecordBatch stored = firstBatch(withHeaders(codec, 40, 100_000, "other"));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    Fingerprint.of(stored);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(2 << 20);
+  }
+
   private static Optional<Summary> check(byte[] batch) {
     try {
       var sent = new ProtoWriter(batch.length);
@@ -71,7 +95,7 @@ class BatchCheckerTest {
   }
 
   private static Optional<Summary> readByKafka(byte[] bytes) {
-    RecordBatch batch = MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)).firstBatch();
+    RecordBatch batch = firstBatch(bytes);
     List<Record> records = new ArrayList<>();
     try (var each = batch.streamingIterator(BufferSupplier.NO_CACHING, 1 << 20)) {
       each.forEachRemaining(records::add);
@@ -85,26 +109,39 @@ class BatchCheckerTest {
       }
       maxTimestamp = Math.max(maxTimestamp, records.get(i).timestamp());
     }
+    try (var stored = new StoredRecords(batch)) {
+      for (Record record : records) {
+        assertThat(stored.next()).isTrue();
+        assertThat(stored.offset()).isEqualTo(record.offset());
+        assertThat(stored.timestamp()).isEqualTo(record.timestamp());
+        assertThat(stored.key()).isEqualTo(record.key());
+        assertThat(stored.value()).isEqualTo(record.value());
+      }
+      assertThat(stored.next()).isFalse();
+    }
     return Optional.of(
         new Summary(
             records.size(),
             maxTimestamp,
-            Fingerprint.of(onlyStreamed(batch)),
+            Fingerprint.of(batch),
             batch.producerId(),
             batch.producerEpoch(),
             batch.baseSequence()));
   }
 
-  /** A batch's plain iterator expands all of it at once, which can fill a heap. */
-  private static RecordBatch onlyStreamed(RecordBatch batch) {
-    return (RecordBatch)
-        Proxy.newProxyInstance(
-            RecordBatch.class.getClassLoader(),
-            new Class<?>[] {RecordBatch.class},
-            (_, method, arguments) -> {
-              assertThat(method.getName()).isNotEqualTo("iterator");
-              return method.invoke(batch, arguments);
-            });
+  private static RecordBatch firstBatch(byte[] bytes) {
+    return MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)).firstBatch();
+  }
+
+  /** Each record's first header has the name, and a time. The others are empty. */
+  private static byte[] withHeaders(CompressionType codec, int count, int each, String name) {
+    var headers = new Header[each];
+    Arrays.fill(headers, new RecordHeader("", new byte[0]));
+    headers[0] = new RecordHeader(name, new byte[] {'1'});
+    var records = new SimpleRecord[count];
+    Arrays.fill(records, new SimpleRecord(1, null, new byte[1], headers));
+    return Utils.toArray(
+        MemoryRecords.withRecords(Compression.of(codec).build(), records).buffer());
   }
 
   private byte[] batch(CompressionType codec) {
