@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Request;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -139,6 +145,52 @@ class UnreadWritesTest extends OnFakeRealm {
   }
 
   @Test
+  void itDoesSoInMetadataForAllTopicsToo() throws Exception {
+    try (var producer = newcomer()) {
+      realm.skipMs(1_000);
+      realm.run(() -> realm.fresh.heldReplies = questions);
+      producer.send(Samples.metadata().setTopics(null), 13);
+      realm.await(() -> !questions.isEmpty());
+
+      realm.reroute(Samples.TOPIC, 0, route -> route.setLeader(1).setLeaderEpoch(6));
+      answerQuestions();
+
+      var topic = producer.receive(MetadataResponseData.class).topics().find(Samples.TOPIC);
+      assertThat(topic.partitions().getFirst().leaderId()).isOne();
+    }
+  }
+
+  @Test
+  void metadataThatAwaitsAQuorumKeepsNothingForEachPartition() throws Exception {
+    realm.stopClock();
+    realm.createTopic("wide", 4_000);
+    var askers = new ArrayList<RawClient>();
+    try {
+      while (askers.size() < 500) {
+        askers.add(new RawClient(realm.fresh));
+        askers.getLast().call(Samples.metadata(), 13, MetadataResponseData.class);
+      }
+      askers.getFirst().call(Samples.metadata("wide"), 13, MetadataResponseData.class);
+      IntStream.range(0, 4_000).forEach(index -> realm.move("wide", index));
+      realm.connections(realm.fresh);
+      realm.run(() -> realm.fresh.heldReplies = questions);
+      long before = liveBytes();
+
+      for (RawClient asker : askers) {
+        asker.send(Samples.metadata("wide"), 13);
+      }
+      realm.await(() -> questions.size() >= 4_000);
+      Thread.sleep(500);
+
+      assertThat(liveBytes() - before).isLessThan(16 << 20);
+    } finally {
+      for (RawClient asker : askers) {
+        asker.close();
+      }
+    }
+  }
+
+  @Test
   void metadataThatWaitsBehindABatchIsNoOlderForIt() throws Exception {
     try (var producer = new RawClient(realm.old, "app")) {
       realm.run(() -> realm.old.heldReplies = questions);
@@ -159,13 +211,21 @@ class UnreadWritesTest extends OnFakeRealm {
   @Test
   void aConnectionWhoseFirstBatchIsUnreadOutlastsALossOfLinks() throws Exception {
     try (var producer = newcomer()) {
-      producer.sendBytes(ByteBuffer.allocate(100).putInt(500_000).array());
+      var header = new RequestHeader(ApiKeys.PRODUCE, (short) 8, "app", 9);
+      var request = Samples.produce(0, Samples.batch(1_000));
+      var body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) 8);
+      producer.sendBytes(ByteBuffer.allocate(4).putInt(body.remaining()).array());
+      producer.sendBytes(Utils.toArray(body, 0, 100));
       ask(realm.fresh, "other", 0, 5).get();
 
       realm.run(() -> realm.fresh.cutOff = true);
       Thread.sleep(300);
-
       assertThat(realm.connections(realm.fresh)).isOne();
+      realm.run(() -> realm.fresh.cutOff = false);
+      producer.sendBytes(Utils.toArray(body, 100, body.remaining() - 100));
+
+      assertThat(producer.receiveFrame().getInt()).isEqualTo(header.correlationId());
+      assertThat(endOffset(0)).isOne();
     }
   }
 
@@ -203,6 +263,12 @@ class UnreadWritesTest extends OnFakeRealm {
     realm.run(() -> realm.fresh.heldReplies = questions);
     producer.send(Samples.produce(0, Samples.batch(1)), 8);
     realm.await(() -> questions.size() == open);
+  }
+
+  private static long liveBytes() {
+    var memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
   }
 
   private Request.Barrier lastQuestion() {

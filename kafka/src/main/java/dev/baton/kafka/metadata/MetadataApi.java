@@ -10,15 +10,18 @@ import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
+import dev.baton.kafka.wire.AnswerTurns;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
@@ -51,6 +54,7 @@ public final class MetadataApi {
   private final LagMonitors monitors;
   private final TopicViews views;
   private final NewLeads newLeads;
+  private final AnswerTurns turns;
   private final BrokerLists brokerLists = new BrokerLists();
 
   public MetadataApi(
@@ -66,6 +70,7 @@ public final class MetadataApi {
     this.metadataCache = metadataCache;
     this.views = new TopicViews(broker, metadataCache, leaders);
     this.newLeads = new NewLeads(broker, leaders);
+    this.turns = new AnswerTurns(broker.scheduler());
   }
 
   /** Such a request is refused whole, with nothing in the answer but what it asked. */
@@ -105,7 +110,11 @@ public final class MetadataApi {
     }
     ClientProfile profile = exchange.client().profile();
     if (mayBePlainProducer(profile)) {
-      whenCurrent(exchange, named, MAX_CHECKS, () -> answer(exchange, request, named, wantsAll));
+      Supplier<Stream<Topic>> topics =
+          wantsAll
+              ? () -> broker.catalog().topics().stream()
+              : () -> named.stream().map(this::find).filter(Objects::nonNull);
+      whenCurrent(exchange, topics, MAX_CHECKS, () -> answer(exchange, request, named, wantsAll));
     } else {
       answer(exchange, request, named, wantsAll);
     }
@@ -116,25 +125,20 @@ public final class MetadataApi {
    * present one holds. So its answer is made only once it can be written, from confirmed routes.
    */
   private void whenCurrent(
-      Exchange exchange, List<MetadataRequestTopic> named, int checksLeft, Runnable answer) {
+      Exchange exchange, Supplier<Stream<Topic>> topics, int checksLeft, Runnable answer) {
     if (!exchange.isNextToBeAnswered()) {
       exchange.whenNextToBeAnswered(
-          () -> goOn(exchange, () -> whenCurrent(exchange, named, checksLeft, answer)));
+          () -> goOn(exchange, () -> whenCurrent(exchange, topics, checksLeft, answer)));
       return;
     }
-    var inDoubt = new ArrayList<PartitionId>();
-    for (MetadataRequestTopic asked : named) {
-      Topic topic = find(asked);
-      if (topic != null) {
-        inDoubt.addAll(newLeads.inDoubt(topic.getNumber()));
-      }
-    }
+    List<PartitionId> inDoubt =
+        topics.get().flatMap(topic -> newLeads.inDoubt(topic.getNumber()).stream()).toList();
     if (inDoubt.isEmpty() || checksLeft == 0) {
       answer.run();
     } else {
+      Runnable again = () -> whenCurrent(exchange, topics, checksLeft - 1, answer);
       newLeads.confirm(
-          inDoubt,
-          () -> goOn(exchange, () -> whenCurrent(exchange, named, checksLeft - 1, answer)));
+          inDoubt, () -> turns.join(exchange::hasRoomForAnswers, () -> exchange.guard(again)));
     }
   }
 

@@ -8,6 +8,8 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Leaders;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ final class NewLeads {
   private static final Request BARRIER =
       Request.newBuilder().setBarrier(Request.Barrier.getDefaultInstance()).build();
 
+  /** Covers all the partitions that one request was the first to need. */
   private static final class Check {
     final long startMs;
     final List<Runnable> waiting = new ArrayList<>();
@@ -40,6 +43,7 @@ final class NewLeads {
       if (!over) {
         over = true;
         waiting.forEach(Runnable::run);
+        waiting.clear();
       }
     }
   }
@@ -66,18 +70,36 @@ final class NewLeads {
         .toList();
   }
 
-  /** By the time of {@code done}, the routes show any later leader. */
+  /**
+   * By the time of {@code done}, the routes show any later leader. Thousands may ask at once, so a
+   * request keeps nothing for each partition while it waits.
+   */
   void confirm(List<PartitionId> partitions, Runnable done) {
-    var gather = new Gather();
+    var needed = new LinkedHashSet<Check>();
+    var unchecked = new ArrayList<PartitionId>();
     for (PartitionId partition : partitions) {
       Check valid = validCheck(partition);
-      Check check = valid == null ? start(partition) : valid;
-      if (!check.over) {
-        gather.partStarted();
-        check.waiting.add(gather::partDone);
+      if (valid == null) {
+        unchecked.add(partition);
+      } else {
+        needed.add(valid);
       }
     }
-    gather.then(done);
+    if (!unchecked.isEmpty()) {
+      needed.add(start(unchecked));
+    }
+    awaitEach(List.copyOf(needed).iterator(), done);
+  }
+
+  private void awaitEach(Iterator<Check> needed, Runnable done) {
+    while (needed.hasNext()) {
+      Check check = needed.next();
+      if (!check.over) {
+        check.waiting.add(() -> awaitEach(needed, done));
+        return;
+      }
+    }
+    done.run();
   }
 
   private @Nullable Check validCheck(PartitionId partition) {
@@ -85,14 +107,19 @@ final class NewLeads {
     return check != null && scheduler.nowMs() - check.startMs < VALID_MS ? check : null;
   }
 
-  private Check start(PartitionId partition) {
+  private Check start(List<PartitionId> partitions) {
     var check = new Check(scheduler.nowMs());
-    checks.put(partition, check);
-    broker.call(partition, BARRIER, _ -> check.end());
+    var gather = new Gather();
+    for (PartitionId partition : partitions) {
+      checks.put(partition, check);
+      gather.partStarted();
+      broker.call(partition, BARRIER, _ -> gather.partDone());
+    }
+    gather.then(check::end);
     scheduler.after(
         LONGEST_WAIT_MS,
         () -> {
-          checks.remove(partition, check);
+          partitions.forEach(partition -> checks.remove(partition, check));
           check.end();
         });
     return check;

@@ -10,9 +10,9 @@ import org.apache.kafka.common.protocol.ApiKeys;
 /**
  * Lets a loop build answers as large as the catalog one at a time, each once the last has been
  * written, and only while the node has room for answers. Otherwise all the requests that one
- * confirmation of the catalog releases would be in the heap together.
+ * confirmation of the catalog or of leads releases would be in the heap together.
  */
-final class AnswerTurns {
+public final class AnswerTurns {
   static final Set<ApiKeys> APIS =
       Set.of(
           ApiKeys.DESCRIBE_ACLS, ApiKeys.DESCRIBE_CONFIGS, ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS);
@@ -24,11 +24,11 @@ final class AnswerTurns {
   private final Scheduler scheduler;
   private final Queue<Waiter> waiting = new ArrayDeque<>();
 
-  AnswerTurns(Scheduler scheduler) {
+  public AnswerTurns(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  void join(BooleanSupplier hasRoom, Runnable build) {
+  public void join(BooleanSupplier hasRoom, Runnable build) {
     waiting.add(new Waiter(hasRoom, build));
     if (waiting.size() == 1) {
       scheduler.soon(this::next);
