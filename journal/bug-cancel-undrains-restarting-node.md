@@ -13,3 +13,6 @@ by `baton drain`. Earlier builds fold both changes alike, but a cancel that one 
 **Cost.** The operator undrains those nodes, and the command says so.
 
 **Test.** `UpgradeStoriesTest.aCancelLeavesDrainedTheNodeWhoseRestartCommandMayStillRun`.
+
+**What the fix broke.** The command now read the status first, and gave up at once if the catalog had no leader, where it used to ask for 15 s.
+Another model tester showed that with two paused nodes. It asks again now (`OperatingTest.cancellingAnUpgradeOutlastsAChangeOfLeader`).

@@ -61,6 +61,17 @@ class OperatingTest {
   }
 
   @Test
+  void cancellingAnUpgradeOutlastsAChangeOfLeader() {
+    List<Integer> none = List.of();
+    var halted = new UpgradeStatus("halted", "old", "", none, none, none, "", "", List.of());
+    node.on(AdminRoute.UPGRADE_STATUS, Answer.notYet("no leader"), new Answer(200, halted));
+    List<String> cancels = node.on(AdminRoute.CANCEL_UPGRADE, Answer.DONE);
+
+    assertThat(run("upgrade", "cancel").exitCode()).isZero();
+    assertThat(cancels).hasSize(1);
+  }
+
+  @Test
   void aCancelledMoveIsNotWaitedFor() {
     node.on(AdminRoute.MOVE_STATUS, move("cancelled", true, 0, 0, 4));
     run("move", "wait").assertFailsWith("was cancelled");

@@ -89,7 +89,7 @@ public final class UpgradeCommand {
     @Override
     UpgradeStatus apply(Admin admin) throws AdminException, InterruptedException {
       var realm = new MaintenanceClient(admin.client());
-      UpgradeStatus before = realm.upgradeStatus();
+      UpgradeStatus before = admin.obtain(_ -> realm.upgradeStatus());
       admin.insist(_ -> realm.cancelUpgrade());
       if (before.step().equals("restarting")) {
         output
