@@ -37,10 +37,32 @@ class KeptAdminClientsTest extends OnFakeRealm {
     assertThat(reset()).isZero();
 
     assertThat(client.isClosedByBroker()).isTrue();
+    client.close();
+    client = awaitAdmission();
+    assertThat(reset()).isZero();
+    realm.skipMs(2_000);
+    assertThat(reset()).isZero();
+    assertThat(client.isClosedByBroker()).isTrue();
+    Thread.sleep(1_000);
     try (var again = new RawClient(realm.old)) {
       again.send(hello("librdkafka"), 3);
       assertThat(again.isClosedByBroker()).isTrue();
     }
+  }
+
+  @Test
+  void whatMayBeAConsumerKeepsItsNamesakesOutForOnlyAMoment() throws Exception {
+    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    reset();
+    realm.skipMs(6_000);
+    reset();
+    moveEverything();
+    assertThat(client.isClosedByBroker()).isTrue();
+
+    realm.stopClock();
+    realm.skipMs(500);
+
+    awaitAdmission().close();
   }
 
   @Test
@@ -108,6 +130,20 @@ class KeptAdminClientsTest extends OnFakeRealm {
                 .anyMatch(it -> it.nodeId() == 7 && it.port() == brokers.find(2).port()))
         .isEqualTo(listed);
     assertThat(client.call(metadata(TOPIC), 13, MetadataResponseData.class).brokers()).hasSize(2);
+  }
+
+  private RawClient awaitAdmission() throws Exception {
+    for (int tries = 0; tries < 400; tries++) {
+      var again = new RawClient(realm.old);
+      try {
+        again.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+        return again;
+      } catch (IOException _) {
+        again.close();
+        Thread.sleep(50);
+      }
+    }
+    throw new AssertionError("it is still turned away");
   }
 
   private void moveEverything() {

@@ -21,12 +21,18 @@ import java.util.stream.Stream;
  *
  * <p>It learns of new leaders only from the Metadata that it asks for when it connects. So one that
  * needs both is let back in first, and turned away after its next dismissal.
+ *
+ * <p>So is one that may be a consumer, as those are many, and often share a name with producers. A
+ * consumer dials again at once. One failure makes it look its coordinator up, and not come back.
  */
 public final class LagMonitors {
   /** By default, librdkafka's cache of leaders expires in this time. */
   private static final long REMEMBER_MS = 900_000;
 
-  /** What a client asked of this node as a leader, and how often. */
+  /** Long enough for a client that dials again at once. */
+  private static final long REDIAL_MS = 300;
+
+  /** What a client that is let back in asked of this node as a leader, and how often it called. */
   private record Lookups(Set<Integer> topics, long gapMs, long awaitedUntilMs) {
     Lookups after(Lookups earlier) {
       return new Lookups(
@@ -60,7 +66,7 @@ public final class LagMonitors {
   public void admitted(Client client) {
     Lookups before = lookups.isEmpty() ? null : lookups.get(new ClientName(client));
     if (before != null) {
-      client.profile().adminCalls().expectGap(before.gapMs());
+      client.profile().adminCalls().cameBack(before.gapMs());
     }
   }
 
@@ -73,7 +79,11 @@ public final class LagMonitors {
   void dismissed(Client client) {
     ClientProfile profile = client.profile();
     long untilMs = nowMs.getAsLong() + SheddingPolicy.nextCallAwaitedMs(profile);
-    if (profile.keepsToLeader()) {
+    boolean mayBeConsumer = profile.keepsToCoordinator() && profile.mayBeConsumer();
+    if (mayBeConsumer) {
+      turnedAwayUntilMs.merge(new ClientName(client), nowMs.getAsLong() + REDIAL_MS, Math::max);
+    }
+    if (profile.keepsToLeader() || mayBeConsumer) {
       AdminCalls calls = profile.adminCalls();
       var latest = new Lookups(Set.copyOf(calls.untoldTopics()), calls.longestGapMs(), untilMs);
       lookups.merge(new ClientName(client), latest, (earlier, _) -> latest.after(earlier));

@@ -17,6 +17,7 @@ public final class AdminCalls {
   private long groupCallAtMs = NEVER;
   private long lookupAtMs = NEVER;
   private long longestGapMs = -1;
+  private boolean hasComeBack;
   private @Nullable IntHashSet untoldTopics;
   private Set<Integer> toldTopics = Set.of();
 
@@ -37,9 +38,14 @@ public final class AdminCalls {
     }
   }
 
-  /** An earlier connection of the same client has shown this gap. */
-  public void expectGap(long gapMs) {
+  /** An earlier connection of the same client has shown this gap, and was dismissed. */
+  public void cameBack(long gapMs) {
+    hasComeBack = true;
     longestGapMs = Math.max(longestGapMs, gapMs);
+  }
+
+  boolean hasComeBack() {
+    return hasComeBack;
   }
 
   /** It has been given these topics' leaders. A call that it had addressed before may yet come. */
@@ -67,7 +73,7 @@ public final class AdminCalls {
 
   private void noteGap(long lastMs, long nowMs) {
     if (lastMs != NEVER) {
-      expectGap(nowMs - lastMs);
+      longestGapMs = Math.max(longestGapMs, nowMs - lastMs);
     }
   }
 }

@@ -395,6 +395,11 @@ public final class ClientProfile {
     return sentAdminRequest && has(ClientLibrary.Trait.COMMITS_LIKE_ADMIN);
   }
 
+  /** It has committed, and has neither shown itself an admin client nor come back like one. */
+  public boolean mayBeConsumer() {
+    return commits.hasCommitted() && !isKnownAdmin() && !adminCalls.hasComeBack();
+  }
+
   public AdminCalls adminCalls() {
     return adminCalls;
   }

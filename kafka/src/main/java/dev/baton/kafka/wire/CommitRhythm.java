@@ -29,6 +29,10 @@ public final class CommitRhythm {
     lastAtMs = nowMs;
   }
 
+  boolean hasCommitted() {
+    return hasCommitted;
+  }
+
   /** Whether the last commit came before it was due, as that of a member which is closing does. */
   public boolean cameEarly() {
     return cameEarly;
