@@ -41,7 +41,7 @@ class ChangingNodesTest extends OnFakeRealm {
   }
 
   @Test
-  void aProducerThatCannotBeKafkajsIsToldToPauseAndIsClosedInThePause() throws Exception {
+  void aProducerThatCannotBeKafkajsIsToldToPauseAndIsPromptedInThePause() throws Exception {
     realm.move(TOPIC, 0);
 
     // There is always a request in flight, as with a busy client, until it is told to pause.
@@ -53,7 +53,7 @@ class ChangingNodesTest extends OnFakeRealm {
         == 0);
     client.receive(ProduceResponseData.class);
 
-    assertThat(client.isClosedByBroker()).isTrue();
+    assertThat(client.isPrompted()).isTrue();
     assertThat(endOffset(0)).isEqualTo(sent);
   }
 
