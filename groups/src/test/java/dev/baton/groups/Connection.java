@@ -150,7 +150,6 @@ final class Connection {
             room,
             newBrokers,
             mayBeForced,
-            /* seeks= */ false,
             admin,
             rejoinsToFollow ? it -> standing = it : null),
         new RequestHeader(call.key(), call.version(), "app", 0),

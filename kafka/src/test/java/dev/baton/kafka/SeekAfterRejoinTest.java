@@ -52,38 +52,19 @@ class SeekAfterRejoinTest extends OnFakeRealm {
     after.close();
   }
 
+  /** The answer to the first may have been lost, which its node cannot know. */
   @Test
-  void aLowerCommitIsASeekIfNoneHasFailed() throws IOException {
-    sendAway();
-    rejoin();
-
-    assertThat(commit(after, 49, Errors.NONE).getKeepsOrder()).isTrue();
-  }
-
-  @Test
-  void soItIsIfAChangeOfLeaderMadeItRejoin() throws IOException {
+  void aLowerCommitIsGuardedAgainstThoughNoneHasFailed() throws IOException {
+    commit(before, 49, Errors.NONE);
+    commit(before, 50, Errors.NONE);
     realm.moveGroups();
     rejoin();
 
-    assertThat(commit(after, 49, Errors.NONE).getKeepsOrder()).isTrue();
+    assertThat(commit(after, 49, Errors.NONE).getKeepsOrder()).isFalse();
   }
 
   @Test
-  void andIfItRejoinedAtItsOldCoordinatorJustBeforeThatMoved() throws IOException {
-    realm.move(TOPIC, 0);
-    after.close();
-    after = before;
-    rejoin();
-    realm.skipMs(500);
-    realm.moveGroups();
-
-    assertThat(commit(after, 49, Errors.NONE).getKeepsOrder()).isTrue();
-    commit(after, 48, Errors.COORDINATOR_LOAD_IN_PROGRESS);
-    assertThat(commit(after, 48, Errors.NONE).getKeepsOrder()).isFalse();
-  }
-
-  @Test
-  void oneThatItMayHaveMixedUpIsNot() throws IOException {
+  void oneThatItMayHaveMixedUpIsRefusedWithAnotherRejoin() throws IOException {
     sendAway();
     rejoin();
 
@@ -94,45 +75,7 @@ class SeekAfterRejoinTest extends OnFakeRealm {
   }
 
   @Test
-  void itMayBeARepeatIfOneFailedEvenAfterTheMemberWasSentAway() throws IOException {
-    sendAway();
-    commit(before, 49, Errors.COORDINATOR_LOAD_IN_PROGRESS);
-    rejoin();
-
-    assertThat(commit(after, 49, Errors.NONE).getKeepsOrder()).isFalse();
-  }
-
-  @Test
-  void orIfOneHasFailedSinceItsRejoin() throws IOException {
-    sendAway();
-    rejoin();
-    commit(after, 10, Errors.COORDINATOR_LOAD_IN_PROGRESS);
-
-    assertThat(commit(after, 10, Errors.NONE).getKeepsOrder()).isFalse();
-  }
-
-  @Test
-  void butNotIfThatOneOnlyMadeItRejoin() throws IOException {
-    sendAway();
-    rejoin();
-    commit(after, 10, Errors.REBALANCE_IN_PROGRESS);
-    rejoin();
-
-    assertThat(commit(after, 10, Errors.NONE).getKeepsOrder()).isTrue();
-  }
-
-  @Test
-  void orIfItsOldNodeHadNotHeardFromItForLong() throws IOException {
-    realm.skipMs(11_000);
-    sendAway();
-    rejoin();
-
-    assertThat(commit(after, 49, Errors.NONE).getKeepsOrder()).isFalse();
-  }
-
-  @Test
-  void afterAFaultItIsRefusedInAWayThatTheApplicationHearsOf() throws IOException {
-    commit(before, 49, Errors.NOT_COORDINATOR);
+  void oneBelowWhatItWasToldIsRefusedInAWayThatTheApplicationHearsOf() throws IOException {
     realm.moveGroups();
     rejoin();
 
@@ -140,6 +83,17 @@ class SeekAfterRejoinTest extends OnFakeRealm {
 
     assertThat(origin.getKeepsOrder()).isFalse();
     assertThat(origin.getMayBeForced()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it is byte for byte the repeat of a commit whose answer was lost",
+      withExceptions = AssertionError.class)
+  void aSeekPassesAfterAPlannedChange() throws IOException {
+    sendAway();
+    rejoin();
+
+    assertThat(commit(after, 10, Errors.NONE).getKeepsOrder()).isTrue();
   }
 
   @Test
@@ -156,7 +110,7 @@ class SeekAfterRejoinTest extends OnFakeRealm {
 
   @Test
   @ExpectedToFail(
-      value = "only a rejoin since the change shows that it has no commit to repeat",
+      value = "nothing shows that it has no commit to repeat",
       withExceptions = AssertionError.class)
   void soDoesOneBetweenTheChangeAndItsRejoin() throws IOException {
     realm.moveGroups();

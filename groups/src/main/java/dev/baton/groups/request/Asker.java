@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  *     forwarded, as the port has a better way to shed it
  * @param newBrokers the nodes that its Metadata left out a moment ago
  * @param mayBeForced whether a change of leader or coordinator may have made the client rejoin
- * @param seeks whether the request is a commit that is known to be a seek back
  * @param admin whether the connection is known to be an admin client's
  * @param standing null unless its library may have to do so. It is called before the answer
  */
@@ -23,10 +22,9 @@ public record Asker(
     AnswerRoom room,
     Set<Integer> newBrokers,
     boolean mayBeForced,
-    boolean seeks,
     boolean admin,
     @Nullable Consumer<Standing> standing) {
   public Asker(Sender sender, long sparedMs, AnswerRoom room) {
-    this(sender, sparedMs, room, Set.of(), false, false, false, null);
+    this(sender, sparedMs, room, Set.of(), false, false, null);
   }
 }

@@ -140,9 +140,6 @@ public final class RequestQueue implements PendingRequest.Caller {
     if (asker.admin()) {
       call = call.from(call.origin().toBuilder().setAdmin(true).build());
     }
-    if (asker.seeks()) {
-      call = call.from(call.origin().toBuilder().setKeepsOrder(true).build());
-    }
     if (asker.standing() != null && !call.isRoutine()) {
       call = call.from(call.origin().toBuilder().setRejoinsToFollow(true).build());
     }
@@ -402,7 +399,6 @@ public final class RequestQueue implements PendingRequest.Caller {
     var commits = new MergedCommits(commit, first.done());
     while (!waiting.isEmpty()
         && waiting.element().call().version() == first.call().version()
-        && waiting.element().asker().seeks() == first.asker().seeks()
         && waiting.element().call().request() instanceof OffsetCommitRequestData next
         && commits.accepts(next)) {
       commits.add(next, waiting.remove().done());

@@ -25,9 +25,6 @@ public final class Leaders implements AutoCloseable {
     void changed(PartitionId partition, Route before, Route now);
   }
 
-  /** The {@code former} leader is the present one if this node has seen no other. */
-  public record ShardLeader(int node, int former, long sinceMs) {}
-
   /** Covers the time in which the old leader sends on the producers that name their library. */
   public static final long NEWCOMERS_MS = 10_000;
 
@@ -36,7 +33,7 @@ public final class Leaders implements AutoCloseable {
   private final Broker.Watch watch;
   private final Map<Integer, Followed> topics = new HashMap<>();
   private final Int2IntCounterMap ledByNode = new Int2IntCounterMap(0);
-  private final Map<PartitionId, ShardLeader> shardLeaders = new HashMap<>();
+  private final Map<PartitionId, Integer> shardLeaders = new HashMap<>();
   private final IntHashSet haveLostLeads = new IntHashSet();
   private IntConsumer gainListener = _ -> {};
   private long catalogVersion = -1;
@@ -98,10 +95,6 @@ public final class Leaders implements AutoCloseable {
       return 0;
     }
     return followed.partitions.get(id.index()).leaderSinceMs;
-  }
-
-  public @Nullable ShardLeader leaderOfGroup(String group) {
-    return shardLeaders.get(PartitionId.shardOf(group));
   }
 
   /** When any partition or group shard last changed its leader. */
@@ -193,14 +186,9 @@ public final class Leaders implements AutoCloseable {
   private void followShard(PartitionId id) {
     Route route = broker.route(id);
     if (route != null) {
-      ShardLeader before = shardLeaders.get(id);
-      int leader = route.getLeader();
-      long nowMs = broker.scheduler().nowMs();
-      if (before == null) {
-        shardLeaders.put(id, new ShardLeader(leader, leader, nowMs));
-      } else if (before.node() != leader) {
-        shardLeaders.put(id, new ShardLeader(leader, before.node(), nowMs));
-        lastChangeMs = nowMs;
+      Integer before = shardLeaders.put(id, route.getLeader());
+      if (before != null && before != route.getLeader()) {
+        lastChangeMs = broker.scheduler().nowMs();
       }
     }
   }

@@ -185,9 +185,6 @@ public final class GroupTraffic {
 
   private void tell(
       Exchange exchange, ApiMessage request, ApiMessage response, StandingOrBuilder standing) {
-    if (exchange.client().profile().has(Trait.REJOINS_TO_FOLLOW)) {
-      rejoins.seeks().answered(exchange.client(), request, response);
-    }
     if (response instanceof OffsetFetchResponseData commits) {
       ClientLibrary library = exchange.client().profile().library();
       rejoins.beforeTelling(
@@ -238,20 +235,18 @@ public final class GroupTraffic {
             : Set.of();
     ClientProfile profile = exchange.client().profile();
     boolean mayRejoin = profile.has(Trait.REJOINS_TO_FOLLOW);
-    Seeks.Kind kind =
-        mayRejoin && request instanceof OffsetCommitRequestData commit
-            ? rejoins.seeks().kindOf(exchange.client(), commit)
-            : Seeks.Kind.ANY;
     // One more rejoin would mend a mixed-up position, but drop a seek without a word.
     boolean forced =
-        profile.hasRejoined() && rejoins.mayBeForced(profile) && kind == Seeks.Kind.ANY;
+        profile.hasRejoined()
+            && rejoins.mayBeForced(profile)
+            && !(request instanceof OffsetCommitRequestData commit
+                && rejoins.seeks().isSeekOrRepeat(exchange.client(), commit));
     return new Asker(
         exchange,
         sparedMs,
         room,
         newBrokers,
         forced,
-        kind == Seeks.Kind.SEEK,
         profile.isKnownAdmin(),
         mayRejoin ? standing::mergeFrom : null);
   }
@@ -295,7 +290,8 @@ public final class GroupTraffic {
         .forEach(partition -> partition.setErrorCode(code));
   }
 
-  static Stream<OffsetCommitResponsePartition> resultsOf(OffsetCommitResponseData response) {
+  private static Stream<OffsetCommitResponsePartition> resultsOf(
+      OffsetCommitResponseData response) {
     return response.topics().stream().flatMap(topic -> topic.partitions().stream());
   }
 

@@ -53,7 +53,7 @@ public final class Places {
   private final LongSupplier nowMs;
   private final long maxPlaces;
   private final OwedStarts starts;
-  private final MemberCommits memberCommits;
+  private final ToldCommits toldCommits;
 
   /** Those that were used longest ago are first, and so is each list's oldest. */
   private final SequencedMap<Key, List<Place>> places = new LinkedHashMap<>();
@@ -70,11 +70,11 @@ public final class Places {
     this.nowMs = nowMs;
     this.maxPlaces = heapBytes / HEAP_BYTES_PER_PLACE;
     starts = new OwedStarts(nowMs, maxPlaces);
-    memberCommits = new MemberCommits(nowMs, maxPlaces);
+    toldCommits = new ToldCommits(maxPlaces);
   }
 
-  MemberCommits memberCommits() {
-    return memberCommits;
+  ToldCommits toldCommits() {
+    return toldCommits;
   }
 
   /** All that a consumer's connections have in common, on any node. */
@@ -164,9 +164,6 @@ public final class Places {
     if (question.getWillRejoin()) {
       hush(question.getPlaceOf());
       return OptionalLong.empty();
-    }
-    if (question.hasVouchFor()) {
-      return memberCommits.vouch(question.getVouchFor());
     }
     if (question.hasToldCommit()) {
       raise(new Key(question.getPlaceOf(), partition), question.getToldCommit());

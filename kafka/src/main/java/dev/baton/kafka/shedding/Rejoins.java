@@ -74,7 +74,7 @@ public final class Rejoins {
     this.leaders = leaders;
     this.places = places;
     nodes = new NodeQuestions(broker, places);
-    seeks = new Seeks(broker, metadataCache, leaders, places);
+    seeks = new Seeks(metadataCache, places.toldCommits());
   }
 
   Seeks seeks() {
@@ -128,7 +128,7 @@ public final class Rejoins {
               });
     }
     if (profile.hasRejoined() && mayBeForced(profile) && !goesByConnection(client)) {
-      seeks.beforeTelling(client, offsetsIn(commits), gather);
+      seeks.beforeTelling(client, offsetsIn(commits));
     }
     gather.then(step);
   }

@@ -49,7 +49,6 @@ public final class ClientProfile {
   private static final Pattern SARAMA_46_TO_49 = Pattern.compile("v1\\.4[6-9]\\.");
 
   private final CommitRhythm commits = new CommitRhythm();
-  private final CommitOutcomes outcomes = new CommitOutcomes();
   private final AdminCalls adminCalls = new AdminCalls();
   private ClientLibrary library = ClientLibrary.UNKNOWN;
   private String software = "";
@@ -402,10 +401,6 @@ public final class ClientProfile {
 
   public AdminCalls adminCalls() {
     return adminCalls;
-  }
-
-  public CommitOutcomes outcomes() {
-    return outcomes;
   }
 
   public CommitRhythm commits() {
