@@ -18,6 +18,7 @@ import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.Term;
+import dev.baton.groups.shard.Evictions;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.Membership;
 import dev.baton.groups.shard.Sequencer;
@@ -71,9 +72,12 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     var store = new OffsetStore(shard, log);
     var committers = new Committers(log, topicIndex, store, sequencer);
     var starts = new StartingPoints(shard, log, kafka);
-    membership = new Membership(shard, log, kafka, sequencer, starts);
-    writer = new OffsetWriter(broker, log, kafka, topicIndex, store, sequencer, committers, starts);
-    reader = new OffsetReader(broker, log, kafka, topicIndex, store, starts);
+    var evictions = new Evictions(broker.scheduler());
+    membership = new Membership(shard, log, kafka, sequencer, starts, evictions);
+    writer =
+        new OffsetWriter(
+            broker, log, kafka, topicIndex, store, sequencer, committers, starts, evictions);
+    reader = new OffsetReader(broker, log, kafka, topicIndex, store, starts, evictions);
     var cleaner = new OffsetCleaner(shard, log, topicIndex, store);
     admin =
         new GroupAdmin(

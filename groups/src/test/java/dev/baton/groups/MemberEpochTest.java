@@ -152,21 +152,51 @@ final class MemberEpochTest extends RealmFixture {
     assertThat(paused.commit(evicted, 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItRewindIfItIsRepeatedWithNoEpochOrANewOne(boolean rejoins) {
+    var woken = wakeAfterASuccessorHasCommitted(100);
+    int epoch = rejoins ? woken.subscribe("first", TOPIC).memberEpoch() : -1;
+
+    assertThat(woken.commit(new Member("first", epoch), 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(woken.committed()).isEqualTo(100);
+    assertThat(woken.commit(new Member("first", epoch), 101)).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itSeeksBackOnceItHasReadTheOffsetsOrCannotBeRepeating(boolean reads) {
+    var woken = wakeAfterASuccessorHasCommitted(100);
+    var joined = woken.subscribe("first", TOPIC);
+    realm.clock.advance(30_000);
+    woken.beat(staying(joined));
+    if (reads) {
+      var asked =
+          new OffsetFetchRequestGroup()
+              .setGroupId(Connection.GROUP)
+              .setMemberId("first")
+              .setMemberEpoch(joined.memberEpoch());
+      woken.ask(
+          new OffsetFetchRequestData().setGroups(List.of(asked)), OffsetFetchResponseData.class);
+    } else {
+      realm.clock.advance(31_000);
+    }
+
+    assertThat(woken.commit(new Member("first", joined.memberEpoch()), 10)).isEqualTo(Errors.NONE);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "It is byte for byte the seek back of a former member that now uses assign",
+      value = "To the next coordinator it is a new member that has sought back",
       withExceptions = AssertionError.class)
-  void norDoesItRewindIfItIsRepeatedWithNoEpoch() {
-    Connection.ofJava(realm.one).subscribe("first", TOPIC);
-    realm.clock.advance(60_000);
-    var next = Connection.ofJava(realm.one);
-    var joined = next.subscribe("second", TOPIC);
-    next.commit(new Member("second", joined.memberEpoch()), 100);
-    next.beat(staying(joined).setMemberEpoch(-1));
+  void itDoesNotRewindIfTheCoordinatorChangesAgainBeforeItsRepeat() {
+    wakeAfterASuccessorHasCommitted(100);
+    shard.handOff(realm.one);
+    var woken = Connection.ofJava(realm.one);
 
-    Connection.ofJava(realm.one).commit(new Member("first", -1), 10);
+    woken.commit(new Member("first", woken.subscribe("first", TOPIC).memberEpoch()), 10);
 
-    assertThat(next.committed()).isEqualTo(100);
+    assertThat(woken.committed()).isEqualTo(100);
   }
 
   @Test
@@ -181,6 +211,20 @@ final class MemberEpochTest extends RealmFixture {
     realm.clock.advance(20_000);
 
     assertThat(count(new Connection(realm.two).subscribe("b", TOPIC))).isEqualTo(2);
+  }
+
+  /** The member "first" finds its new coordinator, and hears that it has been evicted. */
+  private Connection wakeAfterASuccessorHasCommitted(long offset) {
+    var before = Connection.ofJava(realm.one).subscribe("first", TOPIC);
+    realm.clock.advance(60_000);
+    var next = Connection.ofJava(realm.one);
+    var joined = next.subscribe("second", TOPIC);
+    next.commit(new Member("second", joined.memberEpoch()), offset);
+    next.beat(staying(joined).setMemberEpoch(-1));
+    shard.handOff(realm.two);
+    var woken = Connection.ofJava(realm.two);
+    assertThat(woken.beat(staying(before)).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+    return woken;
   }
 
   /**

@@ -164,6 +164,10 @@ public final class Committer {
         && commit.getMetadata().isEmpty();
   }
 
+  boolean isAbove(long other) {
+    return offset > other;
+  }
+
   /** The client was told to try again, and may do so out of order. */
   void failed(long nowMs) {
     hasFailed = true;

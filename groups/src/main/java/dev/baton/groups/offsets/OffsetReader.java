@@ -11,6 +11,7 @@ import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.TopicIds;
+import dev.baton.groups.shard.Evictions;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;
 import dev.baton.groups.shard.StartingPoints;
@@ -55,6 +56,7 @@ public final class OffsetReader {
   private final GroupTopicIndex topicIndex;
   private final OffsetStore store;
   private final StartingPoints starts;
+  private final Evictions evictions;
 
   public OffsetReader(
       Broker broker,
@@ -62,8 +64,10 @@ public final class OffsetReader {
       KafkaShard kafka,
       GroupTopicIndex topicIndex,
       OffsetStore store,
-      StartingPoints starts) {
+      StartingPoints starts,
+      Evictions evictions) {
     this.starts = starts;
+    this.evictions = evictions;
     this.broker = broker;
     this.log = log;
     this.kafka = kafka;
@@ -225,6 +229,9 @@ public final class OffsetReader {
       } catch (ApiException refusal) {
         error = Errors.forException(refusal);
         return;
+      }
+      if (asked.memberId() != null) {
+        evictions.onOffsetsRead(asked.groupId(), asked.memberId());
       }
       if (asked.topics() == null) {
         topicIndex.liveTopics(entry).forEach(topic -> plan(topic, whole(topic)));

@@ -17,6 +17,7 @@ import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.FencedCommits;
 import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.TopicIds;
+import dev.baton.groups.shard.Evictions;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.Sequencer;
 import dev.baton.groups.shard.ShardLog;
@@ -60,6 +61,7 @@ public final class OffsetWriter {
   private final Sequencer sequencer;
   private final Committers committers;
   private final StartingPoints starts;
+  private final Evictions evictions;
   private final HashStream64 hasher = Hashing.xxh3_64().hashStream();
 
   public OffsetWriter(
@@ -70,8 +72,10 @@ public final class OffsetWriter {
       OffsetStore store,
       Sequencer sequencer,
       Committers committers,
-      StartingPoints starts) {
+      StartingPoints starts,
+      Evictions evictions) {
     this.starts = starts;
+    this.evictions = evictions;
     this.broker = broker;
     this.log = log;
     this.kafka = kafka;
@@ -301,6 +305,9 @@ public final class OffsetWriter {
           kafka.budget().requireForNewcomer();
         }
         CommitPartitionValidator validator = validateMember(request, stores);
+        if (evictions.mayRepeatOldCommit(group, request.memberId()) && lowersAnOffset()) {
+          throw Errors.UNKNOWN_MEMBER_ID.exception();
+        }
         // Kafka has nothing to validate in the member's current epoch.
         if (!CommitPartitionValidator.NO_OP.equals(validator)) {
           refuseOvertaken();
@@ -310,6 +317,10 @@ public final class OffsetWriter {
         refuseAll(refusal);
         return false;
       }
+    }
+
+    private boolean lowersAnOffset() {
+      return writes.stream().anyMatch(it -> requireNonNull(it.last).isAbove(it.commit.getOffset()));
     }
 
     /**

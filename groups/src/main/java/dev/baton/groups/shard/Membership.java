@@ -51,6 +51,7 @@ public final class Membership {
   private final KafkaShard kafka;
   private final Sequencer sequencer;
   private final StartingPoints starts;
+  private final Evictions evictions;
   private final ConsumerHeartbeats consumers;
   private final MemberSessions memberSessions;
 
@@ -62,8 +63,10 @@ public final class Membership {
       ShardLog log,
       KafkaShard kafka,
       Sequencer sequencer,
-      StartingPoints starts) {
+      StartingPoints starts,
+      Evictions evictions) {
     this.starts = starts;
+    this.evictions = evictions;
     this.sequencer = sequencer;
     this.shard = shard;
     this.log = log;
@@ -170,7 +173,12 @@ public final class Membership {
   }
 
   public void heartbeat(PendingRequest pending, ConsumerGroupHeartbeatRequestData request) {
-    consumers.heartbeat(pending, request);
+    try {
+      consumers.heartbeat(pending, request);
+    } catch (UnknownMemberIdException evicted) {
+      evictions.onTold(request.groupId(), request.memberId());
+      throw evicted;
+    }
   }
 
   public void leave(PendingRequest pending, LeaveGroupRequest request) {
