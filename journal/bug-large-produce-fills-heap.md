@@ -13,7 +13,7 @@ room for named partitions, so on a small heap they come one at a time. An eighth
 **Cost.** Sarama's largest requests need a heap of 1 GiB. While such requests fill that room, listings and fetches of
 many partitions wait.
 
-**What remains.** At 400 MiB, two requests of 31 MB for each node can fill a heap, as in the last release.
-They overdraw the room for requests, which `ReadRoomTest.produceRequestsKeepToTheirRoom` shows. It is expected to fail.
+**What remained.** At 400 MiB, two requests of 31 MB for each node could fill a heap, as in the last release.
+That [has its own fix](bug-largest-batches-fill-heap.md).
 
 **Test.** `ReadRoomTest.aProduceRequestOfOver32MiBTakesTurnsWithThem`.
