@@ -2,6 +2,7 @@ package dev.baton.control.maintenance;
 
 import dev.baton.core.api.Maintenance.UpgradeRequest;
 import dev.baton.core.leg.Host;
+import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Upgrade;
@@ -50,6 +51,10 @@ record UpgradeSteps(Host host, CatalogContent catalog) {
     }
     if (wave.isEmpty()) {
       return nextWave(next);
+    }
+    if (dueToRestart(current).stream().anyMatch(id -> table().duty(id) == Duty.DRAINED)) {
+      // The former command may still stop them, which a cancel can tell only by this step.
+      return enter(next, Step.RESTARTING);
     }
     return enter(next, same ? resumedStep(current, wave) : Step.DRAINING);
   }

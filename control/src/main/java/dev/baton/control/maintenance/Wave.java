@@ -131,8 +131,9 @@ final class Wave {
       return await(notServing());
     }
     List<Integer> ids = due.stream().map(NodeInfo::getId).toList();
-    return survey
-        .quorumAtRisk(wave)
+    // A command that takes over in this step has not waited for the drain.
+    return survey.reasonsNotToStop(wave, false).stream()
+        .findFirst()
         .map(risk -> new Verdict.Wait(risk, List.of()))
         .orElseGet(() -> new Verdict.Wait("nodes " + ids + " have yet to come back", due));
   }

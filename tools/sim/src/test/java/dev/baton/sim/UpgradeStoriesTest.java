@@ -13,6 +13,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.state.MaintenanceTable;
 import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.NodeAdmin;
 import dev.baton.sim.client.Producer;
@@ -24,6 +25,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rolling upgrades, and the feature level. */
 class UpgradeStoriesTest extends MaintenanceStories {
@@ -265,6 +267,43 @@ class UpgradeStoriesTest extends MaintenanceStories {
     installV2(restarting);
     order((core, done) -> core.undrain(ids(restarting), done));
     awaitSafeToStop(other);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v2", "v3"})
+  void soDoesOneAfterAnotherCommandHasTakenOver(String build) {
+    start(3, 0);
+    begin("a", OLD, "v2");
+    drive("a", this::installV2, it -> !it.restart().isEmpty());
+    Machine other = realm.machines().getLast();
+    scenario.runFor(MaintenanceTable.DRIVER_GONE_MS);
+    begin("b", OLD, build);
+
+    order(Maintenance::cancelUpgrade);
+    drain(other);
+    scenario.runFor(20_000);
+
+    assertThat(reasonsNotToStop(other)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatWasUndrainedInAHaltHandsOverAgainBeforeItsRestart(boolean isDrainedByHand) {
+    start(3, 0, 300);
+    begin("a", OLD, "v2");
+    UpgradeStatus told = drive("a", this::installV2, it -> !it.restart().isEmpty());
+    Machine first = realm.machine(told.wave().getFirst());
+    order((core, done) -> core.haltUpgrade("a", "the command failed", done));
+    order((core, done) -> core.undrain(ids(first), done));
+    scenario.runUntil("leads return", () -> leadsOf(first) > 90);
+    if (isDrainedByHand) {
+      drain(first);
+    }
+
+    begin("b", OLD, "v2");
+    drive("b", this::installV2, it -> !it.restart().isEmpty());
+
+    assertThat(leadsOf(first)).isZero();
   }
 
   @Test
