@@ -174,8 +174,7 @@ public final class Replica {
     Routes.nodes(latest.getLeg()).stream()
         .map(host.directory()::incarnation)
         .filter(Objects::nonNull)
-        .findFirst()
-        .ifPresent(this::askForFacts);
+        .forEach(this::askForFacts);
     return true;
   }
 

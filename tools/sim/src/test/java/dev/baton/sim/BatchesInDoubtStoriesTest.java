@@ -70,6 +70,20 @@ class BatchesInDoubtStoriesTest extends Stories {
 
   @Test
   void aReplacedLeaderAcknowledgesAPlainBatchThatItsSuccessorHasCommitted() {
+    demandAnAcknowledgementAfterAReplacement(() -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void evenIfOneOfThePresentMembersDoesNotAnswer(int seat) {
+    demandAnAcknowledgementAfterAReplacement(
+        () -> {
+          int silent = route().getLeg().getMembers(seat).getNode();
+          lose((_, to, it) -> to == silent && it.hasFactsRequest());
+        });
+  }
+
+  private void demandAnAcknowledgementAfterAReplacement(Runnable beforeItWakes) {
     start(6, 0);
     Machine stalled = leader();
     Wires.Mend loss = lose((_, to, it) -> to == stalled.id() && it.hasAck());
@@ -79,6 +93,7 @@ class BatchesInDoubtStoriesTest extends Stories {
     depose(Machine::pause);
     loss.mend();
     scenario.runFor(8_000);
+    beforeItWakes.run();
 
     stalled.resume();
     scenario.runFor(5_000);
