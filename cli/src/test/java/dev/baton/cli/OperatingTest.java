@@ -215,6 +215,28 @@ class OperatingTest {
     assertThat(started).exists();
   }
 
+  /** It would refuse a step, and record that as a denied request. */
+  @Test
+  void aNodeOfAReleasedBuildIsSentNoStepOfADecommission() {
+    List<String> requests = node.on(AdminRoute.DECOMMISSION, Answer.DONE);
+
+    assertThat(run("decommission", "7").exitCode()).isZero();
+
+    assertThat(requests).isNotEmpty().noneMatch(it -> it.contains("step"));
+  }
+
+  @Test
+  void anUpgradedOneIsSentBoth() {
+    node.takesCensus = true;
+    List<String> requests = node.on(AdminRoute.DECOMMISSION, Answer.DONE);
+
+    assertThat(run("decommission", "7").exitCode()).isZero();
+
+    assertThat(requests)
+        .satisfiesExactly(
+            it -> assertThat(it).contains("begin"), it -> assertThat(it).contains("finish"));
+  }
+
   @Test
   void aNodeOfAReleasedBuildDoesNotOverruleOneThatHasAskedTheOthers() throws IOException {
     List<String> oldNodeAsked = node.on(AdminRoute.RETIRE, Answer.DONE);

@@ -207,6 +207,11 @@ public final class AdminClient {
   }
 
   Response call(AdminRoute route, byte[] body) throws AdminException {
+    return call(route, body, body);
+  }
+
+  /** A node of a released build is sent {@code earlierBody}. */
+  Response call(AdminRoute route, byte[] body, byte[] earlierBody) throws AdminException {
     var search = new NodeSearch(nodes, access.tls(), timeout.toMillis(), searchPatience.toMillis());
     AdminException failure = null;
     int opinions = 0;
@@ -228,7 +233,8 @@ public final class AdminClient {
       Response answer;
       try {
         long waitMs = Math.min(search.remainingMs(), MAX_ANSWER_WAIT_MS);
-        answer = HttpCall.send(node, access.tls(), route, access.secret(), body, waitMs);
+        byte[] sent = search.takesCensus(node) ? body : earlierBody;
+        answer = HttpCall.send(node, access.tls(), route, access.secret(), sent, waitMs);
       } catch (IOException e) {
         search.failed(node, e);
         continue;

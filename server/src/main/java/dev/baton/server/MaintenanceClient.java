@@ -45,14 +45,10 @@ public final class MaintenanceClient {
 
   /** An earlier build knows no steps, and takes both in one request. */
   private void decommission(List<Integer> nodes, String step) throws AdminException {
-    try {
-      client.call(AdminRoute.DECOMMISSION, Bodies.write(new Decommission(nodes, step)));
-    } catch (AdminException failure) {
-      if (!"unknown field 'step'".equals(failure.getMessage())) {
-        throw failure;
-      }
-      client.call(AdminRoute.DECOMMISSION, Bodies.write(new Nodes(nodes)));
-    }
+    client.call(
+        AdminRoute.DECOMMISSION,
+        Bodies.write(new Decommission(nodes, step)),
+        Bodies.write(new Nodes(nodes)));
   }
 
   public void raiseFeatureLevel(int level) throws AdminException {
