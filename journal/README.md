@@ -134,6 +134,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [All budgets together exceeded a heap of 128 MiB](bug-budgets-exceed-tiny-heap.md)
 - [A retry in a fuller request was called too large, and stored twice](bug-bundled-retry-too-large-doubles.md)
 - [Steady creation of topics starved `decommission` and `retire`](bug-busy-catalog-starves-removal.md)
+- [`upgrade cancel` after a takeover undrained a node that was about to be restarted](bug-cancel-after-takeover-undrains.md)
 - [`move cancel` sent new topics to the cluster that everything had left](bug-cancel-sends-new-topics-to-left-cluster.md)
 - [`upgrade cancel` undrained a node that was about to be restarted](bug-cancel-undrains-restarting-node.md)
 - [The catalog could move before the partitions of a busy source](bug-catalog-moves-too-early.md)
@@ -157,6 +158,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Nodes were decommissioned by routes that were out of date](bug-decommission-by-stale-routes.md)
 - [`decommission` counted the topics of other clusters](bug-decommission-counts-other-cluster.md)
 - [A waiting `decommission` overrode another operator's `undrain`](bug-decommission-overrides-undrain.md)
+- [`decommission` left "denied" in the record of an earlier release](bug-decommission-recorded-as-denied.md)
 - [decommission took a held source below a topic's replicas](bug-decommission-thins-held-standbys.md)
 - [A node with an old catalog said that a deleted topic already exists](bug-deleted-topic-already-exists.md)
 - [A few descriptions at once filled the coordinators' heaps](bug-describe-groups-kills-coordinators.md)
@@ -234,6 +236,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Lowering `max.message.bytes`, as `move plan` advised, let stored scheduled messages kill the target](bug-lowered-limit-move-kills-target.md)
 - [Lowering `max.message.bytes` stored a retried batch twice](bug-lowered-max-bytes-doubles-retry.md)
 - [A record with millions of headers killed the node that parsed it](bug-many-headers-kill-node.md)
+- [After 25 recoveries, a second restore of one backup used offsets again](bug-many-leaps-ignore-the-clock.md)
 - [The highest timestamp was wrong after DeleteRecords into a batch](bug-max-timestamp-after-delete.md)
 - [What a review suspected of memory and of clients' input](bug-memory-and-input-by-reading.md)
 - [Thousands of clients that asked a new leader for Metadata filled its heap](bug-metadata-storm-kills-new-leader.md)
@@ -330,6 +333,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A request that repeats one name froze a node for minutes](bug-repeated-names-freeze-node.md)
 - [A join that named an assignor twice left its group unable to form](bug-repeated-protocol-stops-group.md)
 - [Repeating `move start` undid `move limit`](bug-repeated-start-lifts-limit.md)
+- [A replaced leader asked only one member what had become of its batches](bug-replaced-leader-asks-one-member.md)
 - [A leader that was replaced in a stall made plain producers repeat batches](bug-replaced-leader-doubles-plain-batches.md)
 - [Each start of a full standby ate its reserve](bug-replay-eats-the-reserve.md)
 - [A restart forgot that a disk had been turned back](bug-restart-forgets-turned-back-disk.md)

@@ -7,7 +7,8 @@ again. `abandon` did the same when it knew of no lost data partition.
 **Cause.** The node with the best copy makes the leap. Both commands refused an earlier release only for data partitions, but the catalog's
 leap marks [where new partitions start](bug-forgotten-topic-reuses-offsets.md). An earlier release writes no such mark.
 
-**Fix.** They refuse it for the catalog too, and name the nodes.
+**Fix.** They refuse it for the catalog too, and name the nodes. Every survivor must answer, and no earlier release gives its clock, so that
+covers 0.1.0 as well.
 
 **Cost.** More nodes may have to be started with this release first.
 

@@ -11,7 +11,8 @@ its name, and a recovered catalog may have forgotten any name.
 **What failed.** On paper, a high first epoch, as for a recreated topic. Only some libraries notice that, and it would refuse commits with
 a low epoch on all later topics.
 
-**Cost.** In such a realm, no new topic's first record has offset 0 again.
+**Cost.** In such a realm, no new topic's first record has offset 0 again. Each also counts as recovered, since a forgotten topic's producers
+may still run and must be let [skip their lost sequences](bug-W12-recover.md).
 
 **What is left.** Below feature level 4, or at 4 while builds are mixed, a new topic starts at 0. Earlier builds would start its replicas from
 another state, and refusing would stop the creation of topics for the whole upgrade.

@@ -15,3 +15,4 @@
 every disk then goes back to before it, nothing knows. No rule by the clock can help, as that release adds to whatever the rule gave.
 
 **Tests.** `RecoveryStoriesTest.aLeapPassesOneThatAnEarlierReleaseHasPutAheadOfTheClock` and `andAfterOneWhoseClocksHadNotPassedTheLast`.
+`orOneThatAnEarlierReleaseHasMadeWithinDays` is expected to fail.

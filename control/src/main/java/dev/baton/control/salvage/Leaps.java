@@ -31,6 +31,9 @@ public final class Leaps {
   /** At this rate offsets stay below 2^53, which JavaScript clients need, until 2082. */
   public static final long OFFSETS_PER_SECOND = 5_000_000;
 
+  /** At the full rate, leaps would be ahead of the clock from the first. */
+  private static final long OFFSETS_PER_SECOND_AHEAD = OFFSETS_PER_SECOND / 10;
+
   private static final long OFFSET = 1_000_000_000_000L;
   private static final long OFFSET_S = OFFSET / OFFSETS_PER_SECOND;
   private static final long INDEX = 1L << 40;
@@ -87,12 +90,16 @@ public final class Leaps {
         : knownS + OFFSET_S;
   }
 
-  /** Earlier releases have added up to n times 10^12 in their n-th leap, so it passes that too. */
+  /**
+   * Earlier releases have added up to n times 10^12 in their n-th leap, so it passes that too.
+   * After some 25 leaps that is ahead of the clock, and must still rise with it to pass a forgotten
+   * leap.
+   */
   public static long resumeOffset(long endOffset, long leg, long timeS) {
     long leaps = leg / LEG;
     long byTime = timeS * OFFSETS_PER_SECOND;
     return Math.max(
-        Math.multiplyExact(leaps * (leaps + 1) / 2, OFFSET),
+        Math.multiplyExact(leaps * (leaps + 1) / 2, OFFSET) + timeS * OFFSETS_PER_SECOND_AHEAD,
         byTime > endOffset ? byTime : (endOffset / OFFSET + 1) * OFFSET);
   }
 

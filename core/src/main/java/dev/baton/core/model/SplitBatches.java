@@ -8,7 +8,6 @@ import dev.baton.core.proto.RecordsOrBuilder;
 import dev.baton.core.proto.Scheduled;
 import java.nio.ByteBuffer;
 import java.util.UUID;
-import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 
 /**
@@ -16,11 +15,20 @@ import java.util.function.Predicate;
  * had no time to wait for. A store can have those without the entry that schedules the others.
  *
  * <p>So each rest carries a name for its whole batch, where Kafka has the producer's id. Names are
- * negative, which clients take for no id. A recovery notes a rest as the first batch of a
- * <b>stand-in</b> producer. A retry then becomes that one's second batch, with only what is
- * missing, and the usual rules store that once.
+ * negative, which clients take for no id. A recovery notes a rest as the batch of a <b>stand-in</b>
+ * producer. A retry then becomes the batch of a second stand-in, with only what is missing, and the
+ * usual rules store that once.
+ *
+ * <p>That leaves a gap in the real producer's sequences. So the second stand-in is named after
+ * where the whole batch begins, and its next sequence is that batch's size.
  */
 public final class SplitBatches {
+  /** What the partition knows of producers and stand-ins. */
+  public interface NextSequences {
+    /** Zero for one that is not known in that epoch. */
+    int of(long producer, int epoch);
+  }
+
   private static final long LEAST_STAND_IN = 1L << 62;
 
   private SplitBatches() {}
@@ -48,17 +56,15 @@ public final class SplitBatches {
 
   /**
    * The batch itself, unless a recovery has kept its rest. One that has no rest becomes a
-   * stand-in's first batch if a recovery has skipped it, as its producer is past its sequences.
-   *
-   * @param firstCount gives the size of a stand-in's first batch, or zero
+   * stand-in's batch if a recovery has skipped it, as its producer is past its sequences.
    */
   public static Records withoutKeptRest(
-      Records sent, LongToIntFunction firstCount, Predicate<Records> wasSkipped) {
+      Records sent, NextSequences next, Predicate<Records> wasSkipped) {
     if (sent.getScheduledCount() == 0 || !sent.hasProducerId()) {
       return sent;
     }
     long standIn = standIn(name(sent));
-    int kept = firstCount.applyAsInt(standIn);
+    int kept = next.of(standIn, 0);
     int missing = sent.getCount() - kept;
     if (missing == 0 || (kept == 0 && sent.getPayload().isEmpty() && wasSkipped.test(sent))) {
       return byStandIn(sent, standIn, 0).build();
@@ -78,7 +84,8 @@ public final class SplitBatches {
     if (waiting.size() != missing) {
       return sent;
     }
-    return byStandIn(sent, standIn, kept)
+    return byStandIn(sent, completerAt(sent, sent.getFirstSequence()), kept)
+        .setPredecessor(Records.Predecessor.NONE)
         .setCount(missing)
         .clearPast()
         .clearPayload()
@@ -87,6 +94,27 @@ public final class SplitBatches {
         .clearScheduled()
         .addAllScheduled(waiting)
         .build();
+  }
+
+  /** Whether stand-ins have completed all that lies between the producer's last batch and this. */
+  public static boolean followsOnlyCompleted(Records sent, NextSequences next) {
+    int sequence = next.of(sent.getProducerId(), sent.getProducerEpoch());
+    int count;
+    do {
+      count = next.of(completerAt(sent, sequence), 0);
+      sequence = (sequence + count) & Integer.MAX_VALUE;
+    } while (count > 0 && sequence != sent.getFirstSequence());
+    return count > 0;
+  }
+
+  /** No real batch has this name, as none is empty. */
+  private static long completerAt(Records sent, int sequence) {
+    return standIn(
+        name(
+            Records.newBuilder()
+                .setProducerId(sent.getProducerId())
+                .setProducerEpoch(sent.getProducerEpoch())
+                .setFirstSequence(sequence)));
   }
 
   private static Records.Builder byStandIn(Records sent, long standIn, int sequence) {

@@ -117,10 +117,12 @@ final class DataService implements Service {
   private void produce(Records whole, Consumer<Reply> done) {
     ProducerTable producers = replica.state().data().producers();
     Records sent =
-        SplitBatches.withoutKeptRest(whole, producers::firstCount, producers::wasSkippedByRecovery);
+        SplitBatches.withoutKeptRest(
+            whole, producers::nextSequence, producers::wasSkippedByRecovery);
     Records records =
         sent.getPredecessor() == Records.Predecessor.LOST
                 && replica.state().data().hasWrittenSinceLoss(sent.getProducerId())
+                && !SplitBatches.followsOnlyCompleted(sent, producers::nextSequence)
             ? sent.toBuilder().clearPredecessor().build()
             : sent;
     loadMeter.onRequest(records.getPayload().size());

@@ -180,10 +180,10 @@ public final class ProducerTable {
     return Replies.isOk(verdict) ? verdict : null;
   }
 
-  /** The size of a stand-in's first batch, or zero. See {@code SplitBatches}. */
-  public int firstCount(long standIn) {
-    byte[] row = rows.get(standIn);
-    return row == null ? 0 : Sequences.of(row).firstCount();
+  /** Zero for a producer that is not known in that epoch. */
+  public int nextSequence(long id, int epoch) {
+    byte[] row = rows.get(id);
+    return row == null || Sequences.of(row).epoch() != epoch ? 0 : Sequences.of(row).next();
   }
 
   boolean hasBatchFrom(long id, long offset) {

@@ -215,9 +215,8 @@ final class Sequences {
     return week;
   }
 
-  /** Of a producer that began at zero, and has stored one batch or two. */
-  int firstCount() {
-    return batches[size - 1].first == 0 ? next : batches[size - 1].first;
+  int next() {
+    return next;
   }
 
   boolean hasBatchFrom(long offset) {

@@ -166,8 +166,7 @@ class RecoveryStoriesTest extends Stories {
     long gapEnd = recover();
     produce(1, Records.Predecessor.LOST);
 
-    assertThat(produce(3, Records.Predecessor.LOST, it -> it.getStatus() != Status.NO_LEADER))
-        .matches(not(Replies::isOk));
+    assertThat(produceOnce(3)).matches(not(Replies::isOk));
     assertThat(produce(2, Records.Predecessor.LOST).getOffset()).isEqualTo(gapEnd + 1);
   }
 
@@ -263,19 +262,78 @@ class RecoveryStoriesTest extends Stories {
             Stream.concat(stored.stream().map(Batch::getPayload), Stream.of(LATER)).toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void itsProducerGoesOnThoughAnEarlierBatchHasFallenDueMeanwhile(int partlyScheduled) {
+    int next = retryBehindOneThatHasFallenDue(partlyScheduled);
+    depose(Machine::pause).resume();
+
+    assertThat(produceOnce(next).getStatus()).isEqualTo(Status.OK);
+  }
+
   @Test
-  @ExpectedToFail("A stand-in's batch leaves a gap, which a producer that has written may not skip")
-  void itsProducerGoesOnThoughAnEarlierBatchHasFallenDueMeanwhile() {
+  void butItSkipsNoMoreThanTheBatchesThatItHasRetried() {
+    int next = retryBehindOneThatHasFallenDue(1);
+
+    assertThat(produceOnce(next + 1)).matches(not(Replies::isOk));
+    assertThat(produceOnce(next).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  @ExpectedToFail("It is byte for byte the batch of a producer without idempotence")
+  void aRestThatAnEarlierReleaseBuiltIsNotStoredAgain() {
+    begin(3, 0);
+    Machine survivor = follower(0);
+    isolate(survivor);
+    Entry.Builder whole = partlyScheduledBatch(0);
+    Entry.Builder nameless = whole.clone();
+    ByteString rest = header(-1, -1);
+    nameless.getRecordsBuilder().setPayload(rest).setChecksum(Digests.checksum(rest));
+    insistOn(nameless, Replies::isOk);
+    loseAllBut(survivor, clients.readFrom(partition, 0));
+
+    insistOn(whole, Replies::isOk);
+
+    assertThat(clients.readFrom(partition, 0)).hasSize(1);
+  }
+
+  @Test
+  void aRestIsKnownBehindManyOthers() {
+    retryBehindLaterRests(255);
+  }
+
+  @Test
+  @ExpectedToFail("Each rest that a recovery notes takes a producer's room in the heap")
+  void andBehindAnyNumber() {
+    retryBehindLaterRests(256);
+  }
+
+  private void retryBehindLaterRests(int later) {
+    begin(3, 0);
+    Machine survivor = follower(0);
+    isolate(survivor);
+    List<Entry.Builder> batches =
+        IntStream.rangeClosed(0, later).mapToObj(it -> partlyScheduledBatch(2 * it)).toList();
+    batches.forEach(it -> insistOn(it, Replies::isOk));
+    loseAllBut(survivor, clients.readFrom(partition, 0));
+
+    insistOn(batches.getFirst(), Replies::isOk);
+
+    assertThat(clients.readFrom(partition, 0).size()).isEqualTo(batches.size());
+  }
+
+  /** Only the store has the rests of the later ones. Returns the producer's next sequence. */
+  private int retryBehindOneThatHasFallenDue(int partlyScheduled) {
     begin(3, 0);
     Machine survivor = follower(0);
     isolate(survivor);
     Entry.Builder first = scheduledBatch(30_000);
-    Entry.Builder second = scheduledBatch(HOUR_MS);
-    Records.Builder records = second.getRecordsBuilder().setFirstSequence(1).setCount(2);
-    ByteString rest = header(SplitBatches.name(records), 0);
-    records.setPayload(rest).setChecksum(Digests.checksum(rest));
+    List<Entry.Builder> later =
+        IntStream.range(0, partlyScheduled)
+            .mapToObj(it -> partlyScheduledBatch(1 + 2 * it))
+            .toList();
     insistOn(first, Replies::isOk);
-    insistOn(second, Replies::isOk);
+    later.forEach(it -> insistOn(it, Replies::isOk));
     loseAllBut(survivor, clients.readFrom(partition, 0));
     scenario.runFor(30_000);
     first
@@ -284,11 +342,22 @@ class RecoveryStoriesTest extends Stories {
         .setDueMs(first.getRecords().getScheduled(0).getDueMs())
         .setPayload(LATER)
         .setChecksum(Digests.checksum(LATER));
-
     insistOn(first, Replies::isOk);
-    insistOn(second, Replies::isOk);
+    later.forEach(it -> insistOn(it, Replies::isOk));
+    return 1 + 2 * partlyScheduled;
+  }
 
-    assertThat(produce(3, Records.Predecessor.LOST, _ -> true).getStatus()).isEqualTo(Status.OK);
+  /** Of two records, of which one waits. */
+  private Entry.Builder partlyScheduledBatch(int sequence) {
+    Entry.Builder whole = scheduledBatch(HOUR_MS);
+    Records.Builder records = whole.getRecordsBuilder().setFirstSequence(sequence).setCount(2);
+    ByteString rest = header(SplitBatches.name(records), 0);
+    records.setPayload(rest).setChecksum(Digests.checksum(rest));
+    return whole;
+  }
+
+  private Reply produceOnce(int sequence) {
+    return produce(sequence, Records.Predecessor.LOST, it -> it.getStatus() != Status.NO_LEADER);
   }
 
   @Test
@@ -333,7 +402,7 @@ class RecoveryStoriesTest extends Stories {
     lose(scenario.followers(partition));
     scenario.recoverLostDisks();
 
-    produce(2, Records.Predecessor.LOST, it -> it.getStatus() != Status.NO_LEADER);
+    produceOnce(2);
 
     assertThat(produce(1, Records.Predecessor.UNKNOWN, it -> it.getStatus() != Status.NO_LEADER))
         .matches(Replies::isOk);
@@ -1144,6 +1213,48 @@ class RecoveryStoriesTest extends Stories {
     assertThat(produce(0).getOffset()).isGreaterThan(offset);
   }
 
+  @Test
+  @ExpectedToFail("That release adds to whatever the clock gave, and nothing that is left knows")
+  void orOneThatAnEarlierReleaseHasMadeWithinDays() throws IOException {
+    MemoryDisk backup = beginWithABackup(1);
+    long resumedAt =
+        (Math.round((double) produce(0).getOffset() / LEAST_GAP_END) + 2) * LEAST_GAP_END;
+
+    goBackTo(backup);
+
+    assertThat(produce(0).getOffset()).isGreaterThan(resumedAt);
+  }
+
+  @Test
+  void aBackupThatIsRestoredTwiceUsesNoOffsetAgainAfterManyRecoveries() throws IOException {
+    demandAPassAfterManyRecoveries(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Nothing says which of so many leaps an earlier release has made, by its own rule")
+  void norIfItHasMissedTwo() throws IOException {
+    demandAPassAfterManyRecoveries(1);
+  }
+
+  private void demandAPassAfterManyRecoveries(int moreMissed) throws IOException {
+    MemoryDisk backup = beginWithABackup(30);
+    goBackTo(backup);
+    recoverRepeatedly(moreMissed);
+    long offset = produce(0).getOffset();
+
+    goBackTo(backup);
+
+    assertThat(produce(0).getOffset()).isGreaterThan(offset);
+  }
+
+  private void recoverRepeatedly(int times) {
+    for (int i = 0; i < times; i++) {
+      lose(realm.machines().subList(1, 3));
+      scenario.recoverLostDisks();
+    }
+  }
+
   /** The last is beyond what a leader epoch can count. */
   @ParameterizedTest
   @ValueSource(longs = {-HOUR_MS, -90_000 * HOUR_MS, 900_000 * HOUR_MS})
@@ -1173,12 +1284,17 @@ class RecoveryStoriesTest extends Stories {
   }
 
   private MemoryDisk beginWithABackup() throws IOException {
+    return beginWithABackup(0);
+  }
+
+  private MemoryDisk beginWithABackup(int earlierRecoveries) throws IOException {
     begin(3, 0);
     write(2);
     scenario.runFor(1_000);
     // They would stop the run at the first leg that is led twice.
     scenario.checks().witnesses().forEach(realm::removeWitness);
     realm.removeWitness(check);
+    recoverRepeatedly(earlierRecoveries);
     MemoryDisk backup = realm.machines().getFirst().drive().backup();
     backup.openOrCreate("restored").close();
     return backup;
