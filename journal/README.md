@@ -193,6 +193,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A halting upgrade killed its restart command](bug-halt-kills-restart-command.md)
 - [One Heartbeat halted its coordinator](bug-heartbeat-halts-coordinator.md)
 - [A change that the network held back undid later ones](bug-held-back-change.md)
+- [A frozen machine woke, and carried out admin requests that had timed out](bug-frozen-machine-applies-given-up-request.md)
 - [Partitions that were created during a hold had no standbys](bug-hold-misses-new-partitions.md)
 - [A topic that was created during a later wave of a hold had no standbys](bug-hold-misses-topic-of-partial-wave.md)
 - [An admin client that hung up could halt its node](bug-hung-up-admin-client-halts-node.md)

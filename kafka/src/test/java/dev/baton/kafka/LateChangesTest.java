@@ -84,20 +84,28 @@ class LateChangesTest extends OnFakeRealm {
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
-          new CompletableFuture<Void>()
-              .completeOnTimeout(null, Stalls.STALL_MS + 100, MILLISECONDS)
-              .join();
+          outlastAStall();
         });
 
     assertThat(deletionError()).isEqualTo(Errors.NOT_CONTROLLER);
     assertThat(realm.get(() -> realm.topic(TOPIC))).isNotNull();
+    assertThat(deleteOnceHeeded(client, TOPIC)).isEqualTo(Errors.NONE);
+  }
 
-    Errors error;
-    do {
-      client.send(DELETION, 5);
-      error = deletionError();
-    } while (error == Errors.NOT_CONTROLLER);
-    assertThat(error).isEqualTo(Errors.NONE);
+  /** A frozen machine takes no packets, and their sender's kernel repeats them after a while. */
+  @Test
+  void soIsOneThatFollowsAStallOnAnOlderConnection() throws Exception {
+    client.call(Samples.metadata(), 12, MetadataResponseData.class);
+    realm.runWhileClientLoopsStall(LateChangesTest::outlastAStall);
+    try (var newcomer = new RawClient(realm.old)) {
+      deleteOnceHeeded(newcomer, "other");
+    }
+
+    client.send(DELETION, 5);
+
+    assertThat(deletionError()).isEqualTo(Errors.NOT_CONTROLLER);
+    assertThat(realm.get(() -> realm.topic(TOPIC))).isNotNull();
+    assertThat(deleteOnceHeeded(client, TOPIC)).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -159,6 +167,22 @@ class LateChangesTest extends OnFakeRealm {
     assertThat(described.results().getFirst().errorCode())
         .isEqualTo(Errors.REQUEST_TIMED_OUT.code());
     assertThat(described.results().getFirst().configs()).isEmpty();
+  }
+
+  private static void outlastAStall() {
+    new CompletableFuture<Void>()
+        .completeOnTimeout(null, Stalls.STALL_MS + 100, MILLISECONDS)
+        .join();
+  }
+
+  private static Errors deleteOnceHeeded(RawClient by, String topic) throws IOException {
+    var request = new DeleteTopicsRequestData().setTopicNames(List.of(topic));
+    Errors error;
+    do {
+      var response = by.call(request, 5, DeleteTopicsResponseData.class);
+      error = Errors.forCode(response.responses().find(topic).errorCode());
+    } while (error == Errors.NOT_CONTROLLER);
+    return error;
   }
 
   private void hangUp() throws Exception {

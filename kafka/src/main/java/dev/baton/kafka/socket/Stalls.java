@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Notices when one of the loops that a request passes has stood still, as in a paused process. A
@@ -21,9 +22,17 @@ public final class Stalls implements AutoCloseable {
   /** Within so many beats a loop has surely looked at all of its sockets. */
   private static final int BEATS_TO_POLL = 4;
 
+  /** TCP doubles its pause after each loss, up to this. */
+  private static final long LONGEST_RESEND_MS = 120_000;
+
+  /** For the first pause, and for a network that returns after its machine. */
+  private static final long RESEND_SLACK_MS = 10_000;
+
   private final long originNanos = System.nanoTime();
   private final List<Pulse> pulses;
   private volatile long polledAtMs;
+  private final AtomicLong lastWokeAtMs = new AtomicLong(Long.MIN_VALUE);
+  private final AtomicLong resentByMs = new AtomicLong(Long.MIN_VALUE);
   private volatile boolean closed;
 
   public Stalls(Collection<? extends ScheduledExecutorService> loops) {
@@ -39,8 +48,16 @@ public final class Stalls implements AutoCloseable {
   /** Whether a loop has stood still since that time, even one that has yet to run again. */
   public boolean anySince(long timeMs) {
     long nowMs = nowMs();
-    return pulses.stream()
-        .anyMatch(pulse -> nowMs - pulse.beatAtMs > STALL_MS || pulse.wokeAtMs > timeMs);
+    return pulses.stream().anyMatch(pulse -> nowMs - pulse.beatAtMs > STALL_MS)
+        || lastWokeAtMs.get() > timeMs;
+  }
+
+  /**
+   * Whether what was sent in a stall since that time may still be arriving. A frozen machine takes
+   * no packets, and their senders' kernels repeat them ever more slowly.
+   */
+  public boolean mayHaveLostPacketsSince(long timeMs) {
+    return lastWokeAtMs.get() > timeMs && polledAtMs < resentByMs.get();
   }
 
   public long nowMs() {
@@ -57,7 +74,6 @@ public final class Stalls implements AutoCloseable {
     private final Deque<Long> latestBeats = new ArrayDeque<>();
     volatile long beatAtMs;
     volatile long earlierBeatAtMs;
-    volatile long wokeAtMs = Long.MIN_VALUE;
 
     Pulse(ScheduledExecutorService loop) {
       this.loop = loop;
@@ -75,7 +91,9 @@ public final class Stalls implements AutoCloseable {
       long nowMs = nowMs();
       // Before the beat is shown, so that there is no instant at which neither tells of the stall.
       if (nowMs - beatAtMs > STALL_MS) {
-        wokeAtMs = nowMs;
+        long resendMs = Math.min(2 * (nowMs - beatAtMs), LONGEST_RESEND_MS) + RESEND_SLACK_MS;
+        resentByMs.accumulateAndGet(nowMs + resendMs, Math::max);
+        lastWokeAtMs.accumulateAndGet(nowMs, Math::max);
       }
       beatAtMs = nowMs;
       latestBeats.add(nowMs);
