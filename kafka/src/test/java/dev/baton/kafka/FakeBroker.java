@@ -91,6 +91,7 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   private BiFunction<Request.Barrier, PartitionId, OptionalLong> places =
       (_, _) -> OptionalLong.empty();
+  boolean hasStopped;
   boolean clusterConfirmsRevocations;
 
   FakeBroker(FakeRealm realm, int id, String cluster) {
@@ -294,6 +295,10 @@ final class FakeBroker implements Broker, Broker.Topics {
     }
     if (request.getBarrier().hasPlaceOf()) {
       FakeBroker asked = request.getBarrier().getBehindWritesAt() == 1 ? realm.old : realm.fresh;
+      if (asked.hasStopped) {
+        realm.soon(() -> done.accept(Replies.of(Status.NO_LEADER)));
+        return;
+      }
       OptionalLong place = asked.places.apply(request.getBarrier(), partition);
       Reply found = Reply.newBuilder().setOffset(place.orElse(0)).build();
       realm.soon(() -> done.accept(place.isPresent() ? found : Replies.of(Status.NOT_FOUND)));

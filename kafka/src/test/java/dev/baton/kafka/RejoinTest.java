@@ -276,6 +276,22 @@ class RejoinTest extends OnFakeRealm {
     }
   }
 
+  /** A failure takes the places of those that were reading with it. */
+  @ParameterizedTest
+  @CsvSource({"1,1", "0,2"})
+  void itIsSoAfterTheLastLeaderHasStoppedOnlyIfThatHandedOver(long leg, long end)
+      throws IOException {
+    write(client, 0, batch(1));
+    assertThat(end(realm.fresh, "app", READ_COMMITTED)).isEqualTo(2);
+    realm.reroute(
+        TOPIC, 0, route -> route.setLeader(2).setLeg(route.getLeg().toBuilder().setNumber(leg)));
+    startedAt(1, /* groupCommits= */ false);
+    rejoin(-1);
+    realm.run(() -> realm.old.hasStopped = true);
+
+    assertThat(end(realm.fresh, "app", READ_COMMITTED)).isEqualTo(end);
+  }
+
   @ParameterizedTest
   @CsvSource({"kafkajs,11,3,1,true,0", "kafkajs,11,3,1,false,1", "kafka-go,10,1,0,false,0"})
   void aPlaceCountsOnlyIfAllBeforeItMayHaveBeenHandledWithNoCommit(

@@ -1,5 +1,7 @@
 package dev.baton.kafka.routing;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
@@ -110,6 +112,13 @@ public final class Leaders implements AutoCloseable {
     return followed == null ? Set.of() : followed.partitions.get(id.index()).formerLeaders;
   }
 
+  /** Those of them that a handoff relieved, and no election. */
+  public Set<Integer> relievedLeaders(PartitionId id) {
+    followCatalog();
+    Followed followed = topics.get(id.topic());
+    return followed == null ? Set.of() : followed.partitions.get(id.index()).relievedLeaders;
+  }
+
   /**
    * The former leaders from which a producer may still be turning to this node, whether or not it
    * leads by now.
@@ -193,6 +202,11 @@ public final class Leaders implements AutoCloseable {
     }
   }
 
+  /** Any planned change of leader starts a new leg. */
+  static boolean isByElection(Route before, Route now) {
+    return before.getLeg().getNumber() == now.getLeg().getNumber();
+  }
+
   private boolean leads(@Nullable Route route) {
     return route != null && route.getLeader() == self;
   }
@@ -226,6 +240,7 @@ public final class Leaders implements AutoCloseable {
     @Nullable Route route;
     long leaderSinceMs;
     Set<Integer> formerLeaders = Set.of();
+    Set<Integer> relievedLeaders = Set.of();
     Set<Integer> predecessors = Set.of();
     long succeededAtMs;
     int ownEpoch;
@@ -251,6 +266,14 @@ public final class Leaders implements AutoCloseable {
             former.addAll(formerLeaders);
           }
           formerLeaders = Set.copyOf(former);
+          relievedLeaders =
+              former.stream()
+                  .filter(
+                      node ->
+                          node == before.getLeader()
+                              ? !isByElection(before, now)
+                              : relievedLeaders.contains(node))
+                  .collect(toUnmodifiableSet());
           // A member that has stalled may have led meanwhile, and never have seen that route.
           boolean wasFormer = former.remove(self);
           if (leads(now) || (!wasFormer && Routes.nodes(now.getLeg()).contains(self))) {

@@ -43,7 +43,7 @@ public final class SilentNodes {
   public void onLeaderChange(PartitionId partition, Route before, Route now) {
     int former = before.getLeader();
     // A handoff begins a new leg. An election does not, though a handoff may follow at once.
-    boolean elected = before.getLeg().getNumber() == now.getLeg().getNumber();
+    boolean elected = Leaders.isByElection(before, now);
     if (!elected && broker.broker(former) != null) {
       return;
     }

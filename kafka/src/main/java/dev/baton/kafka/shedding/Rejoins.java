@@ -348,8 +348,11 @@ public final class Rejoins {
         offsets.combine(waitedAt);
       }
       // A leader that has failed took its places with it. That must not replay a whole generation.
-      var question =
-          about(name).setStartIfReadTo(answered.equals(others) ? readTo : Long.MAX_VALUE);
+      // One that handed over and has stopped since had sent its consumers on.
+      Set<Integer> relieved = leaders.relievedLeaders(partition);
+      boolean noneFailed =
+          others.stream().allMatch(node -> answered.contains(node) || relieved.contains(node));
+      var question = about(name).setStartIfReadTo(noneFailed ? readTo : Long.MAX_VALUE);
       var gather = new Gather();
       if (getsStart) {
         answered.add(broker.self().getId());
