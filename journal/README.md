@@ -241,6 +241,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [The highest timestamp was wrong after DeleteRecords into a batch](bug-max-timestamp-after-delete.md)
 - [What a review suspected of memory and of clients' input](bug-memory-and-input-by-reading.md)
 - [Thousands of clients that asked a new leader for Metadata filled its heap](bug-metadata-storm-kills-new-leader.md)
+- [Metadata that had awaited a quorum could wait for room without end](bug-answer-awaits-room-for-ever.md)
 - [A healthy member never counted as in sync again](bug-min-isr-never-rejoins.md)
 - [A valid `min.insync.replicas` was refused while one node restarted](bug-min-isr-refused-in-restart.md)
 - [With `min.insync.replicas=3`, one slow member held up every write](bug-min-isr-slow-member.md)

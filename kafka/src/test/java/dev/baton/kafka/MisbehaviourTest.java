@@ -20,6 +20,7 @@ import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -72,6 +73,35 @@ class MisbehaviourTest extends OnFakeRealm {
 
     assertThat(records(client.call(fetch(0), BY_NAME, FetchResponseData.class))).hasSize(1);
     realm.awaitConnections(realm.old, offenders.size());
+  }
+
+  /** Each round's Metadata is the only request that can find the room full. */
+  @Test
+  void theyAreClosedForAnAnswerThatHasAwaitedAQuorumToo() throws Exception {
+    realm.stopClock();
+    realm.run(() -> realm.create(Samples.TOPIC, 1, Map.of("max.message.bytes", "16777216")));
+    write(client, 0, batch(15 << 20));
+    realm.createTopic("gained", 1);
+    try (var asker = new RawClient(realm.old)) {
+      asker.call(metadata("gained"), 13, MetadataResponseData.class);
+      realm.move("gained", 0);
+      asker.call(metadata("gained"), 13, MetadataResponseData.class);
+      realm.reroute("gained", 0, route -> route.setLeader(1).setLeaderEpoch(6));
+
+      for (int i = 0; i <= Limits.NODE_UNSENT_BYTES / (10 << 20); i++) {
+        var questions = new ArrayList<Runnable>();
+        realm.skipMs(250);
+        realm.run(() -> realm.old.heldReplies = questions);
+        asker.send(metadata("gained"), 13);
+        realm.await(() -> !questions.isEmpty());
+        realm.run(() -> realm.old.heldReplies = null);
+        offender().send(fetch(0), BY_NAME);
+        offenders.getLast().isPrompted();
+        realm.run(() -> questions.forEach(Runnable::run));
+
+        assertThat(asker.receive(MetadataResponseData.class).topics()).hasSize(1);
+      }
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -178,9 +179,10 @@ class UnreadWritesTest extends OnFakeRealm {
 
       for (RawClient asker : askers) {
         asker.send(Samples.metadata("wide"), 13);
+        // Requests start in order, so each id shows that its Metadata is waiting.
+        asker.send(new InitProducerIdRequestData().setTransactionalId(null), 4);
       }
-      realm.await(() -> questions.size() >= 4_000);
-      Thread.sleep(500);
+      realm.await(() -> questions.size() >= 4_000 && realm.nextProducerId == askers.size());
 
       assertThat(liveBytes() - before).isLessThan(16 << 20);
     } finally {

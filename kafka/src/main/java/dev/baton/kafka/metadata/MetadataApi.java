@@ -138,7 +138,8 @@ public final class MetadataApi {
     } else {
       Runnable again = () -> whenCurrent(exchange, topics, checksLeft - 1, answer);
       newLeads.confirm(
-          inDoubt, () -> turns.join(exchange::hasRoomForAnswers, () -> exchange.guard(again)));
+          inDoubt,
+          () -> turns.join(exchange.client()::whenRoomForAnswers, () -> exchange.guard(again)));
     }
   }
 

@@ -4,7 +4,7 @@ import dev.baton.core.port.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.Executor;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -17,9 +17,7 @@ public final class AnswerTurns {
       Set.of(
           ApiKeys.DESCRIBE_ACLS, ApiKeys.DESCRIBE_CONFIGS, ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS);
 
-  private static final long RETRY_MS = 20;
-
-  private record Waiter(BooleanSupplier hasRoom, Runnable build) {}
+  private record Waiter(Executor withRoom, Runnable build) {}
 
   private final Scheduler scheduler;
   private final Queue<Waiter> waiting = new ArrayDeque<>();
@@ -28,19 +26,20 @@ public final class AnswerTurns {
     this.scheduler = scheduler;
   }
 
-  public void join(BooleanSupplier hasRoom, Runnable build) {
-    waiting.add(new Waiter(hasRoom, build));
+  /** The executor runs a step once the node has room for answers. */
+  public void join(Executor withRoom, Runnable build) {
+    waiting.add(new Waiter(withRoom, build));
     if (waiting.size() == 1) {
       scheduler.soon(this::next);
     }
   }
 
-  /** The head stays in the queue while it builds, so that what joins meanwhile starts no turn. */
   private void next() {
-    if (!waiting.element().hasRoom().getAsBoolean()) {
-      scheduler.after(RETRY_MS, this::next);
-      return;
-    }
+    waiting.element().withRoom().execute(this::build);
+  }
+
+  /** The head stays in the queue while it builds, so that what joins meanwhile starts no turn. */
+  private void build() {
     waiting.element().build().run();
     waiting.remove();
     if (!waiting.isEmpty()) {

@@ -280,13 +280,17 @@ public final class Client {
     toSocket.execute(writeAnswers);
   }
 
+  public void whenRoomForAnswers(Runnable step) {
+    connection.whenRoomForAnswers(step);
+  }
+
   void holdForCatalog(Exchange exchange) {
     held = new ArrayList<>(List.of(exchange));
     clients.confirmCatalog(
         confirmed -> {
           exchange.catalogChecked(confirmed);
           if (AnswerTurns.APIS.contains(exchange.header().apiKey())) {
-            clients.answerTurns.join(connection::hasRoomForAnswers, this::startHeld);
+            clients.answerTurns.join(this::whenRoomForAnswers, this::startHeld);
           } else {
             startHeld();
           }

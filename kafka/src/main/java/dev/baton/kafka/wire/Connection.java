@@ -191,8 +191,13 @@ final class Connection implements ClientSocket.Owner {
     return state == State.OPEN && (unread != null || socket.hasUnread());
   }
 
-  boolean hasRoomForAnswers() {
-    return !room.unsent.isFull();
+  /** It waits in line, as clients that do not read are closed only for those that do so. */
+  void whenRoomForAnswers(Runnable step) {
+    if (room.unsent.isFull()) {
+      loop.forAnswerRoom().join(() -> toHandlers.execute(step));
+    } else {
+      step.run();
+    }
   }
 
   List<InetAddress> introduced() {

@@ -117,10 +117,6 @@ public final class Exchange implements Sender {
     return room.isCrowdedWithAnswers();
   }
 
-  public boolean hasRoomForAnswers() {
-    return !room.unsent.isFull();
-  }
-
   public void setResponseFilter(ResponseFilter responseFilter) {
     this.responseFilter = responseFilter;
   }

@@ -7,27 +7,30 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
 class AnswerTurnsTest implements Scheduler {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<Integer> built = new ArrayList<>();
   private final AnswerTurns turns = new AnswerTurns(this);
-  private boolean room = true;
+  private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
+  private Executor room = Runnable::run;
 
   @Test
   void answersAreBuiltOneATurnInOrderAndOnlyWhileThereIsRoom() {
-    List.of(1, 2, 3).forEach(answer -> turns.join(() -> room, () -> built.add(answer)));
+    List.of(1, 2, 3)
+        .forEach(answer -> turns.join(step -> room.execute(step), () -> built.add(answer)));
 
     takeTurn();
     assertThat(built).containsExactly(1);
 
-    room = false;
+    room = awaitingRoom::add;
     takeTurn();
     assertThat(built).containsExactly(1);
 
-    room = true;
-    takeTurn();
+    room = Runnable::run;
+    awaitingRoom.remove().run();
     takeTurn();
     assertThat(built).containsExactly(1, 2, 3);
     assertThat(tasks).isEmpty();
