@@ -276,6 +276,20 @@ class RejoinTest extends OnFakeRealm {
     }
   }
 
+  @Test
+  void itIsSoHoweverLongAfterTheMoveItResumes() throws IOException {
+    write(client, 0, batch(1));
+    realm.move(TOPIC, 0);
+    assertThat(end(realm.fresh, "app", READ_COMMITTED)).isEqualTo(2);
+    realm.skipMs(200_000);
+    startedAt(1, /* groupCommits= */ false);
+
+    fetchAt(consumer, 1, READ_COMMITTED);
+    rejoin(-1);
+
+    assertThat(end(realm.fresh, "app", READ_COMMITTED)).isOne();
+  }
+
   /** A failure takes the places of those that were reading with it. */
   @ParameterizedTest
   @CsvSource({"1,1", "0,2"})

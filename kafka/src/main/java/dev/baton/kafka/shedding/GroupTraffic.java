@@ -238,7 +238,7 @@ public final class GroupTraffic {
     // One more rejoin would mend a mixed-up position, but drop a seek without a word.
     boolean forced =
         profile.hasRejoined()
-            && rejoins.mayBeForced(profile)
+            && rejoins.mayBeForced(exchange.client())
             && !(request instanceof OffsetCommitRequestData commit
                 && rejoins.seeks().isSeekOrRepeat(exchange.client(), commit));
     return new Asker(

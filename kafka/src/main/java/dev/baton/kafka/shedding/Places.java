@@ -37,6 +37,9 @@ public final class Places {
   /** Then there is a break, or many namesakes in a long move would starve each other. */
   private static final long LONGEST_HUSH_MS = 4_000;
 
+  /** Longer than a rejoin counts as forced after one. */
+  private static final long KEEP_HUSH_MS = 180_000;
+
   /** A place takes up to 400 bytes. */
   private static final int HEAP_BYTES_PER_PLACE = 16 << 10;
 
@@ -203,7 +206,8 @@ public final class Places {
     Hush last = hushes.get(name);
     long sinceMs = last != null && atMs < last.untilMs() + HUSH_MS ? last.sinceMs() : atMs;
     hushes.putLast(name, new Hush(sinceMs, Math.min(atMs + HUSH_MS, sinceMs + LONGEST_HUSH_MS)));
-    while (hushes.size() > maxPlaces || hushes.firstEntry().getValue().untilMs() < atMs - KEEP_MS) {
+    while (hushes.size() > maxPlaces
+        || hushes.firstEntry().getValue().untilMs() < atMs - KEEP_HUSH_MS) {
       hushes.pollFirstEntry();
     }
   }

@@ -82,9 +82,14 @@ public final class Rejoins {
   }
 
   /** Whether a change may be what makes this client join its group. */
-  public boolean mayBeForced(ClientProfile profile) {
-    return profile.has(Trait.REJOINS_TO_FOLLOW)
-        && isWithin(AFTER_CHANGE_MS, leaders.lastChangeMs());
+  public boolean mayBeForced(Client client) {
+    return client.profile().has(Trait.REJOINS_TO_FOLLOW) && metChange(client, AFTER_CHANGE_MS);
+  }
+
+  /** One that is paused meets a change only when it resumes, and is sent away then. */
+  private boolean metChange(Client client, long withinMs) {
+    return isWithin(withinMs, leaders.lastChangeMs())
+        || isWithin(withinMs, places.hushedUntilMs(client));
   }
 
   /** Whether some consumers may be between two leaders, which is a bad time to rejoin. */
@@ -105,12 +110,12 @@ public final class Rejoins {
     // Sarama joins by another connection. A new group of its own has no place in any case.
     boolean owes =
         (profile.hasRejoined() || standing.getRejoined() || goesByConnection(client))
-            && mayBeForced(profile);
+            && mayBeForced(client);
     // What a namesake is owed outlasts the time in which a rejoin counts as forced.
     boolean checksCommit =
         (goesByConnection(client)
                 || (profile.hasShownNothing() && asked.version() > KAFKA_GO_VERSION))
-            && isWithin(AFTER_CHANGE_MS + OWN_PLACE_MS, leaders.lastChangeMs());
+            && metChange(client, AFTER_CHANGE_MS + OWN_PLACE_MS);
     if (owes || checksCommit) {
       String name = Places.nameOf(client);
       var starts = new HashMap<PartitionId, Standing.Start>();
@@ -127,7 +132,7 @@ public final class Rejoins {
                 }
               });
     }
-    if (profile.hasRejoined() && mayBeForced(profile) && !goesByConnection(client)) {
+    if (profile.hasRejoined() && mayBeForced(client) && !goesByConnection(client)) {
       seeks.beforeTelling(client, offsetsIn(commits));
     }
     gather.then(step);
@@ -138,7 +143,7 @@ public final class Rejoins {
    * those, or fail to commit them.
    */
   public void beforeSendingAway(Client client, PartitionId partition, Runnable step) {
-    if (!mayBeForced(client.profile())) {
+    if (!client.profile().has(Trait.REJOINS_TO_FOLLOW)) {
       step.run();
       return;
     }
