@@ -25,4 +25,4 @@ A client that makes no call while it is awaited keeps the old leader until its c
 tell such a client from one that has ended. `noNodeLeavesALibrdkafkaClientBehindThatCallsRarely` is marked as expected to fail.
 
 The -1001 is the library's own: `rd_kafka_ListOffsets_response_merge` ignores the error of a request that got no answer. So a crash shows it too,
-and so does a call that crosses the close, which a client that never pauses cannot be spared.
+and so does a call that crosses the close, which a client that never pauses cannot be spared. `noCallFailsForALibrdkafkaClientThatNeverPauses` is expected to fail too.

@@ -23,8 +23,20 @@ Groups that start from the earliest offset had read 50 records of each partition
 kafkajs is a race on both: in ten more runs it skipped 4 times on Baton, and 7 times on Kafka.
 
 **What remains.** Libraries that send or validate no epoch. Their fetch is byte for byte that of a consumer of the new topic, and may come by a new connection, so no node can refuse it:
-`EpochlessConsumerTest` is expected to fail. kafka-go stalls as on Kafka, as it answers "out of range" by waiting for its offset. A group could be made to rebalance when its topic is
-recreated, which was not tried: its members would read on and commit until their next heartbeat, and Kafka does not do it.
+`EpochlessConsumerTest` is expected to fail. kafka-go stalls as on Kafka, as it answers "out of range" by waiting for its offset.
+
+**What failed.** A prototype made a group rebalance when its topic was recreated, and refused the old generation's commits. A node knows neither whether a member has already
+reset by itself, nor where it starts. So this mended two cases and harmed two others. Paused at offset 50, with 150 records in the new topic, in one run each:
+
+| Skipped, doubled | Now | With the rebalance |
+|---|---|---|
+| kafka-python, from the earliest | 50, 0 | 0, 100 |
+| librdkafka 1.9, from the earliest | 50, 0 | 0, 0 |
+| kafkajs, from the earliest | 0, 0 | 0, 150 |
+| librdkafka 1.9, from the latest, which is its default | 50, 0 | 150, 0 |
+| kafka-python and kafkajs, from the latest | 50 and 150, 0 | The same |
+
+Starting the new topic above the old one's end would reach every library, but applications rely on a new topic's starting at 0.
 
 Below feature level 5 all builds must start at 0:
 `RecreatedTopicStoriesTest.belowLevel5TheirEpochsDifferToo` is expected to fail.

@@ -4,6 +4,7 @@ import static dev.baton.kafka.Samples.TOPIC;
 import static dev.baton.kafka.Samples.hello;
 import static dev.baton.kafka.Samples.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.util.List;
@@ -112,6 +113,23 @@ class KeptAdminClientsTest extends OnFakeRealm {
     realm.skipMs(120_000);
 
     assertThat(realm.stats(realm.old).getDependentClients()).isOne();
+  }
+
+  /** librdkafka reports a call that a close has crossed as offset -1001. */
+  @Test
+  @ExpectedToFail(
+      value = "only a close moves it, and it leaves no moment for one",
+      withExceptions = AssertionError.class)
+  void noCallFailsForALibrdkafkaClientThatNeverPauses() throws Exception {
+    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    lookUpEnd();
+    moveEverything();
+
+    boolean awaited = true;
+    while (awaited) {
+      awaited = realm.stats(realm.old).getDependentClients() > 0;
+      assertThatCode(this::lookUpEnd).doesNotThrowAnyException();
+    }
   }
 
   @ParameterizedTest
