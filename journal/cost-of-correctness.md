@@ -24,6 +24,28 @@ scripts/measure move --load depot --warm-up 20s
 A message costs about a tenth more CPU at the median, and 40% more garbage. The thread that replicates sets a node's highest rate, and takes
 about a fifth more, so that rate has probably fallen as much. It was not measured. The p99 was worse in each pair of runs. A move is much the same.
 
+## Measured again
+
+Two more sets ran on machines of that kind, with the same commands, and with the later build's bench as the load for both. Every run passed the bench's checks,
+with no client error. The first set's later build is `737d1f63`.
+
+| What | `dee16b6c` | With the fixes |
+|---|---|---|
+| `share`: server CPU for a message, µs | 104, 74, 73 | 82, 81, 74 |
+| Of that, the thread that replicates | 32, 22, 23 | 27, 27, 23 |
+| `share`: heap allocated for a message, KB | 4.5, 4.2, 4.3 | 6.3, 6.2, 6.9 |
+| `share`: acknowledgement p99, ms | 46, 54, 25 | 29, 46, 440 |
+| Cores that the host took meanwhile | 0, 0, 0 | 0, 0, 6.1 |
+| `depot` move: released after, s | 12.6, 12.3, 12.4 | 12.6, 16.9, 19.9 |
+| `depot` move: worst wait, ms | 255, 171, 154 | 122, 2,478, 2,400 |
+| Cores that the host took meanwhile | 0.5, 0.3, 1.2 | 0.1, 8.3, 12.4 |
+
+Three of its jobs lost many cores, and the load itself then sent up to 1.3 s late. So a second set was run, which is in [the manual](../docs/performance.md#this-release).
+
+Over these two sets the median CPU of `share` is 79 µs without the fixes and 81 with them, and over all three 74 and 80. One build's runs differ by more than that.
+The worse p99 did not repeat. The garbage did, in every run. The later build's four slower moves are also those that lost most cores, so these runs cannot
+tell the build's part in that from the host's. Its two others waited less than any of `dee16b6c`'s in these sets.
+
 ## Catching up
 
 One `segments` node with a heap of 1 GiB served a cached backlog of 480 MB, in batches of 100 kB on eight partitions, to raw clients with Java's
