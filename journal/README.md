@@ -391,6 +391,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [After `recover`, a producer's next batch got error 45](bug-stand-in-leaves-sequence-gap.md)
 - [An overloaded move stored plain batches twice](bug-starved-node-doubles-plain-batches.md)
 - [A static member with no rebalance timeout flooded the log](bug-static-member-floods-log.md)
+- [A planned stop stored plain batches twice](bug-stop-drops-answers.md)
 - [The retry of a stored batch was called not stored](bug-stored-retry-called-not-stored.md)
 - [A node that already held more than its heap could carry did not start](bug-stored-state-exceeds-heap.md)
 - [A retry storm in mid-move stalls writes for over 3 s](bug-storm-stalls-a-move.md)

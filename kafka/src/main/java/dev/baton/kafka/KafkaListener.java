@@ -1,5 +1,7 @@
 package dev.baton.kafka;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.Invariants;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -43,6 +46,9 @@ import java.util.stream.StreamSupport;
  * broker. Only writes, reads from the store and groups' requests reach the protocol loop.
  */
 public final class KafkaListener implements AutoCloseable {
+  /** After a drain of 25 s, this still fits into the 30 s that a supervisor waits. */
+  private static final long LAST_ANSWERS_MS = 2_000;
+
   private final EventLoop protocolLoop;
   private final Publisher publisher;
   private final Map<EventLoop, ClientServices> services;
@@ -142,6 +148,22 @@ public final class KafkaListener implements AutoCloseable {
   /** Why every client is turned away, if that is so. */
   public Optional<String> whyRefusing() {
     return services.values().stream().flatMap(own -> own.whyRefusing().stream()).findAny();
+  }
+
+  /**
+   * For a planned end. Starts no more requests, and waits a little for the writes under way to be
+   * answered, as their producers would store them again. Call it off the event loops.
+   */
+  public void dismissClients() {
+    port.close();
+    var answered = new CountDownLatch(services.size());
+    services.forEach(
+        (loop, own) -> TaskQueue.offer(loop, () -> own.clients().dismissAll(answered::countDown)));
+    try {
+      var _ = answered.await(LAST_ANSWERS_MS, MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Drops all clients. Call it off the event loops, while they still run. */

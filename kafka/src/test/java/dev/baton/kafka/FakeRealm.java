@@ -182,6 +182,12 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     return stats(broker).getConnections();
   }
 
+  /** As a planned stop of the old node ends. */
+  void stopOld() {
+    listeners.getFirst().dismissClients();
+    listeners.getFirst().close();
+  }
+
   NodeStats stats(FakeBroker broker) {
     var stats = NodeStats.newBuilder();
     var done = new CompletableFuture<NodeStats>();

@@ -7,6 +7,8 @@ import static dev.baton.kafka.Samples.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -57,6 +59,28 @@ class OldSaramaTest extends OnFakeRealm {
     assertThat(nextError())
         .as("it would retry what it has queued since, ahead of the second")
         .isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void aNodeThatStopsAnswersWhatItHasStored() throws Exception {
+    moveAway();
+    var replies = new ArrayList<Runnable>();
+    realm.run(() -> realm.old.heldReplies = replies);
+    send(1);
+    realm.await(() -> replies.size() == 1);
+    realm.run(() -> realm.old.heldReplies = null);
+
+    try (var idle = new RawClient(realm.old)) {
+      idle.call(metadata(TOPIC), 13, MetadataResponseData.class);
+      var stopped = CompletableFuture.runAsync(realm::stopOld);
+      assertThat(idle.isClosedByBroker()).isTrue();
+      realm.run(() -> replies.forEach(Runnable::run));
+
+      assertThat(nextError()).isEqualTo(Errors.NONE);
+      assertThat(client.isClosedByBroker()).isTrue();
+      client.close();
+      stopped.join();
+    }
   }
 
   @Test

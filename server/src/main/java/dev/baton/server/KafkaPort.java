@@ -75,8 +75,17 @@ final class KafkaPort {
     LOG.info("Serving Kafka clients on port {}", address.getPort());
   }
 
+  /** Any thread but an event loop may call it. */
+  void dismissClients() {
+    KafkaListener open = listener;
+    if (open != null) {
+      open.dismissClients();
+    }
+  }
+
   /** Drops all clients, and passes those that come from now on through to the given nodes. */
   void becomeSignpost(List<String> nodes) throws StartupException {
+    dismissClients();
     close();
     List<Address> targets =
         nodes.stream().filter(node -> !node.equals(advertised)).map(Address::parse).toList();

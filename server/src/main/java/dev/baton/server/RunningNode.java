@@ -137,6 +137,7 @@ final class RunningNode implements AutoCloseable {
       if (!drained.completeOnTimeout(false, DRAIN_TIMEOUT_MS, MILLISECONDS).join()) {
         LOG.warn("Stopping after {} s, with the drain unfinished", DRAIN_TIMEOUT_MS / 1000);
       }
+      kafka.dismissClients();
     }
     stop();
   }

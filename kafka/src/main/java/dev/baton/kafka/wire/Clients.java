@@ -17,6 +17,11 @@ public final class Clients {
   /** Of a longer time between two looks, the rest was a stall, in which no link could come up. */
   private static final long LOOK_MS = 250;
 
+  /** A process that exits resets its sockets, and a client may then drop answers that it has. */
+  private static final long READING_MS = 250;
+
+  private static final long DEPARTURE_CHECK_MS = 10;
+
   private final Mirror broker;
   private final Scheduler scheduler;
   private final CatalogChecks catalogChecks;
@@ -69,6 +74,28 @@ public final class Clients {
     ClientProfile profile = client.profile();
     return profile.produceVersion() < 0
         || (profile.isIdempotentProducer() && profile.has(ClientLibrary.Trait.SURVIVES_CLOSE));
+  }
+
+  /** Closes every connection behind its answers. {@code done} runs once producers have theirs. */
+  public void dismissAll(Runnable done) {
+    connected.forEach(Client::closeAfterAnswers);
+    awaitProducers(done);
+  }
+
+  private void awaitProducers(Runnable done) {
+    scheduler.after(
+        DEPARTURE_CHECK_MS,
+        () -> {
+          if (connected.stream().anyMatch(Clients::mayLackAnswers)) {
+            awaitProducers(done);
+          } else {
+            done.run();
+          }
+        });
+  }
+
+  private static boolean mayLackAnswers(Client client) {
+    return client.profile().produceVersion() >= 0 && client.quietMs() < READING_MS;
   }
 
   public Collection<Client> all() {
