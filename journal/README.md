@@ -416,6 +416,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [`verify` waited for good on a damaged pack](bug-verify-waits-for-room.md)
 - [A batch that waited in its leader was called not stored](bug-waiting-batch-called-not-stored.md)
 - [A move that waited for a drained target held up a decommission on its source](bug-waiting-move-holds-decommission.md)
+- [The close that woke kafka-python reordered its messages](bug-waking-close-reorders-kafka-python.md)
 - [Look-ups of offsets failed after a planned move](bug-watermarks-refused-after-move.md)
 - [A wide classic group reached the limit on groups](bug-wide-classic-group-refused.md)
 - [Emptied source nodes counted as holders of a history](bug-wiped-source-counts-as-holder.md)

@@ -13,7 +13,7 @@ The old leader, or a group's old coordinator, goes on answering, and then sends 
 | Idempotent producer from Produce v10, such as Java 4 | 0.1 to 4.1 s | Code 6 with the new leader's address, if possible while it has no other request in flight. Java logs a warning and resends at once |
 | Sarama or franz-go producer | 0.1 to 4.1 s | Code 6. Both retry in order |
 | Any other producer that names its library, such as librdkafka | 0.1 to 3.5 s | It is throttled for 100 ms, and its connection is closed once all has been answered |
-| kafka-python producer | 1 to 3.5 s | It discards an answer that comes with a close. So it is throttled for 1.4 s, closed after 1 s of silence, and closed once more if it then sleeps |
+| kafka-python producer | 1 to 3.5 s | It discards an answer that comes with a close. So it is throttled for 1.4 s, and closed after 1 s of silence, or [prompted](bug-paused-kafka-python-doubles-in-move.md) to close without idempotence. It is prompted if it comes back and sleeps |
 | kafkajs, kafka-go or unknown producer | Its own metadata refresh | It is forwarded until then |
 | Group member | Once the new coordinator serves, and within about 10 s | `NOT_COORDINATOR` to a heartbeat. A classic Java member that commits is closed between two commits instead, for which a node that answers late waits up to a minute. The connection that kafka-python or a KIP-848 Java member keeps is closed a second later |
 | Consumer that uses `assign` | Only when the node is leaving | `NOT_COORDINATOR` to a commit, which is stored all the same |

@@ -78,6 +78,21 @@ class DistantProducersTest extends OnFakeRealm {
     assertThat(client.isPrompted()).isTrue();
   }
 
+  /** It queues batches that cross a close again in reverse. */
+  @Test
+  void kafkaPythonThatComesBackInItsThrottleIsWokenByAnotherPrompt() throws Exception {
+    promptKafkaPython();
+
+    try (var again = new RawClient(realm.old)) {
+      again.call(hello("kafka-python"), 3, ApiVersionsResponseData.class);
+      realm.skipMs(600);
+      assertThat(again.isPrompted()).isTrue();
+
+      var answer = again.call(produce(0, batch(1)), 8, ProduceResponseData.class);
+      assertThat(only(answer).baseOffset()).isOne();
+    }
+  }
+
   @Test
   void kafkaPythonIsWokenByACloseIfItSleepsThroughItsPrompt() throws Exception {
     promptKafkaPython();

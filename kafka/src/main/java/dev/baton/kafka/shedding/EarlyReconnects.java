@@ -10,7 +10,9 @@ import java.util.Map;
 /**
  * Wakes a kafka-python producer that has connected again before its throttle was over. It has no
  * timer for a throttle's end, so unless its application sends more, it sleeps until its batches
- * expire. A second close wakes it. It may have sent nothing, so it is known only by its address.
+ * expire. A prompt wakes it. A close would too, but a busy one starts to send just then, and queues
+ * what crosses a close again in reverse. It may have sent nothing, so it is known only by its
+ * address.
  */
 final class EarlyReconnects {
   private static final long RECONNECTS_WITHIN_MS = 3_000;
@@ -38,11 +40,11 @@ final class EarlyReconnects {
 
   void connected(Client client) {
     if (expected.containsKey(client.address())) {
-      scheduler.after(SILENCE_MS, () -> closeIfSilent(client));
+      scheduler.after(SILENCE_MS, () -> promptIfSilent(client));
     }
   }
 
-  private void closeIfSilent(Client client) {
+  private void promptIfSilent(Client client) {
     ClientProfile profile = client.profile();
     boolean mayBeIt =
         profile.library() == ClientLibrary.UNKNOWN
@@ -51,9 +53,9 @@ final class EarlyReconnects {
       return;
     }
     if (client.quietMs() >= SILENCE_MS) {
-      client.closeIfQuiet();
+      client.promptIfQuiet();
     } else if (client.ageMs() < RECONNECTS_WITHIN_MS) {
-      scheduler.after(SILENCE_MS - client.quietMs(), () -> closeIfSilent(client));
+      scheduler.after(SILENCE_MS - client.quietMs(), () -> promptIfSilent(client));
     }
   }
 }
