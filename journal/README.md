@@ -226,9 +226,11 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A creation that was held up for a whole decommission seated its topic on the removed nodes](bug-late-topic-on-removed-nodes.md)
 - [`user add` garbled a password that was not UTF-8](bug-latin1-password-mangled.md)
 - [A batch that went wrong in one node was stored by all](bug-leader-damage-spreads.md)
+- [A node that was short of CPU reordered plain batches in a move](bug-leaderless-partition-reorders.md)
 - [A leap ran ahead of the clock, and the next resumed below it](bug-leap-ahead-of-the-clock.md)
 - [After `retire`, a librdkafka admin client's `list_offsets` failed on and on](bug-librdkafka-admin-lost-after-retire.md)
 - [After a move, a librdkafka admin client's resets were applied and reported as failed](bug-librdkafka-admin-resets-refused.md)
+- [An asynchronous commit of librdkafka failed with `_WAIT_COORD` in a move](bug-librdkafka-commit-waits-once.md)
 - [A target that kept the source's name became part of it](bug-linked-cluster-merges-by-name.md)
 - [A listing of groups was short when a node came back in the middle of it](bug-listing-short-as-node-returns.md)
 - [With one link down, a listing of groups was silently short](bug-listing-silently-short.md)

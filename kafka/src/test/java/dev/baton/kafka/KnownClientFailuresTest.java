@@ -49,6 +49,21 @@ class KnownClientFailuresTest extends OnFakeRealm {
 
   @Test
   @ExpectedToFail(
+      value = "only a refused heartbeat moves it, and no node can know what is sent behind that",
+      withExceptions = AssertionError.class)
+  void noCommitOfLibrdkafkaIsInFlightWhenItIsSentOn() throws IOException {
+    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    realm.answerGroupsWith(new HeartbeatResponseData(), 3);
+    realm.moveGroups();
+
+    // It sends a commit before it reads this answer.
+    var beat = client.call(new HeartbeatRequestData(), 3, HeartbeatResponseData.class);
+
+    assertThat(beat.errorCode()).isNotEqualTo(Errors.NOT_COORDINATOR.code());
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "it follows only after a failed send, which can break its sequences for good",
       withExceptions = AssertionError.class)
   void noNodeLeavesAnOldIdempotentSaramaBehind() throws IOException {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches without sequence numbers, between an old leader and a new one whose link fails. */
 class PlainBatchesTest {
@@ -94,6 +95,21 @@ class PlainBatchesTest {
     realm.scheduler.runFor(NodeDirectory.STALL_MS + 1_000);
 
     assertThat(answers).containsExactly(Status.OUTCOME_UNKNOWN);
+  }
+
+  /** Its producer would send it again behind later ones. */
+  @Test
+  @ExpectedToFail(
+      value = "a longer hold would stall its connection's other partitions as long",
+      withExceptions = AssertionError.class)
+  void noneIsRefusedWhileItsPartitionIsBrieflyWithoutALeader() {
+    realm.setWeather(SILENCE);
+    realm.settle();
+    write("first");
+
+    realm.scheduler.runFor(4_000);
+
+    assertThat(answers).doesNotContain(Status.NO_LEADER);
   }
 
   @Test
