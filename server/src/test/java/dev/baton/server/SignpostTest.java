@@ -56,7 +56,40 @@ class SignpostTest {
   void dropsAClientWhenNoNodeAnswers() throws IOException {
     try (var _ = Signpost.start(List.of(old), List.of(dead));
         Socket client = Loopback.connect(old.port())) {
+      client.getOutputStream().write("request".getBytes(UTF_8));
       assertThat(client.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  /** A bare close would pass for an earlier release, which is dialled with no introduction. */
+  @Test
+  void butTellsAnotherSignpostSo() throws IOException {
+    try (var _ = Signpost.start(List.of(old), List.of(dead));
+        Socket other = Loopback.connect(old.port())) {
+      other.getOutputStream().write(INTRODUCTION);
+      assertThat(other.getInputStream()).hasBinaryContent(new byte[] {Introduction.REFUSAL});
+    }
+  }
+
+  @Test
+  void aSignpostThatSaysSoIsPassedOver() throws IOException {
+    try (ServerSocket other = Loopback.listen();
+        var _ = Signpost.start(List.of(old), List.of(at(other.getLocalPort()), live));
+        Socket _ = Loopback.connect(old.port())) {
+      Thread.startVirtualThread(() -> refuseAll(other));
+
+      acceptIntroduced().close();
+    }
+  }
+
+  private static void refuseAll(ServerSocket signpost) {
+    while (!signpost.isClosed()) {
+      try (Socket refused = signpost.accept()) {
+        var _ = refused.getInputStream().readNBytes(INTRODUCTION.length);
+        refused.getOutputStream().write(Introduction.REFUSAL);
+      } catch (IOException _) {
+        // The dialler has gone, or the test is over.
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ public final class Introduction {
 
   public static final int ECHOED_BYTES = MARK.length;
 
+  /** A signpost that reaches no node sends this in place of the echo, and closes. */
+  public static final byte REFUSAL = 0;
+
   /** One signpost may point to another. */
   static final int MAX_SIGNPOSTS = 8;
 
@@ -26,6 +30,11 @@ public final class Introduction {
   public static byte[] of(InetAddress client) {
     byte[] address = client.getAddress();
     return ByteBuffer.allocate(MARK.length + address.length).put(MARK).put(address).array();
+  }
+
+  public static boolean begins(byte[] bytes) {
+    return bytes.length >= MARK.length
+        && Arrays.equals(bytes, 0, MARK.length, MARK, 0, MARK.length);
   }
 
   /** Null unless the bytes are exactly one introduction. */

@@ -73,7 +73,10 @@ final class NodeDialer {
       node.getOutputStream().write(introduction);
       byte[] echo = node.getInputStream().readNBytes(Introduction.ECHOED_BYTES);
       node.setSoTimeout(0);
-      return Arrays.equals(echo, Arrays.copyOf(introduction, Introduction.ECHOED_BYTES));
+      if (Arrays.equals(echo, new byte[] {Introduction.REFUSAL})) {
+        throw new EOFException("it is a signpost that reaches no node");
+      }
+      return Introduction.begins(echo);
     } catch (SocketException reset) {
       return false;
     }

@@ -1,5 +1,6 @@
 package dev.baton.server.signpost;
 
+import dev.baton.kafka.socket.Introduction;
 import dev.baton.server.net.Address;
 import dev.baton.server.net.RateLimitedLog;
 import java.io.IOException;
@@ -129,7 +130,9 @@ public final class Signpost implements AutoCloseable {
           tlsHost == null ? new byte[0] : ServerName.readFirstRecord(client.getInputStream());
       client.setSoTimeout(0);
       try (Socket node = dial(client.getInetAddress(), dialledHosts(client, hello))) {
-        if (node != null) {
+        if (node == null) {
+          refuse(client, hello);
+        } else {
           node.getOutputStream().write(hello);
           SocketForwarder.between(client, node);
         }
@@ -138,6 +141,17 @@ public final class Signpost implements AutoCloseable {
       // Either end has gone, and closing both tells the other.
     } finally {
       room.release();
+    }
+  }
+
+  /**
+   * Another signpost would take a bare close for an earlier release, and name its client no more.
+   */
+  private void refuse(Socket client, byte[] hello) throws IOException {
+    client.setSoTimeout(HELLO_TIMEOUT_MS);
+    byte[] first = tlsHost == null ? ServerName.readFirstRecord(client.getInputStream()) : hello;
+    if (Introduction.begins(first)) {
+      client.getOutputStream().write(Introduction.REFUSAL);
     }
   }
 
