@@ -373,6 +373,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Broken links stopped a move where no source member reached every target](bug-several-links-stop-move.md)
 - [A leader's short stall made librdkafka without idempotence store messages twice](bug-short-stall-doubles-plain-librdkafka.md)
 - [A dead member stayed while its coordinator kept changing](bug-short-terms-keep-dead-members.md)
+- [Behind two signposts, a denied host got in after a network fault](bug-signpost-chain-hides-address.md)
 - [ACLs by host saw a signpost's address, and not its client's](bug-signpost-hides-address.md)
 - [Signposts sent a recovery from backups in a circle](bug-signposts-block-recover-from-backup.md)
 - [A source that gave no count hid its partitions from the check of the target's heaps](bug-silent-source-opens-heap-gate.md)
@@ -400,6 +401,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [The sweep could delete a group whose offsets were on partitions that it did not know](bug-sweep-misses-new-partitions.md)
 - [A third recovery used lost offsets again](bug-third-recovery-reuses-offsets.md)
 - [A look-up by time could search again for ever](bug-time-search-repeats-for-ever.md)
+- [A record that was finally called too large was stored afterwards](bug-too-large-then-stored.md)
 - [A large record on one node's slow link stalled all the partitions that it led](bug-trickling-leader-stalls-partitions.md)
 - [A second process with a live node's id left the real node cut off](bug-twin-leaves-node-unreachable.md)
 - [Two faults among three members stall a partition](bug-two-faults-stall-a-partition.md)

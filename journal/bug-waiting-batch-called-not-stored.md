@@ -10,6 +10,7 @@
 
 **Cost.** The refusal of an oversized batch waits its turn.
 
-**What remains.** A first copy that is still on its way to the leader, as in a paused node, cannot be seen.
+**What remains.** A first copy that is still on its way to the leader, as in a paused node, cannot be seen. The leader
+[keeps it out](bug-too-large-then-stored.md) only if it is over `max.message.bytes`.
 
 **Test.** `BatchesInDoubtStoriesTest.aBatchThatWaitsForRoomIsNotCalledNotStored` and `norIsOneThatWaitsForItsPredecessor`.

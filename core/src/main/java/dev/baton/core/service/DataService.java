@@ -60,6 +60,8 @@ final class DataService implements Service {
 
   private int firstEpoch;
 
+  private long maxMessageBytes = Long.MAX_VALUE;
+
   private long lastUnparkedIndex;
 
   DataService(
@@ -95,6 +97,7 @@ final class DataService implements Service {
     minInSync.configure(TopicSetting.minInSyncReplicas(topic));
     isKnownAsRecreated = topic.getFormerProducersCount() > 0;
     firstEpoch = topic.getFirstEpoch();
+    maxMessageBytes = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
   }
 
   @Override
@@ -203,6 +206,8 @@ final class DataService implements Service {
       done.accept(Replies.of(Status.OVERLOADED, "the batch was damaged on its way to the leader"));
     } else if (records.hasTooFar()) {
       done.accept(Replies.refused(records.getTooFar().getRefusal()));
+    } else if (isOverTopicLimit(records)) {
+      done.accept(Replies.of(Status.NOT_YET, "the batch is over its leader's max.message.bytes"));
     } else if (tooFew != null) {
       done.accept(tooFew);
     } else if (full != 0 || records.getSerializedSize() > writes.diskRoomBytes()) {
@@ -221,6 +226,17 @@ final class DataService implements Service {
     } else {
       append(records, needsMore ? reply -> minInSync.confirm(reply, false, done) : done);
     }
+  }
+
+  /**
+   * A port that was paused has judged the batch by an old limit, and another may have refused its
+   * retry for good. Either copy of the catalog can be the older, so this refusal is not final. A
+   * batch that the port has split no longer shows its size.
+   */
+  private boolean isOverTopicLimit(Records records) {
+    return records.getPayload().size() > maxMessageBytes
+        && records.hasProducerId()
+        && records.getScheduledCount() == 0;
   }
 
   private void append(Records records, Consumer<Reply> done) {

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a producer is told of a batch that is on its way into the log. */
 class BatchesInDoubtStoriesTest extends Stories {
@@ -127,6 +128,38 @@ class BatchesInDoubtStoriesTest extends Stories {
     assertThat(producer.findRetry(3)).map(Reply::getStatus).contains(Status.NOT_YET);
     producer.store(2);
     assertThat(producer.findRetry(3)).map(Reply::getStatus).contains(Status.OK);
+  }
+
+  /** A port that was paused judges the first copy by the limit that it last heard of. */
+  @Test
+  void oneThatWasCalledNotStoredForALoweredLimitIsNotStoredLate() {
+    start(3, 0);
+    scenario.clients().padBatches(5_000);
+    var producer = new ScriptedProducer(scenario, partition);
+    producer.store(0);
+    configure("max.message.bytes", 2_000);
+    assertThat(producer.findRetry(1)).map(Reply::getStatus).contains(Status.REFUSED);
+
+    assertThat(producer.send(1, follower(0))).map(Reply::getStatus).contains(Status.NOT_YET);
+
+    assertThat(producer.store(0)).as("the retry of a stored one").isZero();
+    configure("max.message.bytes", 10_000);
+    assertThat(producer.store(1)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("It is byte for byte a new try for which the limit was raised")
+  void evenIfTheLimitHasBeenRaisedAgain() {
+    start(3, 0);
+    scenario.clients().padBatches(5_000);
+    var producer = new ScriptedProducer(scenario, partition);
+    configure("max.message.bytes", 2_000);
+    producer.findRetry(0);
+    configure("max.message.bytes", 10_000);
+
+    producer.send(0, follower(0));
+
+    assertThat(producer.findRetry(0)).map(Reply::getStatus).contains(Status.REFUSED);
   }
 
   /** Batches come before the stall, in it, and as the node finds out that it is deposed. */

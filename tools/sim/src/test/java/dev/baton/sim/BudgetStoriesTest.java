@@ -111,6 +111,7 @@ class BudgetStoriesTest extends Stories {
   @Test
   void aBatchIsRefusedIfAnyNodeThatFollowsTheLogHasTooSmallAHeap() {
     start(Layout.roomy(3, 3), 1);
+    configure("max.message.bytes", 3 * MIB);
     scenario.clients().padBatches(2 * MIB);
     var producer = new ScriptedProducer(scenario, partition);
     assertThat(producer.store(0)).isZero();
@@ -137,6 +138,7 @@ class BudgetStoriesTest extends Stories {
   void aBatchIsRefusedWhileSeveralLikeItWouldRunThroughAMembersReserve() {
     start(Layout.roomy(3, 0), 1);
     scenario.runFor(1_000);
+    configure("max.message.bytes", 3 * MIB);
     scenario.clients().padBatches(2 * MIB);
     follower(0).drive().shrink(64 * MIB, 8 * MIB);
     scenario.runFor(1_000);

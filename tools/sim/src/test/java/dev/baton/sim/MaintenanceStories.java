@@ -10,12 +10,9 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
-import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.NodeAdmin;
-import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -84,11 +81,7 @@ abstract class MaintenanceStories extends Stories {
   }
 
   void requireInSync(int replicas) {
-    var config = Map.of(TopicSetting.MIN_INSYNC_REPLICAS, "" + replicas);
-    Incarnation server = leader().process();
-    Topic topic = server.broker().catalog().topic(partition.topic());
-    server.run(() -> server.broker().topics().configure(topic, config, List.of(), _ -> {}));
-    scenario.runFor(2_000);
+    configure(TopicSetting.MIN_INSYNC_REPLICAS, replicas);
   }
 
   List<PartitionStatus> partitions() {

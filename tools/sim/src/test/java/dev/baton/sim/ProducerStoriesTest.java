@@ -30,7 +30,6 @@ import dev.baton.sim.world.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -433,14 +432,7 @@ class ProducerStoriesTest extends Stories {
   }
 
   private void requireInSync(int replicas) {
-    var config = Map.of(TopicSetting.MIN_INSYNC_REPLICAS, "" + replicas);
-    Topic topic = topic();
-    leader()
-        .process()
-        .run(
-            () ->
-                leader().process().broker().topics().configure(topic, config, List.of(), _ -> {}));
-    scenario.runFor(2_000);
+    configure(TopicSetting.MIN_INSYNC_REPLICAS, replicas);
   }
 
   private void recreate() {

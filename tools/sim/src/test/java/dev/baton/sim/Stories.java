@@ -21,12 +21,14 @@ import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.Errands;
 import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.TopicAdmin;
+import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Wires;
 import dev.baton.sim.world.Witness;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -65,6 +67,15 @@ abstract class Stories {
     wires = realm.wires();
     errands = new Errands(scenario.clients());
     partition = scenario.createTopic("orders", partitions);
+  }
+
+  /** Changes a config of our topic, and lets every node hear of it. */
+  void configure(String key, long value) {
+    Incarnation server = leader().process();
+    Topic topic = server.broker().catalog().topic(partition.topic());
+    var config = Map.of(key, Long.toString(value));
+    server.run(() -> server.broker().topics().configure(topic, config, List.of(), _ -> {}));
+    scenario.runFor(2_000);
   }
 
   Route route() {
