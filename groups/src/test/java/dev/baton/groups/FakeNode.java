@@ -289,6 +289,11 @@ final class FakeNode implements Broker {
   }
 
   @Override
+  public void bindDenials(Consumer<Reply> done) {
+    throw unused();
+  }
+
+  @Override
   public OptionalLong nextProducerId() {
     throw unused();
   }

@@ -102,6 +102,24 @@ class AccessAdminTest extends OnSecuredRealm {
   }
 
   @Test
+  void aDenialIsListedOnlyOnceItBindsEveryCluster() throws Exception {
+    AclBinding grant = acl("orders", PatternType.LITERAL, "*");
+    var denial =
+        new AclBinding(
+            grant.pattern(),
+            new AccessControlEntry("User:bob", "*", AclOperation.WRITE, AclPermissionType.DENY));
+    root.createAcls(List.of(grant)).all().get();
+    realm.run(() -> realm.old.bindsEveryCluster = realm.fresh.bindsEveryCluster = false);
+    assertFails(root.createAcls(List.of(denial)).all(), TimeoutException.class);
+
+    assertFails(root.describeAcls(AclBindingFilter.ANY).values(), TimeoutException.class);
+    assertThat(root.describeAcls(grant.toFilter()).values().get()).containsOnly(grant);
+
+    realm.run(() -> realm.old.bindsEveryCluster = realm.fresh.bindsEveryCluster = true);
+    assertThat(root.describeAcls(AclBindingFilter.ANY).values().get()).containsOnly(grant, denial);
+  }
+
+  @Test
   void plainTakesOnlyThePasswordThatWasSetLast() throws Exception {
     try (RawClient before = logIn("ann")) {
       root.alterUserScramCredentials(List.of(upsertion("ann", 4096))).all().get();

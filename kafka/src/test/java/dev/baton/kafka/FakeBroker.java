@@ -276,6 +276,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
+  public void bindDenials(Consumer<Reply> done) {
+    done.accept(bindsEveryCluster ? Replies.OK : Replies.of(Status.OUTCOME_UNKNOWN));
+  }
+
+  @Override
   public OptionalLong nextProducerId() {
     return OptionalLong.of(realm.nextProducerId++);
   }

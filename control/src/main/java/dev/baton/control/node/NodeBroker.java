@@ -200,6 +200,11 @@ record NodeBroker(
   }
 
   @Override
+  public void bindDenials(Consumer<Reply> done) {
+    fences.bindDenials(done);
+  }
+
+  @Override
   public void confirmRevocations(Consumer<Reply> done) {
     fences.confirm(done);
   }

@@ -85,6 +85,9 @@ public interface Broker extends RealmView {
     changeAccess(change, Sender.SELF, done);
   }
 
+  /** Answered once no node can confirm a copy that lacks an ACL which denies in this node's. */
+  void bindDenials(Consumer<Reply> done);
+
   /**
    * Confirms, through this node's own cluster alone, that its catalog shows every revocation that
    * was acknowledged before the call. It may lack any other change.

@@ -12,6 +12,7 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.ControlChange;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.NodeInfo;
@@ -40,8 +41,30 @@ public record AccessFences(
   public void bind(AccessChange change, Consumer<Reply> done) {
     if (!isInForce() || onlyGrants(change)) {
       done.accept(Replies.OK);
-      return;
+    } else {
+      bindAll(done);
     }
+  }
+
+  /** After {@code OK}, every ACL that denies in this node's copy binds every cluster. */
+  public void bindDenials(Consumer<Reply> done) {
+    if (catalog.content().access().hasUnboundDenial()) {
+      bindAll(done);
+    } else {
+      done.accept(Replies.OK);
+    }
+  }
+
+  /** The catalog notes a success, so that denials can be listed in a later cut. */
+  private void bindAll(Consumer<Reply> done) {
+    var bound = AccessChange.newBuilder().setBoundVersion(catalog.access().version());
+    Consumer<Reply> note =
+        reply -> {
+          if (catalog.content().access().hasUnboundDenial()) {
+            catalog.change(CatalogChange.newBuilder().setAccess(bound), _ -> {});
+          }
+          done.accept(reply);
+        };
     var raise = ControlChange.newBuilder().setRaiseAccessFence(catalog.version());
     raise(
         catalog.content().maintenance().activeNodes().stream()
@@ -53,7 +76,7 @@ public record AccessFences(
                 .setFeatureLevel(FeatureLevel.CLUSTER_LEASES)
                 .setControlChange(raise)),
         host.scheduler().nowMs() + PATIENCE_MS,
-        done);
+        Replies.then(note, done));
   }
 
   /** After {@code OK}, this node's copy shows all revocations acknowledged before the call. */

@@ -32,11 +32,13 @@ public final class AccessTable implements Access {
   private int aclCount;
   private long bytes;
   private long version;
+  private boolean hasUnboundDenial;
 
   public AccessTable(AccessState state) {
     state.getUsersList().forEach(user -> store(user.getName(), user));
     aclsAfter(List.of(), state.getAclsList()).forEach(this::store);
     version = state.getVersion();
+    hasUnboundDenial = state.getHasUnboundDenial();
   }
 
   @Override
@@ -92,6 +94,22 @@ public final class AccessTable implements Access {
     return Replies.OK;
   }
 
+  /** The same from feature level 5, where a denial binds only once it is behind every fence. */
+  Reply applyBehindFences(AccessChange change) {
+    if (change.hasBoundVersion()) {
+      hasUnboundDenial &= change.getBoundVersion() != version;
+      return Replies.OK;
+    }
+    Reply reply = apply(change);
+    hasUnboundDenial |=
+        Replies.isOk(reply) && change.getAddAclsList().stream().anyMatch(Acl::getDeny);
+    return reply;
+  }
+
+  public boolean hasUnboundDenial() {
+    return hasUnboundDenial;
+  }
+
   /**
    * Amends a change so that a credential does not lose the mark that its password was replaced when
    * the newer one is deleted. The credential is set again, so no other change may come in between.
@@ -125,6 +143,7 @@ public final class AccessTable implements Access {
   AccessState toState() {
     return AccessState.newBuilder()
         .setVersion(version)
+        .setHasUnboundDenial(hasUnboundDenial)
         .addAllUsers(users.values())
         .addAllAcls(acls())
         .build();

@@ -179,7 +179,10 @@ public final class CatalogContent implements Content {
       case SET_MOVE -> setMove(change.getSetMove());
       case ABANDON -> abandon(change.getAbandon());
       case RETIRE -> retire(change.getRetire());
-      case ACCESS -> access.apply(change.getAccess());
+      case ACCESS ->
+          maintenance.featureLevel() >= FeatureLevel.CLUSTER_LEASES
+              ? access.applyBehindFences(change.getAccess())
+              : access.apply(change.getAccess());
       case ACTION -> audit.add(change.getAction());
       case MAINTENANCE -> maintenance.apply(change.getMaintenance());
       case CHANGE_NOT_SET -> throw new IllegalStateException("a catalog change of an unknown kind");

@@ -96,7 +96,7 @@ record AccessChanges(Mirror broker, boolean enforced) {
     return names.distinct().limit(NAMED).collect(Collectors.joining(", "));
   }
 
-  private static ApiError errorOf(Reply reply) {
+  static ApiError errorOf(Reply reply) {
     if (Replies.isOk(reply)) {
       return ApiError.NONE;
     }

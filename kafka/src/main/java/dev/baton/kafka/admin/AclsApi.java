@@ -1,7 +1,9 @@
 package dev.baton.kafka.admin;
 
+import dev.baton.core.api.Broker;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.Reply;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Exchange;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.message.CreateAclsResponseData;
 import org.apache.kafka.common.message.CreateAclsResponseData.AclCreationResult;
@@ -39,16 +42,26 @@ public final class AclsApi {
     if (exchange.awaitCatalog()) {
       return;
     }
-    var response = new DescribeAclsResponseData();
+    List<AclBinding> found = new ArrayList<>();
     ApiError error =
         changes.attempt(
             exchange,
-            () -> {
-              AclBindingFilter filter = Acls.filterOf(request);
-              List<AclBinding> found = bindings().stream().filter(filter::matches).toList();
-              response.setResources(DescribeAclsResponse.aclsResources(found));
-            });
-    exchange.answer(response.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+            () -> bindings().stream().filter(Acls.filterOf(request)::matches).forEach(found::add));
+    if (found.stream().anyMatch(it -> it.entry().permissionType() == AclPermissionType.DENY)) {
+      // Kafka's tool takes a listed ACL for made, and does not repeat its creation.
+      broker.<Reply>ask(
+          Broker::bindDenials,
+          reply -> exchange.answer(description(found, AccessChanges.errorOf(reply))));
+    } else {
+      exchange.answer(description(found, error));
+    }
+  }
+
+  private static DescribeAclsResponseData description(List<AclBinding> found, ApiError error) {
+    return new DescribeAclsResponseData()
+        .setResources(DescribeAclsResponse.aclsResources(error.isSuccess() ? found : List.of()))
+        .setErrorCode(error.error().code())
+        .setErrorMessage(error.message());
   }
 
   public void create(Exchange exchange, CreateAclsRequestData request) {

@@ -59,6 +59,37 @@ class LeaseStoriesTest extends OperatorStories {
   }
 
   @Test
+  void aDenialThatWasAddedInACutIsBoundByTheFirstListingAfterIt() {
+    start(3, 3);
+    Wires.Mend cut = cutTheClustersApart();
+    add(DENIAL);
+    assertThat(realm.cluster(OLD)).noneMatch(this::listsDenials);
+
+    cut.mend();
+    scenario.runFor(5_000);
+    assertThat(listsDenials(realm.cluster(OLD).getLast())).isTrue();
+
+    scenario.runFor(1_000);
+    cutTheClustersApart();
+    assertThat(realm.cluster(OLD)).allMatch(this::listsDenials);
+  }
+
+  @Test
+  void oneThatWasAcknowledgedIsListedInALaterCutAfterRestartsToo() {
+    start(3, 3);
+    assertThat(add(DENIAL).getStatus()).isEqualTo(Status.OK);
+    scenario.runFor(1_000);
+    cutTheClustersApart();
+    assertThat(add(GRANT).getStatus()).isEqualTo(Status.OK);
+
+    realm.cluster(OLD).forEach(Machine::kill);
+    realm.cluster(OLD).forEach(Machine::start);
+    scenario.runFor(10_000);
+
+    assertThat(realm.cluster(OLD)).allMatch(it -> denies(it) && listsDenials(it));
+  }
+
+  @Test
   void aNodeThatMissedARevocationRenewsOnlyOnceItsClusterHasToldIt() {
     start(3, 3);
     moveOurTopic();
@@ -158,6 +189,10 @@ class LeaseStoriesTest extends OperatorStories {
 
   private boolean renews(Machine machine) {
     return Replies.isOk(ask(machine, Broker::confirmRevocations));
+  }
+
+  private boolean listsDenials(Machine machine) {
+    return Replies.isOk(ask(machine, Broker::bindDenials));
   }
 
   private static boolean denies(Machine machine) {
