@@ -336,6 +336,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A renewed node vouched for records that nobody had checked](bug-renewed-node-vouches-unchecked.md)
 - [A repair was kept only in memory](bug-repair-undone-by-kill.md)
 - [A repeated deletion called a credential gone while a cut-off cluster took it](bug-repeated-credential-deletion-says-gone.md)
+- [Repeating a denial with `kafka-acls.sh` succeeded while a cut-off cluster ignored it](bug-repeated-deny-says-done.md)
 - [A request that repeats one name froze a node for minutes](bug-repeated-names-freeze-node.md)
 - [A join that named an assignor twice left its group unable to form](bug-repeated-protocol-stops-group.md)
 - [Repeating `move start` undid `move limit`](bug-repeated-start-lifts-limit.md)
@@ -348,6 +349,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A cluster that was once restored could not go back a release all at once](bug-restored-cluster-cannot-go-back.md)
 - [Restored members voted before a witness had told them](bug-restored-members-vote-before-witness.md)
 - [A resumed upgrade skipped a node that ran the old build](bug-resumed-upgrade-skips-node.md)
+- [A resumed upgrade undrained a node that an operator had drained](bug-resumed-upgrade-undrains-node.md)
 - [`retire` left a consumer behind that polls rarely](bug-retire-strands-rare-poller.md)
 - [A cluster that was retired during a cut took a removed user for ever](bug-retired-in-cut-keeps-revoked-user.md)
 - [`retire` called nodes of 0.1.0 signposts](bug-retired-old-build-is-no-signpost.md)

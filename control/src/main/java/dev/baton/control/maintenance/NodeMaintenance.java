@@ -62,7 +62,9 @@ public final class NodeMaintenance implements Maintenance {
 
   @Override
   public void drain(List<Integer> nodes, Consumer<Reply> done) {
-    write(assign(nodes, Duty.DRAINED), done);
+    write(
+        assign(nodes, Duty.DRAINED),
+        Replies.then(_ -> upgrades.leaveOut(nodes, () -> drain(nodes, done), done), done));
   }
 
   @Override

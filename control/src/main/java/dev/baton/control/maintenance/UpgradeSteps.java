@@ -100,7 +100,7 @@ record UpgradeSteps(Host host, CatalogContent catalog) {
 
   /** A halt changes no duty, and the upgrade's end undrains only what is in its wave by then. */
   static Upgrade.Builder leavingDrained(Upgrade current, List<Integer> nodes) {
-    return halted(current, "it is being cancelled")
+    return halted(current, current.getHaltReason())
         .clearWave()
         .addAllWave(current.getWaveList().stream().filter(id -> !nodes.contains(id)).toList())
         .addAllPending(nodes);

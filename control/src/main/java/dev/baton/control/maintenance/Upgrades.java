@@ -122,7 +122,26 @@ final class Upgrades {
     } else if (due.isEmpty()) {
       write(UpgradeSteps.ended(current.toBuilder(), State.CANCELLED), done);
     } else {
-      write(UpgradeSteps.leavingDrained(current, due), Replies.then(_ -> cancel(done), done));
+      write(
+          UpgradeSteps.leavingDrained(current, due).setHaltReason("it is being cancelled"),
+          Replies.then(_ -> cancel(done), done));
+    }
+  }
+
+  /**
+   * For nodes that an operator has just drained, which an upgrade must not undrain with its wave.
+   *
+   * @param again repeats the drain, once the wave has changed
+   */
+  void leaveOut(List<Integer> drained, Runnable again, Consumer<Reply> done) {
+    Upgrade current = table().upgrade();
+    List<Integer> inWave = current.getWaveList().stream().filter(drained::contains).toList();
+    if (inWave.isEmpty()) {
+      done.accept(Replies.OK);
+    } else if (current.getState() == State.HALTED) {
+      write(UpgradeSteps.leavingDrained(current, inWave), Replies.then(_ -> again.run(), done));
+    } else {
+      done.accept(table().busyUpgrading());
     }
   }
 

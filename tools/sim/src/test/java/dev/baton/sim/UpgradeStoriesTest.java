@@ -288,22 +288,44 @@ class UpgradeStoriesTest extends MaintenanceStories {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aNodeThatWasUndrainedInAHaltHandsOverAgainBeforeItsRestart(boolean isDrainedByHand) {
-    start(3, 0, 300);
-    begin("a", OLD, "v2");
+  void aNodeThatWasUndrainedInAHaltHandsOverAgainBeforeItsRestart(boolean byZone) {
+    start(6, 0, 300);
+    order((core, done) -> core.startUpgrade(request("a", OLD, "v2", byZone), done));
     UpgradeStatus told = drive("a", this::installV2, it -> !it.restart().isEmpty());
     Machine first = realm.machine(told.wave().getFirst());
     order((core, done) -> core.haltUpgrade("a", "the command failed", done));
     order((core, done) -> core.undrain(ids(first), done));
-    scenario.runUntil("leads return", () -> leadsOf(first) > 90);
-    if (isDrainedByHand) {
-      drain(first);
-    }
+    scenario.runUntil("leads return", () -> leadsOf(first) > 40);
 
     begin("b", OLD, "v2");
     drive("b", this::installV2, it -> !it.restart().isEmpty());
 
     assertThat(leadsOf(first)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatAnOperatorDrainsInAHaltStaysDrained(boolean isCancelled) {
+    start(3, 0);
+    begin("a", OLD, "v2");
+    Machine first =
+        realm.machine(
+            drive("a", this::installV2, it -> it.step().equals("draining")).wave().getFirst());
+    order((core, done) -> core.haltUpgrade("a", "it took too long", done));
+    drain(first);
+    awaitSafeToStop(first);
+
+    if (isCancelled) {
+      order(Maintenance::cancelUpgrade);
+    }
+    begin("b", OLD, "v2");
+
+    assertThat(drive("b", this::installV2, this::hasEnded).reason())
+        .startsWith("node " + first.id() + " is drained");
+    order((core, done) -> core.undrain(ids(first), done));
+    begin("c", OLD, "v2");
+    assertThat(drive("c", this::installV2, this::hasEnded).state()).isEqualTo("finished");
+    assertThat(waves).hasSize(3);
   }
 
   @Test
