@@ -10,8 +10,10 @@ import static dev.baton.kafka.Samples.metadata;
 import static dev.baton.kafka.Samples.partitions;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 2 leads partition 1 and falls silent. Node 1 leads partition 0, and takes over. */
 class SilentNodeTest extends OnFakeRealm {
@@ -129,6 +132,21 @@ class SilentNodeTest extends OnFakeRealm {
     client.call(request, 5, InitProducerIdResponseData.class);
 
     assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  /** The close makes it refresh, by the connection that it has left. */
+  @Test
+  @ExpectedToFail(
+      value = "the steps that free other producers need that connection closed",
+      withExceptions = AssertionError.class)
+  void itKeepsThatConnectionIfItsOnlyOtherIsToASilentNode() throws IOException {
+    introduce(client, JAVA, "4.0.0");
+    var request = new InitProducerIdRequestData().setTransactionalId(null);
+    client.call(request, 5, InitProducerIdResponseData.class);
+
+    failOver(true);
+
+    assertThatThrownBy(client::isClosedByBroker).isInstanceOf(SocketTimeoutException.class);
   }
 
   /** Each close makes an idle client connect again, to refresh its metadata. */
