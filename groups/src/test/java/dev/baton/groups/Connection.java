@@ -114,6 +114,10 @@ final class Connection {
     return new Connection(node, Kind.PIPELINES, 1);
   }
 
+  static Connection resuming(FakeNode node) {
+    return new Connection(node, Kind.RESUMES, 1);
+  }
+
   static Connection ofSarama(FakeNode node) {
     return new Connection(node, Kind.KEEPS_ORDER, 1);
   }

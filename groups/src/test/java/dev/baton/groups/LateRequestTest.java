@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.offsets.Committer;
+import dev.baton.groups.offsets.OffsetWriter;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -380,6 +381,18 @@ final class LateRequestTest extends RealmFixture {
     consumer.commit(Member.NONE, 100);
 
     assertThat(consumer.committed()).isEqualTo(500);
+  }
+
+  @Test
+  void norDoesOneThatComesFirstFromAConsumerThatHasReconnected() {
+    Connection.ofLibrdkafka(realm.one).commit(Member.NONE, 500);
+    shard.elect(realm.two);
+    var next = Connection.resuming(realm.two);
+
+    assertThat(next.commit(Member.NONE, 100)).isEqualTo(OffsetWriter.REFUSED);
+
+    assertThat(next.committed()).isEqualTo(500);
+    assertThat(Connection.ofLibrdkafka(realm.two).commit(Member.NONE, 0)).isEqualTo(Errors.NONE);
   }
 
   @Test

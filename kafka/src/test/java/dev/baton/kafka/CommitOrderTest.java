@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,29 @@ class CommitOrderTest extends OnFakeRealm {
 
     var call = GroupCall.parseFrom(realm.get(() -> realm.old.lastRequest).getGroup());
     assertThat(call.getOrigin().getKeepsOrder()).isEqualTo(keepsOrder);
+  }
+
+  /** librdkafka numbers the requests to its coordinator from 1, across connections. */
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, 1.9.2, 2, true",
+    "confluent-kafka-python, 1.9.2-rdkafka-1.9.2, 19, true",
+    "librdkafka, 1.9.2, 1, false",
+    "librdkafka, 2.1.0, 19, false",
+    "confluent-kafka-python, 1.9.2-rdkafka-2.1.0, 19, false",
+    "kgo, 1.9.2, 19, false"
+  })
+  void onlyALibrdkafkaWithNoAdminResetsIsSaidToResume(
+      String software, String version, int firstId, boolean resumes) throws IOException {
+    realm.answerGroupsWith(new OffsetCommitResponseData(), 7);
+    IntStream.range(0, firstId).forEach(_ -> client.skipCorrelationId());
+    var hello = Samples.hello(software).setClientSoftwareVersion(version);
+    client.call(hello, 3, ApiVersionsResponseData.class);
+
+    client.call(new OffsetCommitRequestData(), 7, OffsetCommitResponseData.class);
+
+    var call = GroupCall.parseFrom(realm.get(() -> realm.old.lastRequest).getGroup());
+    assertThat(call.getOrigin().getResumes()).isEqualTo(resumes);
   }
 
   @Test

@@ -114,7 +114,8 @@ public final class Committer {
     }
     if (moved) {
       since = since.orLater(openingOf(origin, local, nowMs));
-      connectionGuardedUntilMs = Long.MIN_VALUE;
+      connectionGuardedUntilMs =
+          failedOver && origin.getResumes() ? nowMs + GUARD_MS : Long.MIN_VALUE;
     }
     commit.setForbidRewind(
         nowMs < Math.max(guardedUntilMs, connectionGuardedUntilMs) && !origin.getKeepsOrder());

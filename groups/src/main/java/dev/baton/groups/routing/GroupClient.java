@@ -15,10 +15,17 @@ public final class GroupClient {
     /** Kafka's own, which pipelines them too. */
     JAVA,
     PIPELINES,
+
+    /** It pipelines too, is no admin client, and repeats what an earlier connection left open. */
+    RESUMES,
     AWAITS_ANSWERS,
 
     /** It awaits answers too, and is known never to send an old commit after a newer one. */
-    KEEPS_ORDER
+    KEEPS_ORDER;
+
+    private boolean awaitsAnswers() {
+      return this == AWAITS_ANSWERS || this == KEEPS_ORDER;
+    }
   }
 
   private final Kind kind;
@@ -43,8 +50,9 @@ public final class GroupClient {
             .setUser(user)
             .setJava(kind == Kind.JAVA)
             .setKeepsOrder(kind == Kind.KEEPS_ORDER)
+            .setResumes(kind == Kind.RESUMES)
             // The Go libraries are among these.
-            .setEpochDefaultsToZero(kind == Kind.AWAITS_ANSWERS || kind == Kind.KEEPS_ORDER)
+            .setEpochDefaultsToZero(kind.awaitsAnswers())
             // Java repeats a refused reset or deletion by itself.
             .setCanConfirm(kind != Kind.JAVA)
             .setOpenedAtMs(opened.ms())
@@ -91,9 +99,7 @@ public final class GroupClient {
     var own = origin.toBuilder().setNode(broker.self().getId());
     Token after = locator.tokenAt(shard, own.getOpenedAtMs());
     own.setAfterEpoch(after.getShardEpoch()).setAfterCounter(after.getCounter());
-    var queue =
-        new RequestQueue(
-            broker, locator, shard, own.build(), kind == Kind.JAVA || kind == Kind.PIPELINES);
+    var queue = new RequestQueue(broker, locator, shard, own.build(), !kind.awaitsAnswers());
     queues.add(queue);
     return queue;
   }

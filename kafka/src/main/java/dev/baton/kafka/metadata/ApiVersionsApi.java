@@ -69,7 +69,8 @@ public final class ApiVersionsApi {
         request.clientSoftwareName(),
         request.clientSoftwareVersion(),
         exchange.header().clientId(),
-        exchange.version());
+        exchange.version(),
+        exchange.header().correlationId());
     if (monitors.turnsAway(client)) {
       client.bar();
       exchange.finish();

@@ -112,8 +112,7 @@ public final class Client {
     if (groupClient == null) {
       String user = login == null ? "" : login.user();
       groupClient =
-          new GroupClient(
-              id, host, user, profile.library().groupKind(), accepted, connectedAtWallMs);
+          new GroupClient(id, host, user, profile.groupKind(), accepted, connectedAtWallMs);
     }
     return groupClient;
   }

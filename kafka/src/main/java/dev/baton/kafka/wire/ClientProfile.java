@@ -2,6 +2,7 @@ package dev.baton.kafka.wire;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
+import dev.baton.groups.routing.GroupClient;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -48,6 +49,9 @@ public final class ClientProfile {
 
   private static final Pattern SARAMA_46_TO_49 = Pattern.compile("v1\\.4[6-9]\\.");
 
+  /** A wrapper's own version may come first. */
+  private static final Pattern LIBRDKAFKA_1 = Pattern.compile("(.*rdkafka-)?1\\.\\d+\\.\\d+");
+
   private final CommitRhythm commits = new CommitRhythm();
   private final AdminCalls adminCalls = new AdminCalls();
   private ClientLibrary library = ClientLibrary.UNKNOWN;
@@ -55,6 +59,7 @@ public final class ClientProfile {
   private String softwareVersion = "";
   private String clientId = "";
   private short apiVersionsVersion = -1;
+  private boolean hadEarlierRequests;
   private boolean pastHandshake;
   private boolean mayBeOldSarama;
   private boolean doneWork;
@@ -82,7 +87,9 @@ public final class ClientProfile {
   private boolean rejoined;
 
   /** It has sent ApiVersions. */
-  public void introduced(String name, String version, @Nullable String id, short requestVersion) {
+  public void introduced(
+      String name, String version, @Nullable String id, short requestVersion, int correlationId) {
+    hadEarlierRequests = correlationId > 1;
     software = ClientKinds.printable(name);
     softwareVersion = ClientKinds.printable(version);
     apiVersionsVersion = requestVersion;
@@ -268,6 +275,18 @@ public final class ClientProfile {
 
   public ClientLibrary library() {
     return library;
+  }
+
+  /**
+   * librdkafka 1 has no admin call that commits, and numbers the requests to its coordinator across
+   * connections.
+   */
+  GroupClient.Kind groupKind() {
+    return library == ClientLibrary.LIBRDKAFKA
+            && hadEarlierRequests
+            && LIBRDKAFKA_1.matcher(softwareVersion).matches()
+        ? GroupClient.Kind.RESUMES
+        : library.groupKind();
   }
 
   public boolean has(ClientLibrary.Trait trait) {
