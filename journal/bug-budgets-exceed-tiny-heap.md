@@ -19,5 +19,6 @@ it passed with two nodes a cluster for 10 s, and killed nodes with three for 40 
 
 **Cost.** Requests take turns sooner on such heaps.
 
-**Tests.** `AppendMessageTest`, `LimitsTest`, and `HeavyLoadIT` with the settings above, which CI does not run. None is
-marked as expected to fail: the deaths at 64 MiB depend on timing and take minutes, so such a test would fail now and then.
+**Tests.** `AppendMessageTest`, `LimitsTest`, and `HeavyLoadIT` with the settings above, which CI does not run.
+`HeavyLoadIT.norDoesOneWithTheSmallestHeap` is expected to fail, and needs `-Dheap.smallest=true`: it loads the machine fully for up to two minutes. The deaths depend on timing, so a run
+that survives counts as skipped.

@@ -2,6 +2,7 @@ package dev.baton.cli.endtoend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.baton.cli.endtoend.RawClient.Request;
 import dev.baton.cli.local.NodeListing;
@@ -54,7 +55,9 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Every API at its largest, from many connections, to nodes with small heaps and disks in mid-move.
@@ -62,10 +65,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * {@code -Dheap.mib}, {@code -Dnodes} and {@code -Dseconds} try other sizes.
  */
 class HeavyLoadIT {
-  private static final int HEAP_BYTES = Integer.getInteger("heap.mib", 256) << 20;
-  private static final int NODES = Integer.getInteger("nodes", 2);
-  private static final Duration LOAD = Duration.ofSeconds(Integer.getInteger("seconds", 10));
-  private static final int LARGEST_RECORD_BYTES = Math.min(HEAP_BYTES / 48, 16 << 20) - 1_000;
   private static final int PARTITIONS = 4;
 
   /** Its records are checked. */
@@ -87,7 +86,8 @@ class HeavyLoadIT {
   private final Set<ApiKeys> unanswered = ConcurrentHashMap.newKeySet();
   private final Semaphore keptRecords = new Semaphore(8);
   private final AtomicLong fetched = new AtomicLong();
-  private final byte[] largest = noise(LARGEST_RECORD_BYTES);
+  private int heapBytes;
+  private byte[] largest;
   private List<String> addresses;
   private String password;
   private volatile boolean loading = true;
@@ -101,9 +101,31 @@ class HeavyLoadIT {
 
   @Test
   void noNodeExitsAndEveryAnswerIsRight() throws Exception {
-    String heap = (HEAP_BYTES >> 20) + "m";
-    realm.up("old", NODES, "--store", "segments", "--heap", heap);
-    realm.up("new", NODES, "--store", "packs", "--heap", heap, "--link", "old");
+    run(
+        Integer.getInteger("heap.mib", 256),
+        Integer.getInteger("nodes", 2),
+        Duration.ofSeconds(Integer.getInteger("seconds", 10)));
+  }
+
+  /**
+   * The budgets must be full at one instant, so a run that survives shows nothing. It runs only on
+   * request, as it would starve the timed tests beside it.
+   */
+  @Test
+  @EnabledIfSystemProperty(named = "heap.smallest", matches = "true")
+  @ExpectedToFail("All budgets together, and what a node needs anyway, are more than this heap")
+  void norDoesOneWithTheSmallestHeap() throws Exception {
+    run(64, 3, Duration.ofSeconds(30));
+
+    abort("no node ran out of memory this time");
+  }
+
+  private void run(int heapMib, int nodes, Duration load) throws Exception {
+    heapBytes = heapMib << 20;
+    largest = noise(Math.min(heapBytes / 48, 16 << 20) - 1_000);
+    String heap = heapMib + "m";
+    realm.up("old", nodes, "--store", "segments", "--heap", heap);
+    realm.up("new", nodes, "--store", "packs", "--heap", heap, "--link", "old");
     Object[] all = realm.nodes().stream().map(NodeListing::id).toArray();
     realm.kill(all);
     shrinkDisks();
@@ -112,7 +134,7 @@ class HeavyLoadIT {
     Map<String, Object> settings = Logins.settings(realm, Logins.SUPER_USER, password);
     Uuid churnId;
     try (Admin admin = Admin.create(settings)) {
-      var created = admin.createTopics(List.of(topic(KEPT), topic(CHURN)));
+      var created = admin.createTopics(List.of(topic(KEPT, nodes), topic(CHURN, nodes)));
       created.all().get();
       churnId = created.topicId(CHURN).get();
     }
@@ -131,7 +153,7 @@ class HeavyLoadIT {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<Void>> running = clients.stream().map(threads::submit).toList();
       try {
-        Thread.sleep(LOAD);
+        Thread.sleep(load);
         realm.assertUnharmed();
         BooleanSupplier failed = () -> running.stream().anyMatch(it -> it.state() == State.FAILED);
         Program.await("a record has been read", () -> failed.getAsBoolean() || fetched.get() > 0);
@@ -174,27 +196,26 @@ class HeavyLoadIT {
   private void addWriters() {
     addClients(4, this::writeKept);
     Request full =
-        produce(CHURN, HEAP_BYTES / 8 / 1_000_100, batch(Compression.NONE, noise(1_000_000)));
+        produce(CHURN, heapBytes / 8 / 1_000_100, batch(Compression.NONE, noise(1_000_000)));
     Request large = produce(CHURN, PARTITIONS, batch(Compression.NONE, largest));
     Request expanding =
         produce(
             CHURN,
             3,
-            batch(Compression.zstd().build(), new byte[Math.min(HEAP_BYTES / 32, 32 << 20) - 100]));
+            batch(Compression.zstd().build(), new byte[Math.min(heapBytes / 32, 32 << 20) - 100]));
     Request scheduled =
         produce(
             CHURN,
             1,
             batch(
                 Compression.NONE,
-                noise(LARGEST_RECORD_BYTES - 1_000),
+                noise(largest.length - 1_000),
                 new RecordHeader("baton-deliver-at", "1".getBytes(UTF_8))));
     for (Request request : List.of(full, large, expanding, scheduled)) {
       addClients(
           4, (client, _) -> write(client, request).forEach(HeavyLoadIT::assertStoredOrRetriable));
     }
-    Request tooLarge =
-        produce(CHURN, 1, batch(Compression.NONE, new byte[LARGEST_RECORD_BYTES + 2_000]));
+    Request tooLarge = produce(CHURN, 1, batch(Compression.NONE, new byte[largest.length + 2_000]));
     addClients(
         2,
         (client, _) ->
@@ -214,7 +235,7 @@ class HeavyLoadIT {
     try (var probe = new RawClient(addresses.getFirst(), password)) {
       for (var api : probe.apis()) {
         ApiKeys key = ApiKeys.forId(api.apiKey());
-        List<Request> requests = WideRequests.of(key, api.maxVersion(), HEAP_BYTES, CHURN, churnId);
+        List<Request> requests = WideRequests.of(key, api.maxVersion(), heapBytes, CHURN, churnId);
         unanswered.add(key);
         addClients(
             2,
@@ -345,8 +366,8 @@ class HeavyLoadIT {
     return MemoryRecords.withRecords(codec, new SimpleRecord(0, null, value, headers));
   }
 
-  private static NewTopic topic(String name) {
-    return new NewTopic(name, PARTITIONS, (short) NODES)
+  private static NewTopic topic(String name, int replicas) {
+    return new NewTopic(name, PARTITIONS, (short) replicas)
         .configs(Map.of("max.message.bytes", "16777216"));
   }
 
