@@ -291,6 +291,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Two oversized records stalled idempotent librdkafka for 10 s](bug-oversize-records-stall-producer.md)
 - [No check read a pack's directory](bug-pack-directory-never-checked.md)
 - [Deleting a small topic freed nothing on a full disk](bug-packs-delete-frees-nothing.md)
+- [A full `packs` disk stopped freeing room just before writes could resume](bug-packs-stop-short-of-room.md)
 - [Creating partitions filled the heap](bug-partitions-fill-heap.md)
 - [Deleting a credential gave PLAIN the replaced password back](bug-password-comes-back-to-plain.md)
 - [A scheduled batch whose time was past got an offset](bug-past-batch-gets-offset.md)

@@ -52,4 +52,9 @@ public record StorageSettings(
         Math.clamp(reserve / 3, 1 << 20, 4L << 30),
         1_000);
   }
+
+  /** So much starts no write, and can stay in memory for as long as no more records come. */
+  public long restingBytes() {
+    return unwrittenBytes / 2;
+  }
 }

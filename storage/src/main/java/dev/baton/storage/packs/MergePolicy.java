@@ -52,8 +52,11 @@ final class MergePolicy {
    * none waits for ever.
    *
    * @param packs from oldest to newest, so that a merge joins records of about the same age
+   * @param unwrittenBytes the most that may wait in memory, which the node counts as used already
    */
-  static List<RunFile> choose(List<Usage> packs, long fullBytes, DiskSpace space) {
+  static List<RunFile> choose(
+      List<Usage> packs, long fullBytes, DiskSpace space, long unwrittenBytes) {
+    var counted = new DiskSpace(space.freeBytes() - unwrittenBytes, space.totalBytes());
     long roomBytes = roomBytes(space);
     Stream<List<RunFile>> rewrites =
         packs.stream()
@@ -62,7 +65,7 @@ final class MergePolicy {
     return Stream.concat(dueTiers(packs, fullBytes, roomBytes).stream(), rewrites)
         .min(Comparator.comparingLong(inputs -> inputs.getFirst().number()))
         // While the disk may be refusing writes, any removed record is worth a rewrite.
-        .orElseGet(() -> space.isFull(true) ? emptiest(packs, space) : List.of());
+        .orElseGet(() -> counted.isFull(true) ? emptiest(packs, space) : List.of());
   }
 
   static boolean fits(Usage pack, DiskSpace space) {

@@ -108,7 +108,8 @@ public final class PackFiles extends RecordFiles {
                 () ->
                     owesRoom(space)
                         ? MergePolicy.emptiest(live, space)
-                        : MergePolicy.choose(live, settings.packBytes(), space));
+                        : MergePolicy.choose(
+                            live, settings.packBytes(), space, settings.restingBytes()));
     if (!inputs.isEmpty()) {
       // Live writes, or another node on the same disk, may take the room that it counted on.
       MergePace.Room room = () -> folder.space().freeBytes() >= space.freeBytes() / 4;

@@ -39,6 +39,7 @@ final class WriteBehind {
   private final RecordFiles files;
   private final Buffer buffer;
   private final long budgetBytes;
+  private final long restingBytes;
   private final long gapMs;
   private final Workers workers;
   private final Flushes flushes;
@@ -69,6 +70,7 @@ final class WriteBehind {
     this.workers = workers;
     this.onDamage = onDamage;
     budgetBytes = settings.unwrittenBytes();
+    restingBytes = settings.restingBytes();
     gapMs = settings.flushGapMs();
     flushes = new Flushes(workers, settings.flushGapMs(), this::passIfDue);
   }
@@ -162,7 +164,7 @@ final class WriteBehind {
   }
 
   private boolean isWriteDue() {
-    return buffer.openBytes() > budgetBytes / 2;
+    return buffer.openBytes() > restingBytes;
   }
 
   private void passIfDue() {

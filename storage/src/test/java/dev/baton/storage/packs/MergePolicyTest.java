@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.packs.MergePolicy.Usage;
+import dev.baton.storage.run.RunFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,29 +19,29 @@ class MergePolicyTest {
 
   @Test
   void smallPacksMergeInEights() {
-    assertThat(MergePolicy.choose(packs(7, 16 * MIB), FULL, ROOM)).isEmpty();
-    assertThat(MergePolicy.choose(packs(8, 16 * MIB), FULL, ROOM)).hasSize(8);
+    assertThat(choose(packs(7, 16 * MIB), FULL, ROOM)).isEmpty();
+    assertThat(choose(packs(8, 16 * MIB), FULL, ROOM)).hasSize(8);
   }
 
   @Test
   void largePacksWaitUntilTheyMakeAFullOne() {
-    assertThat(MergePolicy.choose(packs(31, 128 * MIB), FULL, ROOM)).isEmpty();
-    assertThat(MergePolicy.choose(packs(40, 128 * MIB), FULL, ROOM)).hasSize(32);
-    assertThat(MergePolicy.choose(packs(40, FULL), FULL, ROOM)).isEmpty();
+    assertThat(choose(packs(31, 128 * MIB), FULL, ROOM)).isEmpty();
+    assertThat(choose(packs(40, 128 * MIB), FULL, ROOM)).hasSize(32);
+    assertThat(choose(packs(40, FULL), FULL, ROOM)).isEmpty();
   }
 
   @Test
   void aMostlyRemovedPackIsRewrittenOnlyIfThereIsRoom() {
     var packs = List.of(new Usage(Pack.file(0), 1000 * MIB, FULL, 1));
-    assertThat(MergePolicy.choose(packs, FULL, ROOM)).containsExactly(Pack.file(0));
-    assertThat(MergePolicy.choose(packs, FULL, new DiskSpace(1998 * MIB, 2 * FULL))).isEmpty();
+    assertThat(choose(packs, FULL, ROOM)).containsExactly(Pack.file(0));
+    assertThat(choose(packs, FULL, new DiskSpace(1998 * MIB, 2 * FULL))).isEmpty();
   }
 
   @Test
   void aDiskThatIsLowGetsBackEvenASmallPartOfAPack() {
     var packs = List.of(new Usage(Pack.file(0), 27 * MIB, 30 * MIB, 1));
-    assertThat(MergePolicy.choose(packs, 30 * MIB, ROOM)).isEmpty();
-    assertThat(MergePolicy.choose(packs, 30 * MIB, new DiskSpace(90 * MIB, 500 * MIB))).hasSize(1);
+    assertThat(choose(packs, 30 * MIB, ROOM)).isEmpty();
+    assertThat(choose(packs, 30 * MIB, new DiskSpace(90 * MIB, 500 * MIB))).hasSize(1);
   }
 
   @Test
@@ -51,9 +52,21 @@ class MergePolicyTest {
             new Usage(Pack.file(1), 30 * MIB - 1, 30 * MIB, 1),
             new Usage(Pack.file(2), 29 * MIB, 30 * MIB, 1));
     var full = new DiskSpace(105 * MIB, 500 * MIB);
-    assertThat(MergePolicy.choose(packs, 30 * MIB, full)).containsExactly(Pack.file(2));
-    assertThat(MergePolicy.choose(packs.subList(0, 1), 30 * MIB, full)).isEmpty();
-    assertThat(MergePolicy.choose(packs, 30 * MIB, new DiskSpace(120 * MIB, 500 * MIB))).isEmpty();
+    assertThat(choose(packs, 30 * MIB, full)).containsExactly(Pack.file(2));
+    assertThat(choose(packs.subList(0, 1), 30 * MIB, full)).isEmpty();
+    assertThat(choose(packs, 30 * MIB, new DiskSpace(120 * MIB, 500 * MIB))).isEmpty();
+  }
+
+  @Test
+  void aFullDiskIsTidiedUntilItAlsoHasRoomForWhatWaitsInMemory() {
+    var packs = List.of(new Usage(Pack.file(0), 29 * MIB, 30 * MIB, 1));
+    long unwritten = 6 * MIB;
+    for (long free = 100 * MIB; free < 130 * MIB; free += MIB) {
+      boolean refusesWrites = new DiskSpace(free - unwritten, 500 * MIB).isFull(true);
+      assertThat(MergePolicy.choose(packs, 30 * MIB, new DiskSpace(free, 500 * MIB), unwritten))
+          .as("the rewrites with %d MiB free", free / MIB)
+          .hasSize(refusesWrites ? 1 : 0);
+    }
   }
 
   @Test
@@ -65,7 +78,7 @@ class MergePolicyTest {
   void aStreamOfSmallPacksDoesNotKeepOlderWorkWaiting() {
     var packs = new ArrayList<>(packs(20, 16 * MIB));
     packs.set(0, new Usage(Pack.file(0), 1000 * MIB, FULL, RUNS));
-    assertThat(MergePolicy.choose(packs, FULL, ROOM)).containsExactly(Pack.file(0));
+    assertThat(choose(packs, FULL, ROOM)).containsExactly(Pack.file(0));
   }
 
   @Test
@@ -90,6 +103,10 @@ class MergePolicyTest {
       assertThat(pace.after((int) (block % 2 == 0 ? MIB / 2 : 3 * MIB / 2))).isTrue();
     }
     assertThat(rests.stream().mapToLong(ms -> ms).sum()).isEqualTo(10_000);
+  }
+
+  private static List<RunFile> choose(List<Usage> packs, long fullBytes, DiskSpace space) {
+    return MergePolicy.choose(packs, fullBytes, space, 0);
   }
 
   private static long rate(List<Usage> packs, DiskSpace space) {
