@@ -301,6 +301,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A paused member with no commit skipped records in a drain](bug-paused-member-skips.md)
 - [A paused member skipped records if one node was removed and another drained within a minute](bug-paused-member-skips-after-planned-stop.md)
 - [A kafkajs member that resumed minutes after a move skipped all that had come in its pause](bug-late-resume-skips-after-move.md)
+- [A recovery from old backups made the running cluster delete everything](bug-recovery-overrules-forgotten-nodes.md)
 - [A Java producer whose only leader fell silent just after its start never found the next](bug-young-java-producer-loops-on-paused-leader.md)
 - [A paused move halted an upgrade of its target](bug-paused-move-halts-upgrade.md)
 - [Listing what abandon would do deleted the last copy](bug-plain-abandon-deletes-last-copy.md)

@@ -12,5 +12,6 @@ does not know, the copies of the catalog are compared, and a node that is behind
 narrower check that `recover` had for its list.
 
 **What is left.** If the later cluster is down as well, nothing on the restored disks names it. The manual says to start it.
+It then [keeps its data](bug-recovery-overrules-forgotten-nodes.md), apart from the recovered realm.
 
 **Test.** `StaleCatalogStoriesTest.aBackupFromBeforeALinkForgetsNothingThatTheLinkedClusterKnows`.

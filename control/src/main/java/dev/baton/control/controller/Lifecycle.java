@@ -105,6 +105,7 @@ public final class Lifecycle {
     host.directory()
         .setNodeState(
             host.directory().nodeState().toBuilder().setFeatureLevel(maintenance.featureLevel()));
+    host.directory().setCatalogNodes(catalog.content().nodes());
     changeLogger.onChanged(catalog.content());
     for (Cluster cluster : catalog.content().clusters()) {
       if (cluster.getRetired()) {

@@ -15,6 +15,11 @@ record Introductions(NodeDirectory directory, List<String> seedAddresses) {
     return seedAddresses.stream().filter(address -> !directory.knowsAddress(address)).toList();
   }
 
+  /** A seed that is gone for good may come back from a backup, and must not recover by itself. */
+  boolean isWorthGreeting(Link link) {
+    return !directory.isGoneForGood(link) || seedAddresses.contains(link.info.getPeerAddress());
+  }
+
   /** A node that knows many asks only its seeds, or each that it greets would name all others. */
   boolean areWantedFrom(Link link) {
     return directory.linksUp() < LINKS_OF_A_NEWCOMER

@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that this one knows of, itself included, and how each of them stands. */
@@ -53,6 +54,7 @@ public final class NodeDirectory {
   private WriterPool outboxBuffers = new WriterPool(0);
   private final Set<String> retiredClusters = new HashSet<>();
   private final Set<Integer> enlisted = new HashSet<>();
+  private final IntHashSet catalogNodes = new IntHashSet();
   private NodeState nodeState = NodeState.getDefaultInstance();
   private @Nullable List<NodeInfo> sortedNodes;
   private @Nullable Map<String, List<NodeInfo>> nodesByCluster;
@@ -116,6 +118,15 @@ public final class NodeDirectory {
 
   public void setCatalogVersion(long version) {
     catalogVersion = version;
+  }
+
+  /** Takes all that the catalog has enlisted by that version, removed and retired ones too. */
+  public void setCatalogNodes(Collection<NodeInfo> nodes) {
+    catalogNodes.clear();
+    nodes.forEach(node -> catalogNodes.add(node.getId()));
+    if (nodeState.getEnlistedAtVersion() == 0 && catalogNodes.contains(self.getNode())) {
+      setNodeState(nodeState.toBuilder().setEnlistedAtVersion(catalogVersion));
+    }
   }
 
   /** Whether a min.insync.replicas has been raised since this node's copy of the catalog. */
@@ -396,6 +407,12 @@ public final class NodeDirectory {
     if (from.getNode() == self.getNode()) {
       return from.equals(self) ? null : ignore(from, "it has this node's id");
     }
+    if (isForgotten(from.getNode(), envelope.getNodeState())) {
+      return ignore(
+          from,
+          "this node's catalog went back to before it joined, so each has records that the other"
+              + " lacks. Stop one side, and empty its data folders");
+    }
     if (!envelope.hasHello()) {
       return links.get(from.getNode());
     }
@@ -493,6 +510,16 @@ public final class NodeDirectory {
   boolean isGoneForGood(Link link) {
     return retiredClusters.contains(link.info.getCluster())
         || duties.of(link.node()) == Duty.REMOVED;
+  }
+
+  /**
+   * No catalog drops a node. So a later version that lacks one comes from a recovery which never
+   * heard of it. Its leaps would overrule all that such a node holds, so they must not meet.
+   */
+  boolean isForgotten(int node, NodeState state) {
+    return state.getEnlistedAtVersion() != 0
+        && state.getEnlistedAtVersion() <= catalogVersion
+        && !catalogNodes.contains(node);
   }
 
   boolean knowsAddress(String address) {

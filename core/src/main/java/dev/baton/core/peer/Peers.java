@@ -355,7 +355,7 @@ public final class Peers {
       if (wasHeard) {
         update(link, gapUnanswered, false);
       }
-      if (due && (link.isHeard() || (greet && !directory.isGoneForGood(link)))) {
+      if (due && (link.isHeard() || (greet && introductions.isWorthGreeting(link)))) {
         flushSoon(link);
       }
     }
@@ -390,7 +390,7 @@ public final class Peers {
     for (int node : directory.neighbours()) {
       Link link = directory.link(node);
       if (link != null && link.up) {
-        link.outbox.send(envelopeFor(link), network, link.info.getPeerAddress());
+        transmit(link);
       }
     }
   }
@@ -434,9 +434,17 @@ public final class Peers {
       link.flushDue = false;
       link.unconfirmedBytes = 0;
       do {
-        link.outbox.send(envelopeFor(link), network, link.info.getPeerAddress());
+        transmit(link);
       } while (link.outbox.isReady());
     }
+  }
+
+  /** A node that started blank can have met a forgotten one before it got its catalog. */
+  private void transmit(Link link) {
+    if (directory.isForgotten(link.node(), link.nodeState)) {
+      link.outbox.clear();
+    }
+    link.outbox.send(envelopeFor(link), network, link.info.getPeerAddress());
   }
 
   private Envelope.Builder envelopeFor(Link link) {

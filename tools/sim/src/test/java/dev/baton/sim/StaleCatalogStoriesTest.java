@@ -9,6 +9,7 @@ import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
 import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.world.Incarnation;
@@ -20,7 +21,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator asks a node whose copy of the catalog is old what has been lost. */
 class StaleCatalogStoriesTest extends MaintenanceStories {
@@ -30,6 +35,124 @@ class StaleCatalogStoriesTest extends MaintenanceStories {
 
   @Test
   void aBackupFromBeforeALinkForgetsNothingThatTheLinkedClusterKnows() throws IOException {
+    startWithBackupsFromBeforeTheLink();
+    goBack();
+
+    assertThat(scenario.askToRecover(realm.cluster(OLD).getFirst(), true))
+        .asString()
+        .contains(REFERRAL);
+    scenario.recoverLostDisks();
+    assertThat(realm.serving())
+        .hasSize(6)
+        .allMatch(server -> server.broker().catalog().topic("orders") != null);
+  }
+
+  @Test
+  void norDoesOneWhoseClusterHasRetiredSince() throws IOException {
+    startWithBackupsFromBeforeTheLink();
+    moveEverything();
+    retireButKeepRunning();
+    realm.cluster(OLD).forEach(Machine::powerOff);
+    scenario.runFor(10_000);
+
+    goBack();
+
+    assertThat(scenario.askToRecover(realm.cluster(OLD).getFirst(), true))
+        .asString()
+        .contains(REFERRAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClusterThatARecoveryHasForgottenKeepsItsRecords(boolean sourceHadRetired)
+      throws IOException {
+    recoverBehindTheTargetsBack(sourceHadRetired);
+
+    demandThatTheTargetKeepsItsRecords(Machine::kill);
+  }
+
+  @Test
+  void evenIfOneOfItsNodesStartsBlank() throws IOException {
+    recoverBehindTheTargetsBack(false);
+
+    demandThatTheTargetKeepsItsRecords(
+        it -> {
+          it.powerOff();
+          it.wipe();
+        });
+  }
+
+  @Test
+  @ExpectedToFail("Nothing on the restored disks names that cluster, and it cannot be heard")
+  void andNoRecoveryForgetsOneThatIsOutOfReach() throws IOException {
+    recoverBehindTheTargetsBack(false);
+
+    assertThat(realm.cluster(OLD).getFirst().process().broker().catalog().topic("orders"))
+        .isNotNull();
+  }
+
+  @Test
+  void aForgottenNodeIsHeardAgainOnceItIsBlank() throws IOException {
+    recoverBehindTheTargetsBack(false);
+    realm.heal();
+    scenario.runFor(3_000);
+
+    realm.cluster(NEW).forEach(Machine::powerOff);
+    realm.cluster(NEW).forEach(Machine::wipe);
+    realm.heal();
+    var heard = new ArrayList<PeerMessage>();
+    wires.drop(
+        (from, to, message) -> {
+          if (realm.machine(from).cluster().equals(OLD)
+              && realm.machine(to).cluster().equals(NEW)) {
+            heard.add(message);
+          }
+          return false;
+        });
+
+    scenario.runUntil(
+        "they are told of other nodes",
+        () -> heard.stream().anyMatch(PeerMessage::hasIntroduction));
+  }
+
+  private void recoverBehindTheTargetsBack(boolean sourceHadRetired) throws IOException {
+    startWithBackupsFromBeforeTheLink();
+    moveEverything();
+    if (sourceHadRetired) {
+      retireButKeepRunning();
+    }
+    restoreBackups();
+    wires.cut(realm.cluster(OLD), realm.cluster(NEW));
+    realm.cluster(OLD).forEach(Machine::start);
+    scenario.runFor(10_000);
+    scenario.runUntil(
+        "the source has recovered",
+        () ->
+            scenario.askToRecover(realm.cluster(OLD).getFirst(), true) instanceof RecoveryPlan it
+                && it.done());
+  }
+
+  private void demandThatTheTargetKeepsItsRecords(Consumer<Machine> stop) {
+    List<Machine> others = realm.cluster(NEW).subList(1, 3);
+    long end = others.getFirst().process().broker().endOffset(partition);
+    stop.accept(realm.cluster(NEW).getFirst());
+    realm.heal();
+    scenario.runFor(20_000);
+
+    assertThat(others)
+        .map(Machine::process)
+        .allMatch(it -> it.broker().catalog().topic("orders") != null, "knows the topic")
+        .allMatch(it -> it.broker().endOffset(partition) == end && end > 0, "has its records");
+  }
+
+  private void moveEverything() {
+    scenario.write(partition, 3);
+    scenario.startMove(OLD, NEW);
+    new Recovery(scenario).demandThatTheMoveEnds();
+    scenario.runFor(1_000);
+  }
+
+  private void startWithBackupsFromBeforeTheLink() {
     start(
         Layout.of(3, 3),
         1,
@@ -41,15 +164,6 @@ class StaleCatalogStoriesTest extends MaintenanceStories {
                   }
                 }));
     scenario.runFor(1_000);
-    goBack();
-
-    assertThat(scenario.askToRecover(realm.cluster(OLD).getFirst(), true))
-        .asString()
-        .contains(REFERRAL);
-    scenario.recoverLostDisks();
-    assertThat(realm.serving())
-        .hasSize(6)
-        .allMatch(server -> server.broker().catalog().topic("orders") != null);
   }
 
   @Test
@@ -87,10 +201,7 @@ class StaleCatalogStoriesTest extends MaintenanceStories {
   @Test
   void signpostsThatABackupTakesForMembersAreNotWaitedFor() throws IOException {
     start(3, 3);
-    scenario.write(partition, 3);
-    scenario.startMove(OLD, NEW);
-    new Recovery(scenario).demandThatTheMoveEnds();
-    scenario.runFor(1_000);
+    moveEverything();
     backUp(realm.cluster(NEW));
     retireButKeepRunning();
     goBack();
@@ -141,6 +252,12 @@ class StaleCatalogStoriesTest extends MaintenanceStories {
   }
 
   private void goBack() throws IOException {
+    restoreBackups();
+    realm.heal();
+    scenario.runFor(10_000);
+  }
+
+  private void restoreBackups() throws IOException {
     // They would stop the run at the first leg that is led twice.
     scenario.checks().witnesses().forEach(realm::removeWitness);
     backups.keySet().forEach(Machine::powerOff);
@@ -148,8 +265,6 @@ class StaleCatalogStoriesTest extends MaintenanceStories {
       backup.getValue().openOrCreate("restored").close();
       backup.getKey().restore(backup.getValue());
     }
-    realm.heal();
-    scenario.runFor(10_000);
   }
 
   /** Gives the losses, or the reason why not. */
