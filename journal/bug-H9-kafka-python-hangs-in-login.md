@@ -16,7 +16,7 @@ first connection, so the first fix missed the others. These ask for no versions,
 is closed if it then stays idle for 3 s.
 
 **What remains.** The race is the library's. A start that loses it waits 3 s, and about 1% of those starts threw from inside the library, most as if the
-threads had each read a part of an answer. With TLS, one driver of the client test died of a segmentation fault in libssl, in a move. No core was kept, but the race fits:
+threads had each read a part of an answer. With TLS, a driver died of a segmentation fault in each of two runs of the client test: in libssl in a move, and in libc as it reconnected after a fault. No core was kept, but the race fits:
 `KafkaClient.poll` runs the login's callback without its lock, and `_recv_bytes_blocking` takes none, so two threads can be inside one TLS connection.
 
 **Test.** `LoginTest.freesOneThatHangsOnALaterConnectionToo`. It now logs in as the library does.

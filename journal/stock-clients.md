@@ -52,60 +52,70 @@ old nodes off; a [`signpost`](../docs/migration.md#the-signpost) at their addres
 intended time of the send. A notice is a lost connection that a library reports only for information.
 
 <!-- results -->
-Measured on 32 cores, at a load average of 65.
+Measured without Sarama 1.45, on 10 of 32 cores, at a load average of 54.
 
-Counts, as before / after the first fault:
+Counts, as in calm / under faults:
 
 | Client | Acknowledged | Lost | Stored twice | Errors | Notices | Rejoins | Promises |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| java-4.4 | 39,792 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | kept |
-| java-4.4-kip-848 | 40,140 | 0 / 0 | 0 / 0 | 0 / 2 | 0 / 0 | 0 / 0 | kept |
-| java-4.4-async | 39,240 | 0 / 0 | 0 / 0 | 0 / 113 | 0 / 0 | 0 / 0 | kept |
-| java-4.4-assign | 38,970 | 0 / 0 | 0 / 0 | 8 / 4 | 0 / 0 | 0 / 0 | kept, but for asynchronous commits |
-| java-2.8 | 39,510 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | kept |
-| java-2.8-idempotent | 38,790 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | kept |
-| librdkafka-2.14 | 39,129 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 6 | 0 / 0 | kept |
-| librdkafka-2.14-idempotent | 39,213 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 6 | 0 / 0 | kept |
-| librdkafka-2.14-kip-848 | 39,507 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 3 | 0 / 0 | kept |
-| librdkafka-2.14-async | 39,045 | 0 / 0 | 0 / 0 | 1 / 0 | 0 / 4 | 0 / 0 | kept, but for asynchronous commits |
-| librdkafka-2.14-assign | 38,778 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 7 | 0 / 0 | kept |
-| librdkafka-1.9 | 39,336 | 0 / 0 | 0 / 0 | 0 / 4 | 18 / 23 | 0 / 0 | kept |
-| librdkafka-1.9-idempotent | 39,504 | 0 / 0 | 0 / 0 | 0 / 0 | 19 / 14 | 0 / 0 | kept |
-| kafka-python-2.3 | 39,081 | 0 / 0 | 0 / 12 | 0 / 6 | 0 / 0 | 0 / 2 | kept |
-| kafka-python-2.3-idempotent | 39,432 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | kept |
-| kafkajs-2.2 | 38,853 | 0 / 0 | 0 / 2 | 0 / 0 | 0 / 0 | 18 / 3 | kept |
-| kafkajs-2.2-idempotent | 39,036 | 0 / 2 | 0 / 0 | 0 / 0 | 0 / 0 | 30 / 7 | kept, but for the library's retries |
-| sarama-1.45 | 38,382 | 0 / 0 | 0 / 488 | 2 / 0 | 19 / 41 | 16 / 2 | kept, but for connections to stopped nodes |
-| sarama-1.50 | 39,312 | 0 / 0 | 0 / 0 | 0 / 0 | 20 / 37 | 24 / 6 | kept |
-| sarama-1.50-idempotent | 39,375 | 0 / 0 | 0 / 0 | 0 / 0 | 19 / 2 | 21 / 0 | kept |
-| kafka-go-0.4 | 39,075 | 0 / 0 | 0 / 1 | 0 / 0 | 0 / 0 | 8 / 0 | kept |
+| java-4.4 | 47,184 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | kept |
+| java-4.4-kip-848 | 47,184 | 0 / 0 | 0 / 0 | 0 / 2 | 0 / 0 | 0 / 0 | kept |
+| java-4.4-async | 47,994 | 0 / 0 | 0 / 2 | 0 / 0 | 0 / 0 | 0 / 0 | kept |
+| java-4.4-assign | 46,872 | 0 / 0 | 0 / 0 | 8 / 4 | 0 / 0 | 0 / 0 | kept, but for asynchronous commits |
+| java-2.8 | 47,172 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | kept |
+| java-2.8-idempotent | 47,808 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | kept |
+| librdkafka-2.14 | 46,875 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 4 | 0 / 0 | kept |
+| librdkafka-2.14-idempotent | 47,106 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 5 | 0 / 0 | kept |
+| librdkafka-2.14-kip-848 | 46,953 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 1 | 0 / 0 | kept |
+| librdkafka-2.14-async | 46,701 | 0 / 0 | 0 / 0 | 7 / 0 | 0 / 2 | 0 / 0 | kept, but for asynchronous commits |
+| librdkafka-2.14-assign | 47,760 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 6 | 0 / 0 | kept |
+| librdkafka-2.14-assign-async | 47,172 | 0 / 0 | 0 / 0 | 0 / 24 | 0 / 0 | 0 / 0 | kept |
+| librdkafka-1.9 | 47,016 | 0 / 0 | 0 / 0 | 0 / 0 | 24 / 14 | 0 / 0 | kept |
+| librdkafka-1.9-idempotent | 47,139 | 0 / 0 | 0 / 0 | 0 / 0 | 27 / 10 | 0 / 0 | kept |
+| kafka-python-2.3 | 47,706 | 0 / 0 | 0 / 0 | 0 / 8 | 0 / 0 | 0 / 4 | kept |
+| kafka-python-2.3-idempotent | 47,181 | 0 / 0 | 0 / 0 | 1 / 0 | 0 / 0 | 0 / 0 | kept, but for asynchronous commits |
+| kafkajs-2.2 | 47,115 | 0 / 1 | 0 / 0 | 0 / 0 | 0 / 0 | 28 / 5 | kept, but for the library's retries |
+| kafkajs-2.2-idempotent | 47,889 | 0 / 1 | 0 / 1 | 0 / 0 | 0 / 0 | 32 / 6 | kept, but for the library's retries |
+| sarama-1.50 | 46,587 | 0 / 0 | 0 / 1 | 0 / 0 | 8 / 2 | 0 / 0 | kept |
+| sarama-1.50-idempotent | 46,710 | 0 / 0 | 0 / 0 | 0 / 0 | 6 / 2 | 0 / 0 | kept |
+| kafka-go-0.4 | 46,704 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 8 / 0 | kept |
 
 Worst wait in ms, for an acknowledgement / for delivery:
 
 | Client | steady | turn | move | back | upgrade | retire | signpost | kill | freeze |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| java-4.4 | 120 / 127 | 342 / 357 | 370 / 355 | 258 / 278 | 146 / 167 | 70 / 83 | 292 / 291 | 464 / 467 | 199 / 245 |
-| java-4.4-kip-848 | 98 / 105 | 282 / 286 | 330 / 380 | 213 / 227 | 161 / 173 | 108 / 127 | 281 / 292 | 132 / 186 | 225 / 272 |
-| java-4.4-async | 116 / 117 | 336 / 282 | 395 / 390 | 175 / 235 | 212 / 219 | 94 / 99 | 272 / 273 | 185 / 188 | 224 / 262 |
-| java-4.4-assign | 114 / 143 | 313 / 314 | 340 / 433 | 221 / 227 | 157 / 169 | 112 / 114 | 271 / 278 | 415 / 416 | 186 / 278 |
-| java-2.8 | 124 / 139 | 199 / 237 | 396 / 471 | 233 / 189 | 227 / 241 | 60 / 78 | 253 / 254 | 205 / 220 | 211 / 29,849 |
-| java-2.8-idempotent | 191 / 206 | 264 / 288 | 361 / 448 | 229 / 252 | 134 / 157 | 110 / 118 | 242 / 245 | 195 / 202 | 276 / 329 |
-| librdkafka-2.14 | 124 / 119 | 222 / 240 | 460 / 459 | 186 / 205 | 148 / 165 | 119 / 118 | 266 / 270 | 1,950 / 1,947 | 192 / 468 |
-| librdkafka-2.14-idempotent | 104 / 102 | 207 / 217 | 493 / 526 | 247 / 231 | 205 / 205 | 101 / 107 | 287 / 298 | 1,859 / 1,863 | 170 / 514 |
-| librdkafka-2.14-kip-848 | 96 / 98 | 348 / 345 | 366 / 383 | 289 / 299 | 148 / 146 | 111 / 113 | 293 / 287 | 2,014 / 2,097 | 227 / 488 |
-| librdkafka-2.14-async | 127 / 131 | 203 / 326 | 397 / 359 | 196 / 192 | 165 / 168 | 85 / 82 | 265 / 267 | 1,425 / 1,426 | 280 / 511 |
-| librdkafka-2.14-assign | 117 / 108 | 158 / 171 | 1,065 / 1,066 | 234 / 258 | 174 / 182 | 90 / 109 | 260 / 259 | 1,872 / 1,988 | 191 / 514 |
-| librdkafka-1.9 | 101 / 101 | 181 / 186 | 372 / 656 | 200 / 677 | 179 / 546 | 85 / 102 | 295 / 289 | 988 / 983 | 167 / 526 |
-| librdkafka-1.9-idempotent | 106 / 106 | 231 / 218 | 419 / 737 | 169 / 646 | 122 / 603 | 106 / 118 | 290 / 291 | 157 / 496 | 35,130 / 35,062 |
-| kafka-python-2.3 | 258 / 298 | 592 / 595 | 1,406 / 1,449 | 1,387 / 1,411 | 1,436 / 1,463 | 156 / 231 | 256 / 364 | 1,402 / 1,420 | 30,312 / 35,148 |
-| kafka-python-2.3-idempotent | 215 / 279 | 941 / 1,007 | 1,511 / 1,511 | 1,356 / 1,369 | 1,275 / 1,286 | 239 / 312 | 303 / 339 | 1,274 / 1,307 | 30,126 / 35,207 |
-| kafkajs-2.2 | 239 / 497 | 579 / 902 | 1,099 / 4,490 | 227 / 13,241 | 222 / 4,884 | 90 / 195 | 249 / 312 | 1,114 / 5,031 | 36,051 / 39,501 |
-| kafkajs-2.2-idempotent | 228 / 375 | 600 / 1,065 | 429 / 10,321 | 182 / 9,300 | 236 / 15,732 | 249 / 302 | 263 / 271 | 1,079 / 5,990 | 30,464 / 35,812 |
-| sarama-1.45 | 104 / 104 | 182 / 182 | 428 / 5,050 | 244 / 1,155 | 370 / 4,276 | 113 / 113 | 267 / 285 | 279 / 2,605 | 35,065 / 35,899 |
-| sarama-1.50 | 151 / 119 | 245 / 266 | 514 / 1,670 | 238 / 2,751 | 336 / 4,610 | 77 / 81 | 280 / 280 | 269 / 3,222 | 115 / 839 |
-| sarama-1.50-idempotent | 156 / 116 | 301 / 319 | 359 / 6,349 | 144 / 5,916 | 241 / 5,881 | 63 / 63 | 278 / 281 | 254 / 2,373 | 35,003 / 34,932 |
-| kafka-go-0.4 | 134 / 134 | 271 / 291 | 323 / 347 | 244 / 338 | 229 / 282 | 86 / 86 | 223 / 279 | 163 / 227 | 15,514 / 15,511 |
+| java-4.4 | 695 / 724 | 650 / 1,115 | 567 / 587 | 490 / 674 | 296 / 296 | 59 / 55 | 24 / 24 | 739 / 739 | 1,667 / 1,668 |
+| java-4.4-kip-848 | 476 / 547 | 397 / 473 | 519 / 575 | 645 / 676 | 292 / 296 | 40 / 42 | 34 / 36 | 752 / 753 | 1,197 / 1,071 |
+| java-4.4-async | 404 / 550 | 1,360 / 1,271 | 1,639 / 1,638 | 1,554 / 1,637 | 2,179 / 2,181 | 54 / 65 | 34 / 35 | 2,789 / 2,790 | 30,040 / 29,991 |
+| java-4.4-assign | 484 / 555 | 516 / 540 | 666 / 674 | 564 / 782 | 241 / 277 | 59 / 74 | 19 / 20 | 610 / 611 | 1,621 / 1,622 |
+| java-2.8 | 656 / 888 | 1,448 / 1,089 | 1,876 / 1,270 | 1,890 / 1,864 | 1,479 / 1,482 | 56 / 55 | 28 / 29 | 1,167 / 1,167 | 30,124 / 30,124 |
+| java-2.8-idempotent | 709 / 706 | 453 / 508 | 642 / 980 | 548 / 790 | 282 / 286 | 45 / 61 | 33 / 33 | 180 / 185 | 30,148 / 30,150 |
+| librdkafka-2.14 | 284 / 279 | 458 / 448 | 706 / 604 | 918 / 925 | 495 / 485 | 43 / 53 | 30 / 32 | 552 / 1,439 | 35,245 / 35,245 |
+| librdkafka-2.14-idempotent | 340 / 301 | 417 / 432 | 661 / 689 | 714 / 710 | 273 / 283 | 46 / 51 | 29 / 29 | 612 / 1,617 | 982 / 1,024 |
+| librdkafka-2.14-kip-848 | 286 / 310 | 424 / 425 | 767 / 693 | 490 / 482 | 265 / 263 | 42 / 104 | 28 / 28 | 181 / 103 | 990 / 1,168 |
+| librdkafka-2.14-async | 256 / 272 | 547 / 604 | 1,140 / 1,158 | 510 / 599 | 289 / 294 | 62 / 76 | 33 / 34 | 1,507 / 1,507 | 907 / 907 |
+| librdkafka-2.14-assign | 325 / 229 | 467 / 489 | 635 / 680 | 681 / 654 | 259 / 269 | 62 / 61 | 35 / 35 | 1,580 / 1,580 | 956 / 1,322 |
+| librdkafka-2.14-assign-async | 227 / 231 | 584 / 582 | 711 / 749 | 620 / 581 | 301 / 297 | 57 / 57 | 36 / 35 | 75 / 80 | 939 / 940 |
+| librdkafka-1.9 | 249 / 294 | 411 / 476 | 667 / 700 | 595 / 824 | 470 / 563 | 68 / 69 | 30 / 31 | 543 / 544 | 35,109 / 34,936 |
+| librdkafka-1.9-idempotent | 294 / 299 | 428 / 448 | 1,481 / 1,500 | 538 / 881 | 255 / 597 | 62 / 71 | 30 / 33 | 769 / 769 | 35,024 / 34,999 |
+| kafka-python-2.3 | 577 / 732 | 902 / 999 | 2,082 / 2,137 | 2,723 / 2,692 | 1,509 / 1,507 | 66 / 315 | 27 / 261 | 2,359 / 2,180 | 30,108 / 54,019 |
+| kafka-python-2.3-idempotent | 464 / 746 | 765 / 976 | 2,111 / 2,193 | 1,410 / 1,603 | 1,440 / 1,481 | 96 / 355 | 32 / 205 | 1,382 / 1,483 | 30,114 / 35,106 |
+| kafkajs-2.2 | 1,336 / 2,337 | 829 / 1,571 | 1,091 / 8,001 | 958 / 6,116 | 287 / 6,432 | 38 / 93 | 23 / 40 | 167 / 4,929 | 30,397 / 30,442 |
+| kafkajs-2.2-idempotent | 1,060 / 2,387 | 924 / 1,609 | 859 / 11,030 | 550 / 8,376 | 279 / 6,625 | 63 / 75 | 29 / 41 | 902 / 5,028 | 30,425 / 134,290 |
+| sarama-1.50 | 312 / 340 | 526 / 526 | 861 / 2,837 | 628 / 2,462 | 521 / 4,527 | 60 / 108 | 30 / 30 | 236 / 2,514 | 3,115 / 35,252 |
+| sarama-1.50-idempotent | 294 / 352 | 562 / 562 | 732 / 2,643 | 505 / 2,431 | 268 / 4,403 | 51 / 51 | 30 / 31 | 280 / 2,921 | 1,001 / 32,064 |
+| kafka-go-0.4 | 1,030 / 1,031 | 700 / 700 | 948 / 2,564 | 426 / 1,963 | 286 / 1,170 | 84 / 103 | 30 / 31 | 3,584 / 3,584 | 10,213 / 10,213 |
 <!-- end -->
 
 Settings are the libraries' defaults, but for what a name says. Only Java 4.4 is idempotent by default, and not in `-async`. librdkafka's `-kip-848`, `-assign` and `-async`
 are idempotent too. Java's commit asynchronously. kafka-go's writer has `RequireAll` and a `BatchTimeout` of 5 ms, and kafkajs's `metadataMaxAge` is 3 s.
+
+### Other runs of this release
+
+All had the same ten cores, which one run keeps 65 to 95% busy. The run above is the only one that passed.
+
+| Run | Verdict |
+|---|---|
+| `table --secure` | 19 of 20 clients passed, Sarama 1.45 among them. One kafka-python driver [crashed](bug-H9-kafka-python-hangs-in-login.md) |
+| `table`, in its second half beside the next | It found [two](bug-stop-drops-answers.md) [bugs](bug-waking-close-reorders-kafka-python.md) that are now fixed, and [two](bug-librdkafka-commit-waits-once.md) that are [open](bug-leaderless-partition-reorders.md). With the cores full, writes waited up to 12 s, and 8 commits of Java's KIP-848 members and kafka-python failed |
+| `faults --seed 7`, before those fixes | With the cores full, 9 of 22 clients waited over 3 s. All other checks held |
