@@ -108,6 +108,7 @@ final class Recovery {
               boolean holdsSeat =
                   !Collections.disjoint(members, leaving)
                       || !Collections.disjoint(route.getPlanned().getNodesList(), leaving);
+              // A drained node that is only planned takes no seat, so the leg's members count.
               return holdsSeat && needsADrainedNode(partition, members, cluster);
             });
   }
@@ -129,8 +130,7 @@ final class Recovery {
       perZone++;
     }
     long serving = fit.stream().filter(node -> node.duty().isEmpty()).count();
-    boolean drainedMajority = serving < seats && fit.size() - serving >= seats - seats / 2;
-    return drainedMajority || capacity(fit, perZone) < seats;
+    return serving <= seats / 2 || capacity(fit, perZone) < seats;
   }
 
   private int replicas(PartitionId partition, int nodes) {
