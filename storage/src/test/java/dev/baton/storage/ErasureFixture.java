@@ -22,9 +22,10 @@ final class ErasureFixture {
 
   private ErasureFixture() {}
 
+  /** Leaves the owner out, as the store goes beside another disk's journal. */
   static void copy(Path fromFolder, Path toFolder) throws IOException {
     Files.createDirectories(toFolder);
-    try (var files = Files.newDirectoryStream(fromFolder)) {
+    try (var files = Files.newDirectoryStream(fromFolder, it -> !it.endsWith(StoreOwner.FILE))) {
       for (Path file : files) {
         Files.copy(file, toFolder.resolve(file.getFileName()));
       }
