@@ -158,7 +158,7 @@ class SheddingTest extends OnFakeRealm {
   }
 
   @Test
-  void closesKafkaPythonIfItComesBackInItsPauseAndSaysNothing() throws Exception {
+  void promptsKafkaPythonIfItComesBackInItsPauseAndSaysNothing() throws Exception {
     realm.move(TOPIC, 0);
     while (client.call(produce(0, batch(1)), 8, ProduceResponseData.class).throttleTimeMs() == 0) {
       Thread.sleep(20);
@@ -167,7 +167,7 @@ class SheddingTest extends OnFakeRealm {
     client.close();
 
     try (var again = new RawClient(realm.old)) {
-      assertThat(again.isClosedByBroker()).isTrue();
+      assertThat(again.isPrompted()).isTrue();
     }
   }
 
