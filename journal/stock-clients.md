@@ -13,7 +13,7 @@ The old leader, or a group's old coordinator, goes on answering, and then sends 
 | Idempotent producer from Produce v10, such as Java 4 | 0.1 to 4.1 s | Code 6 with the new leader's address, if possible while it has no other request in flight. Java logs a warning and resends at once |
 | Sarama or franz-go producer | 0.1 to 4.1 s | Code 6. Both retry in order |
 | Any other producer that names its library, such as librdkafka | 0.1 to 3.5 s | It is throttled for 100 ms, and its connection is closed once all has been answered |
-| kafka-python producer | 1 to 3.5 s | It discards an answer that comes with a close. So it is throttled for 1.4 s, and closed after 1 s of silence, or [prompted](bug-paused-kafka-python-doubles-in-move.md) to close without idempotence. It is prompted if it comes back and sleeps |
+| kafka-python producer | 1 to 3.5 s | It discards an answer that comes with a close. So it is throttled for 1.4 s, and closed after 1 s of silence, or [prompted](bugs/paused-kafka-python-doubles-in-move.md) to close without idempotence. It is prompted if it comes back and sleeps |
 | kafkajs, kafka-go or unknown producer | Its own metadata refresh | It is forwarded until then |
 | Group member | Once the new coordinator serves, and within about 10 s | `NOT_COORDINATOR` to a heartbeat. A classic Java member that commits is closed between two commits instead, for which a node that answers late waits up to a minute. The connection that kafka-python or a KIP-848 Java member keeps is closed a second later |
 | Consumer that uses `assign` | Only when the node is leaving | `NOT_COORDINATOR` to a commit, which is stored all the same |
@@ -116,6 +116,6 @@ All had the same ten cores, which one run keeps 65 to 95% busy. The run above is
 
 | Run | Verdict |
 |---|---|
-| `table --secure` | 19 of 20 clients passed, Sarama 1.45 among them. One kafka-python driver [crashed](bug-H9-kafka-python-hangs-in-login.md) |
-| `table`, in its second half beside the next | It found [two](bug-stop-drops-answers.md) [bugs](bug-waking-close-reorders-kafka-python.md) that are now fixed, and [two](bug-librdkafka-commit-waits-once.md) that are [open](bug-leaderless-partition-reorders.md). With the cores full, writes waited up to 12 s, and 8 commits of Java's KIP-848 members and kafka-python failed |
+| `table --secure` | 19 of 20 clients passed, Sarama 1.45 among them. One kafka-python driver [crashed](bugs/H9-kafka-python-hangs-in-login.md) |
+| `table`, in its second half beside the next | It found [two](bugs/stop-drops-answers.md) [bugs](bugs/waking-close-reorders-kafka-python.md) that are now fixed, and [two](bugs/librdkafka-commit-waits-once.md) that are [open](bugs/leaderless-partition-reorders.md). With the cores full, writes waited up to 12 s, and 8 commits of Java's KIP-848 members and kafka-python failed |
 | `faults --seed 7`, before those fixes | With the cores full, 9 of 22 clients waited over 3 s. All other checks held |

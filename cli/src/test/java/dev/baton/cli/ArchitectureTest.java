@@ -118,7 +118,7 @@ class ArchitectureTest {
         .that()
         .resideInAPackage("dev.baton.kafka..")
         .and()
-        .haveNameNotMatching(".*\\.(GroupTraffic|KafkaListener|ClientServices(\\$Shared)?)")
+        .haveNameNotMatching(".*\\.(GroupHandler|KafkaListener|ClientServices(\\$Shared)?)")
         .should()
         .dependOnClassesThat()
         .haveFullyQualifiedName("dev.baton.groups.GroupApi")

@@ -26,7 +26,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 
 /** Completes the table of APIs with those for logins, users and ACLs, and guards all of it. */
 final class AccessServices {
-  private final Mirror broker;
+  private final Mirror mirror;
   private final Map<ApiKeys, Api> apis;
   private final Clients clients;
   private Runnable stop = () -> {};
@@ -34,19 +34,19 @@ final class AccessServices {
 
   /** Without SASL no API is wrapped, so requests pay nothing. */
   AccessServices(
-      Mirror broker,
+      Mirror mirror,
       Map<ApiKeys, Api> apis,
       Clients clients,
       MetadataCache metadataCache,
       Optional<SaslSettings> sasl,
       Executor loop) {
-    this.broker = broker;
+    this.mirror = mirror;
     this.apis = apis;
     this.clients = clients;
     addAdminApis(sasl.isPresent());
     if (sasl.isPresent()) {
       protect(
-          new AccessGate(broker, clients, metadataCache, sasl.get().leaseMs()), sasl.get(), loop);
+          new AccessGate(mirror, clients, metadataCache, sasl.get().leaseMs()), sasl.get(), loop);
     } else {
       apis.put(ApiKeys.SASL_HANDSHAKE, Api.of(0, 1, ApiMessage.class, SaslApi::refuse));
       apis.put(ApiKeys.SASL_AUTHENTICATE, Api.of(0, 2, ApiMessage.class, SaslApi::refuse));
@@ -67,7 +67,7 @@ final class AccessServices {
   }
 
   private void protect(AccessGate gate, SaslSettings settings, Executor loop) {
-    var logins = new SaslApi(broker, settings, gate, loop);
+    var logins = new SaslApi(mirror, settings, gate, loop);
     apis.put(
         ApiKeys.SASL_HANDSHAKE, Api.of(0, 1, SaslHandshakeRequestData.class, logins::handshake));
     apis.put(
@@ -84,8 +84,8 @@ final class AccessServices {
   }
 
   private void addAdminApis(boolean enforced) {
-    var acls = new AclsApi(broker, enforced);
-    var users = new UsersApi(broker, enforced);
+    var acls = new AclsApi(mirror, enforced);
+    var users = new UsersApi(mirror, enforced);
     apis.put(ApiKeys.DESCRIBE_ACLS, Api.of(1, 3, DescribeAclsRequestData.class, acls::describe));
     apis.put(ApiKeys.CREATE_ACLS, Api.of(1, 3, CreateAclsRequestData.class, acls::create));
     apis.put(ApiKeys.DELETE_ACLS, Api.of(1, 3, DeleteAclsRequestData.class, acls::delete));

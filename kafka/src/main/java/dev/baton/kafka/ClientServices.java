@@ -11,25 +11,25 @@ import dev.baton.kafka.fetch.EpochEndApi;
 import dev.baton.kafka.fetch.FetchApi;
 import dev.baton.kafka.fetch.FetchMessage;
 import dev.baton.kafka.fetch.ListOffsetsApi;
+import dev.baton.kafka.group.GroupHandler;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.metadata.ApiVersionsApi;
 import dev.baton.kafka.metadata.MetadataApi;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.ordering.ProducerTraffic;
+import dev.baton.kafka.ordering.UnreadWrites;
 import dev.baton.kafka.produce.ProduceApi;
 import dev.baton.kafka.produce.ProduceMessage;
 import dev.baton.kafka.produce.ProducerIdApi;
 import dev.baton.kafka.produce.Transactions;
+import dev.baton.kafka.rejoin.Places;
+import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
-import dev.baton.kafka.shedding.GroupTraffic;
-import dev.baton.kafka.shedding.Places;
-import dev.baton.kafka.shedding.ProducerTraffic;
 import dev.baton.kafka.shedding.Redirects;
-import dev.baton.kafka.shedding.Rejoins;
 import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.shedding.Shedder;
-import dev.baton.kafka.shedding.UnreadWrites;
 import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Clients;
@@ -76,7 +76,7 @@ final class ClientServices implements AutoCloseable {
       Places places,
       AtomicLong sessionPartitions) {}
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
   private final Clients clients;
   private final MetadataCache metadataCache;
@@ -90,32 +90,32 @@ final class ClientServices implements AutoCloseable {
   private final Rejoins rejoins;
   private final AccessServices access;
 
-  ClientServices(Mirror broker, Shared shared, Executor loop) {
+  ClientServices(Mirror mirror, Shared shared, Executor loop) {
     this.shared = shared;
-    this.broker = broker;
+    this.mirror = mirror;
     this.clients =
         new Clients(
-            broker, shared.sasl().isPresent() ? ConnectionPhase.LOGGING_IN : ConnectionPhase.OPEN);
-    this.metadataCache = new MetadataCache(broker);
-    this.leaders = new Leaders(broker);
+            mirror, shared.sasl().isPresent() ? ConnectionPhase.LOGGING_IN : ConnectionPhase.OPEN);
+    this.metadataCache = new MetadataCache(mirror);
+    this.leaders = new Leaders(mirror);
 
-    this.shedder = new Shedder(broker, clients, leaders, shared.shedding());
-    this.redirects = new Redirects(broker, metadataCache, leaders);
-    this.traffic = new ProducerTraffic(broker, clients, redirects, shared.shedding());
-    this.unreadWrites = new UnreadWrites(broker, clients, traffic);
-    this.refresh = new ForcedRefresh(broker, clients, metadataCache, leaders, shared.shedding());
-    this.rejoins = new Rejoins(broker, metadataCache, leaders, shared.places());
+    this.shedder = new Shedder(mirror, clients, leaders, shared.shedding());
+    this.redirects = new Redirects(mirror, metadataCache, leaders);
+    this.traffic = new ProducerTraffic(mirror, clients, redirects, shared.shedding());
+    this.unreadWrites = new UnreadWrites(mirror, clients, traffic);
+    this.refresh = new ForcedRefresh(mirror, clients, metadataCache, leaders, shared.shedding());
+    this.rejoins = new Rejoins(mirror, metadataCache, leaders, shared.places());
     addMetadataApis();
     addDataApis();
     addAdminApis();
     addGroupApis();
     // This comes last, because it guards the APIs that the table has by now.
-    this.access = new AccessServices(broker, apis, clients, metadataCache, shared.sasl(), loop);
+    this.access = new AccessServices(mirror, apis, clients, metadataCache, shared.sasl(), loop);
     shedder.start();
   }
 
   Acceptor.Handlers handlers() {
-    return new Acceptor.Handlers(broker, apis(), clients);
+    return new Acceptor.Handlers(mirror, apis(), clients);
   }
 
   private Map<ApiKeys, Api> apis() {
@@ -149,9 +149,9 @@ final class ClientServices implements AutoCloseable {
 
   private void addMetadataApis() {
     var versions =
-        new ApiVersionsApi(broker, metadataCache, apis(), shared.shedding().monitors(), refresh);
+        new ApiVersionsApi(mirror, metadataCache, apis(), shared.shedding().monitors(), refresh);
     var metadata =
-        new MetadataApi(broker, metadataCache, leaders, refresh, shared.shedding().monitors());
+        new MetadataApi(mirror, metadataCache, leaders, refresh, shared.shedding().monitors());
     apis.put(ApiKeys.API_VERSIONS, Api.of(0, 5, ApiVersionsRequestData.class, versions::serve));
     apis.put(ApiKeys.METADATA, Api.of(0, 13, MetadataRequestData.class, metadata::serve));
     apis.put(
@@ -160,11 +160,11 @@ final class ClientServices implements AutoCloseable {
   }
 
   private void addDataApis() {
-    var produce = new ProduceApi(broker, metadataCache, redirects, traffic, refresh);
-    var ids = new ProducerIdApi(broker);
+    var produce = new ProduceApi(mirror, metadataCache, redirects, traffic, refresh);
+    var ids = new ProducerIdApi(mirror);
     var fetch =
         new FetchApi(
-            broker,
+            mirror,
             metadataCache,
             leaders,
             redirects,
@@ -172,7 +172,7 @@ final class ClientServices implements AutoCloseable {
             refresh,
             shared.sessionPartitions(),
             shared.shedding().loops());
-    var offsets = new ListOffsetsApi(broker, metadataCache, redirects, rejoins);
+    var offsets = new ListOffsetsApi(mirror, metadataCache, redirects, rejoins);
     apis.put(
         ApiKeys.PRODUCE,
         Api.parsed(3, 13, ProduceMessage.class, ProduceMessage::new, produce::prepare));
@@ -186,14 +186,14 @@ final class ClientServices implements AutoCloseable {
             2,
             4,
             OffsetForLeaderEpochRequestData.class,
-            new EpochEndApi(broker, metadataCache)::serve));
+            new EpochEndApi(mirror, metadataCache)::serve));
   }
 
   private void addAdminApis() {
-    var topics = new TopicsApi(broker, metadataCache);
+    var topics = new TopicsApi(mirror, metadataCache);
     var records =
-        new DeleteRecordsApi(broker, metadataCache, new Redirects(broker, metadataCache, leaders));
-    var configs = new ConfigsApi(broker, metadataCache);
+        new DeleteRecordsApi(mirror, metadataCache, new Redirects(mirror, metadataCache, leaders));
+    var configs = new ConfigsApi(mirror, metadataCache);
     apis.put(ApiKeys.CREATE_TOPICS, Api.of(2, 7, CreateTopicsRequestData.class, topics::create));
     apis.put(
         ApiKeys.CREATE_PARTITIONS, Api.of(0, 3, CreatePartitionsRequestData.class, topics::grow));
@@ -207,12 +207,12 @@ final class ClientServices implements AutoCloseable {
         Api.of(0, 1, IncrementalAlterConfigsRequestData.class, configs::alter));
     apis.put(
         ApiKeys.DESCRIBE_LOG_DIRS,
-        Api.of(1, 5, DescribeLogDirsRequestData.class, new LogDirsApi(broker)::serve));
+        Api.of(1, 5, DescribeLogDirsRequestData.class, new LogDirsApi(mirror)::serve));
     apis.put(ApiKeys.ALTER_CONFIGS, Api.of(0, 2, AlterConfigsRequestData.class, configs::replace));
   }
 
   private void addGroupApis() {
-    var groups = new GroupTraffic(broker, rejoins, shared.groups(), shared.answerRooms());
+    var groups = new GroupHandler(mirror, rejoins, shared.groups(), shared.answerRooms());
     var transactions = new Transactions();
     BiConsumer<Exchange, ApiMessage> serve =
         (exchange, request) -> {

@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.core.proto.NodeStats;
 import dev.baton.core.proto.Status;
-import dev.baton.kafka.wire.Limits;
+import dev.baton.kafka.memory.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,7 +10,7 @@ import static dev.baton.kafka.Samples.records;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.kafka.wire.Limits;
+import dev.baton.kafka.memory.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

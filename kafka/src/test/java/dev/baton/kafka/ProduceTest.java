@@ -20,7 +20,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Records.Predecessor;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
-import dev.baton.kafka.wire.Limits;
+import dev.baton.kafka.memory.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

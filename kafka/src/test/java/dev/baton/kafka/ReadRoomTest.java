@@ -14,7 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.baton.core.proto.Topic;
-import dev.baton.kafka.wire.Limits;
+import dev.baton.kafka.memory.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -17,7 +17,7 @@ import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Status;
 import dev.baton.kafka.login.Credentials;
 import dev.baton.kafka.login.SaslSettings;
-import dev.baton.kafka.wire.Limits;
+import dev.baton.kafka.memory.Limits;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;

@@ -10,7 +10,7 @@ import dev.baton.core.model.Digests;
 import dev.baton.core.model.SplitBatches;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Scheduled;
-import dev.baton.kafka.wire.Limits;
+import dev.baton.kafka.memory.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

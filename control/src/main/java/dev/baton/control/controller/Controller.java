@@ -2,8 +2,20 @@ package dev.baton.control.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.move.Mover;
+import dev.baton.control.move.Standbys;
+import dev.baton.control.placement.Balancer;
+import dev.baton.control.placement.Deputy;
+import dev.baton.control.placement.LeaderOffload;
+import dev.baton.control.placement.PlacementClient;
+import dev.baton.control.placement.Placer;
+import dev.baton.control.placement.Reassigner;
+import dev.baton.control.placement.Repairer;
+import dev.baton.control.placement.Survey;
+import dev.baton.control.placement.TemporaryMembers;
 import dev.baton.core.call.Calls;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;

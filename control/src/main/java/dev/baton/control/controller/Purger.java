@@ -1,7 +1,8 @@
 package dev.baton.control.controller;
 
+import dev.baton.control.placement.Balancer;
 import dev.baton.core.call.Calls;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.Gather;

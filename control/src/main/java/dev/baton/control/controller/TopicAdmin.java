@@ -1,9 +1,11 @@
 package dev.baton.control.controller;
 
-import dev.baton.control.salvage.Leaps;
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.placement.Placer;
+import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Sender;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
@@ -85,7 +87,7 @@ public final class TopicAdmin implements Broker.Topics {
 
   @Override
   public void grow(Topic topic, int partitions, Consumer<Reply> done) {
-    boolean mustLeap = Leaps.predatesLeap(topic, catalog.content());
+    boolean mustLeap = RecoveryJumps.predatesLeap(topic, catalog.content());
     if (mustLeap && !allowsGaps()) {
       done.accept(
           Replies.refused("a topic from before a recovery can grow only from feature level 4"));
@@ -136,7 +138,7 @@ public final class TopicAdmin implements Broker.Topics {
 
   /** A new topic does not wait for an upgrade to end, as its ids are new in any case. */
   private List<Leg> leapt(List<Leg> legs, boolean must) {
-    Leg first = Leaps.firstLeg(catalog.content());
+    Leg first = RecoveryJumps.firstLeg(catalog.content());
     return must || (first.getNumber() > 1 && allStartAlike())
         ? legs.stream().map(leg -> leg.toBuilder().mergeFrom(first).build()).toList()
         : legs;

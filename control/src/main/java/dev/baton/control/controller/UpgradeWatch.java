@@ -1,6 +1,6 @@
 package dev.baton.control.controller;
 
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.proto.Upgrade;
 import dev.baton.core.state.MaintenanceTable;

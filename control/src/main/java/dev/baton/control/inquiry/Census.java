@@ -2,7 +2,7 @@ package dev.baton.control.inquiry;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.baton.control.controller.Survey;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.FeatureLevel;

@@ -1,6 +1,6 @@
 package dev.baton.control.inquiry;
 
-import dev.baton.control.controller.Survey;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.BatchLimit;

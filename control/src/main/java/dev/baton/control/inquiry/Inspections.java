@@ -1,9 +1,9 @@
 package dev.baton.control.inquiry;
 
-import dev.baton.control.controller.Survey;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.call.Calls;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;

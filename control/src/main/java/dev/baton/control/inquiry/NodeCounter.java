@@ -1,12 +1,12 @@
 package dev.baton.control.inquiry;
 
-import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.Placer;
-import dev.baton.control.controller.Survey;
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.placement.Placer;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.call.Calls;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;

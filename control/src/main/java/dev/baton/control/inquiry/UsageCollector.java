@@ -2,7 +2,7 @@ package dev.baton.control.inquiry;
 
 import dev.baton.core.api.Usage;
 import dev.baton.core.api.Usage.Lag;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;

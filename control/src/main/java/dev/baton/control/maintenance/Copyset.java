@@ -1,6 +1,6 @@
 package dev.baton.control.maintenance;
 
-import dev.baton.control.controller.Survey;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Member;

@@ -1,8 +1,8 @@
 package dev.baton.control.maintenance;
 
-import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Census.Account;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.PartitionId;

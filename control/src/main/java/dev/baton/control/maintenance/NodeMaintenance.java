@@ -1,15 +1,15 @@
 package dev.baton.control.maintenance;
 
-import dev.baton.control.controller.Drainer;
-import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.Survey;
 import dev.baton.control.controller.UpgradeWatch;
 import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.placement.Drainer;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Sender;
 import dev.baton.core.api.UpgradeStatus;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;

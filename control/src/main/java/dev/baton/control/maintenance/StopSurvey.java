@@ -1,17 +1,17 @@
 package dev.baton.control.maintenance;
 
-import dev.baton.control.controller.Survey;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
-import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
+import dev.baton.core.route.RouteTable;
 import dev.baton.core.state.CatalogContent;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -2,15 +2,15 @@ package dev.baton.control.maintenance;
 
 import static dev.baton.core.state.MaintenanceTable.DRIVER_GONE_MS;
 
-import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.Survey;
 import dev.baton.control.controller.UpgradeWatch;
 import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.maintenance.Wave.Verdict;
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
 import dev.baton.core.api.UpgradeStatus;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.CatalogChange;

@@ -5,7 +5,7 @@ import dev.baton.control.inquiry.UsageCollector;
 import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.Usage;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.proto.NodeStats;
 import java.util.List;

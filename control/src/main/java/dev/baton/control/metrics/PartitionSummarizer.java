@@ -1,11 +1,11 @@
 package dev.baton.control.metrics;
 
-import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.Survey;
+import dev.baton.control.move.MoveScope;
 import dev.baton.control.operator.StatusReport;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.RealmStatus;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Slices;

@@ -4,21 +4,21 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
-import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.Placer;
-import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.placement.Placer;
+import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.Gaps;
 import dev.baton.control.salvage.Inventory;
-import dev.baton.control.salvage.Leaps;
 import dev.baton.control.salvage.LostRecords;
+import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.control.salvage.SalvagedState;
 import dev.baton.control.salvage.Stranding;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Losses.Kind;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.call.Calls;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
@@ -215,7 +215,8 @@ final class Abandonment {
       catalog.change(CatalogChange.newBuilder().setAbandon(abandon), _ -> {});
     }
     Optional<CatalogChange.Builder> unrecorded =
-        Leaps.unrecorded(items.stream().map(Survey.Item::route).toList(), catalog.content());
+        RecoveryJumps.unrecorded(
+            items.stream().map(Survey.Item::route).toList(), catalog.content());
     if (acts && losses.isEmpty()) {
       unrecorded.ifPresent(change -> catalog.change(change, _ -> {}));
     }
@@ -286,7 +287,7 @@ final class Abandonment {
     if (leaping.stream().anyMatch(PartitionId::isData)) {
       heirs.stream().flatMap(this::nodesWithoutGaps).forEach(earlier::add);
     }
-    if (!earlier.isEmpty() && leaping.stream().anyMatch(Leaps::decidesOffsets)) {
+    if (!earlier.isEmpty() && leaping.stream().anyMatch(RecoveryJumps::decidesOffsets)) {
       return Replies.refused(
           "nodes " + earlier + " would use lost offsets again: start them with this build");
     }
@@ -329,8 +330,8 @@ final class Abandonment {
             .setRound(round)
             .setLost(route)
             .setIndex(-1)
-            .setHighestLeg(Leaps.highestLeg(route, catalog.content()))
-            .setLeapTimeS(Leaps.timeS(route, catalog.content(), clockMs))
+            .setHighestLeg(RecoveryJumps.highestLeg(route, catalog.content()))
+            .setLeapTimeS(RecoveryJumps.timeS(route, catalog.content(), clockMs))
             .setLeavesGap(leavesGaps);
     String later = now ? "" : " or later";
     int chosen;

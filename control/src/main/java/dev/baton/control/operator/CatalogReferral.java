@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.salvage.Inventory;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;

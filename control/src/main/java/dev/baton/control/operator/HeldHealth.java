@@ -4,7 +4,7 @@ import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Census.Account;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.core.api.RealmStatus.Problem;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Route;

@@ -1,6 +1,6 @@
 package dev.baton.control.operator;
 
-import dev.baton.control.controller.Survey;
+import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.Inventory;
 import dev.baton.control.salvage.LostRecords;
 import dev.baton.core.api.RecoveryPlan;

@@ -4,11 +4,11 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
-import dev.baton.control.controller.Placer;
-import dev.baton.control.controller.Survey;
+import dev.baton.control.placement.Placer;
+import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.Inventory;
-import dev.baton.control.salvage.Leaps;
 import dev.baton.control.salvage.RecoveredState;
+import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.PartitionId;
@@ -70,8 +70,8 @@ record LostPartition(
                     inventory.copies(item.id()).stream().map(Copy::getNode), strayNode.stream())
                 .distinct()
                 .toList(),
-            Math.max(floor, Leaps.highestLeg(route, catalog)) + Leaps.LEG,
-            Leaps.timeS(route, catalog, inventory.agreedClockMs().orElse(0))));
+            Math.max(floor, RecoveryJumps.highestLeg(route, catalog)) + RecoveryJumps.LEG,
+            RecoveryJumps.timeS(route, catalog, inventory.agreedClockMs().orElse(0))));
   }
 
   PartitionId id() {
@@ -137,7 +137,7 @@ record LostPartition(
         item.name(),
         hasCopy ? best.getNode() : 0,
         id().isData() ? end : -1,
-        id().isData() ? Leaps.resumeOffset(end, leg, timeS) : -1,
+        id().isData() ? RecoveryJumps.resumeOffset(end, leg, timeS) : -1,
         atRisk,
         recovered);
   }

@@ -1,15 +1,15 @@
 package dev.baton.control.operator;
 
-import dev.baton.control.controller.HealthGate;
-import dev.baton.control.controller.MovePace;
-import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.MoveScope.Phase;
-import dev.baton.control.controller.Survey;
-import dev.baton.control.controller.TargetHeap;
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.move.MovePace;
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.move.MoveScope.Phase;
+import dev.baton.control.move.TargetHeap;
+import dev.baton.control.placement.HealthGate;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.MoveCounts;
 import dev.baton.core.api.MoveStatus;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;

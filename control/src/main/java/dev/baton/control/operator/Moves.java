@@ -1,14 +1,14 @@
 package dev.baton.control.operator;
 
-import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.Operator.MoveLimits;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.RealmStatus;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;

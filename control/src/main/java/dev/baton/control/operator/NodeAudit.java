@@ -2,7 +2,7 @@ package dev.baton.control.operator;
 
 import dev.baton.core.api.Audit;
 import dev.baton.core.call.Calls;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;

@@ -1,8 +1,8 @@
 package dev.baton.control.operator;
 
-import dev.baton.control.controller.ClusterBootstrap;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.Inspections;
+import dev.baton.control.lifecycle.ClusterBootstrap;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.MovePlan;
@@ -13,7 +13,7 @@ import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.api.Sender;
 import dev.baton.core.call.Calls;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.proto.Move;

@@ -1,10 +1,10 @@
 package dev.baton.control.operator;
 
-import dev.baton.control.controller.HealthGate;
-import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.MoveScope.Phase;
-import dev.baton.control.controller.Placer;
-import dev.baton.control.controller.Survey;
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.move.MoveScope.Phase;
+import dev.baton.control.placement.HealthGate;
+import dev.baton.control.placement.Placer;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;

@@ -1,9 +1,9 @@
 package dev.baton.control.operator;
 
-import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.Survey;
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.PartitionStatus;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Slices;

@@ -2,14 +2,14 @@ package dev.baton.control.operator;
 
 import static java.util.stream.Collectors.toCollection;
 
-import dev.baton.control.controller.HealthGate;
-import dev.baton.control.controller.MovePace;
-import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.Placer;
-import dev.baton.control.controller.Survey;
-import dev.baton.control.controller.TargetHeap;
-import dev.baton.control.controller.TargetShares;
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.move.MovePace;
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.move.TargetHeap;
+import dev.baton.control.move.TargetShares;
+import dev.baton.control.placement.HealthGate;
+import dev.baton.control.placement.Placer;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.MoveCounts;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MovePlan.Check;

@@ -1,8 +1,8 @@
 package dev.baton.control.operator;
 
-import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.Placer;
-import dev.baton.control.controller.Survey;
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.placement.Placer;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Move;

@@ -1,11 +1,11 @@
 package dev.baton.control.operator;
 
-import dev.baton.control.controller.Survey;
+import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.RecoveredState;
 import dev.baton.core.api.PartitionSummary.Health;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.Calls;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.PartitionId;

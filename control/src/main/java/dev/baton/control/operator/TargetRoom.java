@@ -1,6 +1,6 @@
 package dev.baton.control.operator;
 
-import dev.baton.control.controller.TargetShares;
+import dev.baton.control.move.TargetShares;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.model.DiskSpace;

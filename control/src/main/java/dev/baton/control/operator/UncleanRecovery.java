@@ -2,16 +2,16 @@ package dev.baton.control.operator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.Placer;
-import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.move.MoveScope;
+import dev.baton.control.placement.Placer;
+import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.Inventory;
-import dev.baton.control.salvage.Leaps;
+import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.control.salvage.SurvivingLog;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.call.Calls;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
@@ -21,7 +21,6 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.peer.NodeDirectory;
-import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Cluster;
@@ -36,6 +35,7 @@ import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
+import dev.baton.core.route.RouteTable;
 import dev.baton.core.state.CatalogContent;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -164,7 +164,7 @@ final class UncleanRecovery {
                       .filter(item -> clusters.contains(item.route().getLeg().getCluster()))
                       .toList();
               unrecordedLeaps =
-                  Leaps.unrecorded(items.stream().map(Survey.Item::route).toList(), latest);
+                  RecoveryJumps.unrecorded(items.stream().map(Survey.Item::route).toList(), latest);
               incomplete =
                   items.stream()
                       .flatMap(item -> IncompleteHistory.of(item, inventory, routesBefore).stream())
@@ -197,7 +197,8 @@ final class UncleanRecovery {
         .filter(
             node ->
                 lost.stream()
-                    .anyMatch(it -> it.best().getNode() == node && Leaps.decidesOffsets(it.id())))
+                    .anyMatch(
+                        it -> it.best().getNode() == node && RecoveryJumps.decidesOffsets(it.id())))
         .toList();
   }
 

@@ -24,7 +24,7 @@ import java.util.List;
  *
  * <p>The lost disks may have gone further than any survivor heard, and may turn up again. So every
  * counter leaps past what they can have reached, the offsets too: one that a consumer may have read
- * is never given to another record. See {@link Leaps}.
+ * is never given to another record. See {@link RecoveryJumps}.
  */
 public final class RecoveredState {
   private final Inquiry.Recover order;
@@ -37,13 +37,13 @@ public final class RecoveredState {
     this.order = order;
     this.committed = committed;
     this.next = kept.toBuilder();
-    this.leaps = Leaps.between(committed.getRoute(), order.getNext().getNumber());
+    this.leaps = RecoveryJumps.between(committed.getRoute(), order.getNext().getNumber());
     this.timeS = order.getLeapTimeS();
   }
 
   /** Whether a recovery has raised the floor over this leg, and then failed to start the next. */
   public static boolean isFenced(Route route, long floor) {
-    return floor - route.getLeg().getNumber() > Leaps.LEG / 2;
+    return floor - route.getLeg().getNumber() > RecoveryJumps.LEG / 2;
   }
 
   /**
@@ -53,18 +53,18 @@ public final class RecoveredState {
   public static Snapshot first(PartitionId partition, Leg leg, int epoch) {
     Route route = Routes.first(partition, leg).toBuilder().setLeaderEpoch(epoch).build();
     Snapshot.Builder first = blank(route);
-    long leaps = leg.getNumber() / Leaps.LEG;
+    long leaps = leg.getNumber() / RecoveryJumps.LEG;
     if (leaps > 0) {
       leaveGaps(first.getDataBuilder(), first.build(), leg.getNumber(), leg.getLeapTimeS());
-      long index = Leaps.index(0, leaps, leg.getLeapTimeS());
+      long index = RecoveryJumps.index(0, leaps, leg.getLeapTimeS());
       first.addTermsBuilder().setLeg(leg.getNumber() - 1).setTerm(Ballot.FIRST_TERM).setIndex(1);
       first
           .setIndex(index)
           .getRouteBuilder()
           .setVersion(index)
-          .setLeaderEpoch(Leaps.epoch(epoch, leaps, leg.getLeapTimeS()))
+          .setLeaderEpoch(RecoveryJumps.epoch(epoch, leaps, leg.getLeapTimeS()))
           .setRecovered(true);
-      Leaps.timed(first.getRouteBuilder(), leg.getLeapTimeS());
+      RecoveryJumps.timed(first.getRouteBuilder(), leg.getLeapTimeS());
     }
     return first.build();
   }
@@ -100,11 +100,11 @@ public final class RecoveredState {
     if (next.hasData()) {
       leaveGaps(next.getDataBuilder(), committed, order.getNext().getNumber(), timeS);
     } else if (next.hasCatalog()) {
-      Leaps.leap(next.getCatalogBuilder(), leaps, timeS);
+      RecoveryJumps.leap(next.getCatalogBuilder(), leaps, timeS);
     } else if (next.hasControl()) {
       ControlState.Builder control = next.getControlBuilder();
       control.setNextProducerBlock(
-          Leaps.producerBlock(control.getNextProducerBlock(), leaps, timeS));
+          RecoveryJumps.producerBlock(control.getNextProducerBlock(), leaps, timeS));
     }
     long reached = Math.max(next.getIndex(), order.getLost().getVersion());
     // No entry has this ballot, so no replica takes its own tail to have committed.
@@ -114,8 +114,10 @@ public final class RecoveredState {
         .setLeg(order.getNext().getNumber() - 1)
         .setTerm(Ballot.FIRST_TERM)
         .setIndex(committed.getIndex() + 1);
-    long index = Leaps.index(reached, leaps, timeS);
-    return next.setRoute(Leaps.timed(route(), timeS).setVersion(index)).setIndex(index).build();
+    long index = RecoveryJumps.index(reached, leaps, timeS);
+    return next.setRoute(RecoveryJumps.timed(route(), timeS).setVersion(index))
+        .setIndex(index)
+        .build();
   }
 
   private Route.Builder route() {
@@ -128,7 +130,7 @@ public final class RecoveredState {
         .setRecovered(next.hasData())
         .clearFormer()
         .addAllFormer(order.getFormerList())
-        .setLeaderEpoch(Leaps.epoch(epoch, leaps, timeS))
+        .setLeaderEpoch(RecoveryJumps.epoch(epoch, leaps, timeS))
         .setSealOffset(next.getData().getEndOffset());
   }
 
@@ -171,7 +173,7 @@ public final class RecoveredState {
   private static Gap.Builder gap(Gap blank, long timeS, long endOffset, long committedEndOffset) {
     return blank.toBuilder()
         .setFrom(endOffset)
-        .setTo(Leaps.resumeOffset(endOffset, blank.getLeg(), timeS))
+        .setTo(RecoveryJumps.resumeOffset(endOffset, blank.getLeg(), timeS))
         .setUnconfirmedFrom(committedEndOffset);
   }
 }

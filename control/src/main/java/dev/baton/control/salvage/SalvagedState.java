@@ -24,7 +24,7 @@ public final class SalvagedState {
   /** Where new records begin, given the end of the copy. */
   public static long resumeOffset(Inquiry.SalvageOrBuilder order, long endOffset) {
     return order.getLeavesGap()
-        ? Leaps.resumeOffset(endOffset, nextLeg(order), order.getLeapTimeS())
+        ? RecoveryJumps.resumeOffset(endOffset, nextLeg(order), order.getLeapTimeS())
         : endOffset;
   }
 
@@ -32,12 +32,14 @@ public final class SalvagedState {
    * An empty partition starts far on, so that no consumer takes new records for ones it has read.
    */
   public static long offsetAfterTotalLoss(Inquiry.SalvageOrBuilder order) {
-    return Leaps.resumeOffset(
+    return RecoveryJumps.resumeOffset(
         order.getLost().getSealOffset(), nextLeg(order), order.getLeapTimeS());
   }
 
   private static long nextLeg(Inquiry.SalvageOrBuilder order) {
-    return Math.max(order.getLost().getLeg().getNumber(), order.getHighestLeg()) + 1 + Leaps.LEG;
+    return Math.max(order.getLost().getLeg().getNumber(), order.getHighestLeg())
+        + 1
+        + RecoveryJumps.LEG;
   }
 
   static Snapshot after(Snapshot copy, Inquiry.Salvage order) {
@@ -68,15 +70,16 @@ public final class SalvagedState {
 
   private static Snapshot leap(Snapshot copy, Snapshot sealed, Inquiry.Salvage order) {
     long leg = nextLeg(order);
-    long leaps = Leaps.between(order.getLost(), leg);
+    long leaps = RecoveryJumps.between(order.getLost(), leg);
     long timeS = order.getLeapTimeS();
     long index =
-        Leaps.index(Math.max(sealed.getIndex(), order.getLost().getVersion()), leaps, timeS);
+        RecoveryJumps.index(
+            Math.max(sealed.getIndex(), order.getLost().getVersion()), leaps, timeS);
     Snapshot.Builder next = sealed.toBuilder().setIndex(index);
     Route.Builder route = next.getRouteBuilder().setVersion(index).clearPlanned().clearCopyFirst();
-    route.setLeaderEpoch(Leaps.epoch(route.getLeaderEpoch(), leaps, timeS));
+    route.setLeaderEpoch(RecoveryJumps.epoch(route.getLeaderEpoch(), leaps, timeS));
     route.getLegBuilder().setNumber(leg);
-    Leaps.timed(route, timeS);
+    RecoveryJumps.timed(route, timeS);
     if (next.hasData()) {
       DataState.Builder data = next.getDataBuilder();
       data.getCrossingsBuilder(data.getCrossingsCount() - 1).setSalvaged(true);
@@ -85,7 +88,7 @@ public final class SalvagedState {
         RecoveredState.leaveGaps(data, copy, leg, timeS);
       }
     } else if (next.hasCatalog()) {
-      Leaps.leap(next.getCatalogBuilder(), leaps, timeS);
+      RecoveryJumps.leap(next.getCatalogBuilder(), leaps, timeS);
     }
     return next.build();
   }

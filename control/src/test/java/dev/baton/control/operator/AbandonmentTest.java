@@ -2,7 +2,7 @@ package dev.baton.control.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.control.controller.Survey;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Move;

@@ -132,7 +132,7 @@ public final class Calls {
   }
 
   /** The request is sent, or sent again, only while its sender waits. */
-  void call(PartitionId partition, Request request, Sender sender, Consumer<Reply> done) {
+  public void call(PartitionId partition, Request request, Sender sender, Consumer<Reply> done) {
     var pending = new Pending(++lastId, partition, request, done);
     pending.sender = sender;
     pending.line = lineOf(pending, host.node());

@@ -2,12 +2,12 @@ package dev.baton.core.leg;
 
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
-import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Member;
+import dev.baton.core.route.RouteTable;
 import java.util.random.RandomGenerator;
 
 /** What the parts of a node share. */

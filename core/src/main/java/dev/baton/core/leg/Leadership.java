@@ -37,7 +37,7 @@ public final class Leadership {
   private final long term;
   private final Quorum quorum;
   private final Handoff handoff;
-  private final Copies copies;
+  private final InSyncReplicas copies;
 
   /** By entry index, and by round. */
   private final Deque<Waiter> proposals = new ArrayDeque<>(2);
@@ -65,7 +65,7 @@ public final class Leadership {
     this.term = persistent.term();
     this.quorum = new Quorum(persistent.leg());
     this.handoff = new Handoff(replica);
-    this.copies = new Copies(replica, this::matchIndex);
+    this.copies = new InSyncReplicas(replica, this::matchIndex);
     this.firstIndex = persistent.log().lastIndex() + 1;
   }
 
@@ -78,7 +78,7 @@ public final class Leadership {
     return persistent.log().lastIndex();
   }
 
-  public Copies copies() {
+  public InSyncReplicas copies() {
     return copies;
   }
 

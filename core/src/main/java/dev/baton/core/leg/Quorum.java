@@ -1,10 +1,10 @@
 package dev.baton.core.leg;
 
 import dev.baton.core.peer.NodeDirectory;
-import dev.baton.core.peer.TurnBack;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeState;
+import dev.baton.core.route.DiskRollback;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,7 @@ public final class Quorum {
       if (actual != null
           && state != null
           && named.getDisk() != 0
-          && (actual.getDisk() != named.getDisk() || TurnBack.isBefore(named, state))) {
+          && (actual.getDisk() != named.getDisk() || DiskRollback.isBefore(named, state))) {
         count++;
       }
     }

@@ -18,7 +18,10 @@ public final class FeatureLevel {
   /** A revocation waits for every cluster, so that each can renew its nodes' leases by itself. */
   public static final int CLUSTER_LEASES = 5;
 
-  public static final int LATEST = CLUSTER_LEASES;
+  /** Deletions, refusals and placements rest on logged facts. See docs/formats.md. */
+  public static final int PROOFS = 6;
+
+  public static final int LATEST = PROOFS;
 
   private FeatureLevel() {}
 

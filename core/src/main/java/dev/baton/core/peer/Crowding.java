@@ -10,18 +10,18 @@ import java.util.Map;
  * compile. Which of them is furthest behind then changes from second to second, and to move its
  * leaders and clients only takes more CPU from all.
  */
-final class Crowding {
+public final class Crowding {
   /** Such nodes run by turns, so one of them may look well for a moment. */
   private static final long MEMORY_MS = 1_000;
 
   private final Map<Integer, Long> waitedAtMs = new HashMap<>();
   private boolean on;
 
-  boolean isOn() {
+  public boolean isOn() {
     return on;
   }
 
-  void update(NodeDirectory directory, List<Integer> neighbourhood, long nowMs) {
+  public void update(NodeDirectory directory, List<Integer> neighbourhood, long nowMs) {
     waitedAtMs.values().removeIf(atMs -> nowMs - atMs > MEMORY_MS);
     for (int node : neighbourhood) {
       NodeState stands = directory.nodeState(node);

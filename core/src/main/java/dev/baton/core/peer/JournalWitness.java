@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Remembers the furthest that each of a peer's disks has been durable. If that peer starts again
  * from less, its disk has been turned back, which nothing on the disk can tell it. Every such run
- * is told, until one has passed that position for good: see {@link TurnBack}.
+ * is told, until one has passed that position for good: see {@code DiskRollback}.
  */
 final class JournalWitness {
   /** Each run carries on what those before it on its disk had reached. */

@@ -9,13 +9,13 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** This node's conversation with one other node. */
-final class Link {
+public final class Link {
   private static final int EARLIER_RUNS_KEPT = 16;
 
-  NodeInfo info;
+  public NodeInfo info;
 
   /** The incarnation last heard from, if any. */
-  @Nullable Member peer;
+  public @Nullable Member peer;
 
   /**
    * The last envelope had from each recent incarnation. A late one can pass for a restart when the
@@ -23,12 +23,12 @@ final class Link {
    */
   private final SequencedMap<Member, Long> receivedFromEarlier = new LinkedHashMap<>(0);
 
-  NodeState nodeState = NodeState.getDefaultInstance();
-  boolean up;
-  long changedAtMs;
+  public NodeState nodeState = NodeState.getDefaultInstance();
+  public boolean up;
+  public long changedAtMs;
 
   final HeartbeatTimer heartbeatTimer = new HeartbeatTimer();
-  final Throttle throttle = new Throttle();
+  public final Throttle throttle = new Throttle();
   final PeerClock clock = new PeerClock();
   final JournalWitness witness = new JournalWitness();
 
@@ -38,10 +38,10 @@ final class Link {
   boolean hearsUs;
   boolean wantsIntroductions;
   long sentSequence;
-  long receivedSequence;
+  public long receivedSequence;
 
   /** How often part of an unfinished envelope has come. */
-  long receivedParts;
+  public long receivedParts;
 
   int gapsInBeat;
   long resets;
@@ -61,7 +61,7 @@ final class Link {
     this.changedAtMs = nowMs;
   }
 
-  int node() {
+  public int node() {
     return info.getId();
   }
 

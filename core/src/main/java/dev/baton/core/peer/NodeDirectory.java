@@ -393,7 +393,7 @@ public final class NodeDirectory {
     return links.values();
   }
 
-  @Nullable Link link(int node) {
+  public @Nullable Link link(int node) {
     return links.get(node);
   }
 
@@ -503,11 +503,11 @@ public final class NodeDirectory {
         .toList();
   }
 
-  boolean isInOwnCluster(Link link) {
+  public boolean isInOwnCluster(Link link) {
     return link.info.getCluster().equals(selfInfo.getCluster());
   }
 
-  boolean isGoneForGood(Link link) {
+  public boolean isGoneForGood(Link link) {
     return retiredClusters.contains(link.info.getCluster())
         || duties.of(link.node()) == Duty.REMOVED;
   }

@@ -154,7 +154,7 @@ public final class Peers {
   }
 
   /** Sends news that needs no answer. Unless it is urgent, it leaves a resting link to rest. */
-  void tell(int node, List<PeerMessage> news, boolean urgent) {
+  public void tell(int node, List<PeerMessage> news, boolean urgent) {
     Link link = directory.link(node);
     if (link != null && link.up && !news.isEmpty()) {
       news.forEach(link.outbox::add);
@@ -170,12 +170,12 @@ public final class Peers {
   }
 
   /** Hears what each peer's {@link JournalWitness} says of this disk. */
-  void onEarlierPosition(LongConsumer action) {
+  public void onEarlierPosition(LongConsumer action) {
     onEarlierPosition = action;
   }
 
   /** While a node stands aside, all its links are down at both ends. */
-  void setAside(boolean aside) {
+  public void setAside(boolean aside) {
     if (this.aside != aside) {
       this.aside = aside;
       List.copyOf(directory.links()).forEach(link -> update(link, false, false));

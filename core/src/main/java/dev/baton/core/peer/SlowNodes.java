@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SlowNodes {
   /** A slow node's links go down and up again. One that is down for longer is not doing that. */
-  static final long FLAP_MS = 3_000;
+  public static final long FLAP_MS = 3_000;
 
   private static final Comparator<Suspect> GRAVEST_FIRST =
       Comparator.comparing(Suspect::getOnProbation)

@@ -48,11 +48,11 @@ public final class Starvation {
     this.listener = listener;
   }
 
-  Crowding crowding() {
+  public Crowding crowding() {
     return crowding;
   }
 
-  static boolean isShortOfCpu(NodeState node) {
+  public static boolean isShortOfCpu(NodeState node) {
     return node.getLagMs() >= LAG_MS && node.getBusyPercent() < CPU_PERCENT;
   }
 
@@ -61,7 +61,7 @@ public final class Starvation {
     return node.getLagMs() >= NOTICEABLE_LAG_MS && node.getBusyPercent() < MODEST_CPU_PERCENT;
   }
 
-  static boolean isLasting(NodeState node) {
+  public static boolean isLasting(NodeState node) {
     return node.getLagMs() >= LASTING_LAG_MS;
   }
 
@@ -69,12 +69,12 @@ public final class Starvation {
    * If that lasts, the node does not wait for accusations, which lie behind all that it has to
    * read.
    */
-  static boolean isDire(NodeState node) {
+  public static boolean isDire(NodeState node) {
     return isShortOfCpu(node) && node.getBusyPercent() < DIRE_CPU_PERCENT;
   }
 
   /** If a peer is as short of CPU, clients have nowhere better to go. */
-  static boolean isFarShorterOfCpu(NodeState own, NodeState peer) {
+  public static boolean isFarShorterOfCpu(NodeState own, NodeState peer) {
     return isShortOfCpu(own) && own.getLagMs() > 2 * peer.getLagMs();
   }
 
@@ -94,7 +94,7 @@ public final class Starvation {
   }
 
   /** A node that is far behind all its peers may take many seconds to read their accusations. */
-  void setBehind(boolean behind) {
+  public void setBehind(boolean behind) {
     boolean wasOn = isOn();
     this.behind = behind && !crowding.isOn();
     tellUnless(wasOn);

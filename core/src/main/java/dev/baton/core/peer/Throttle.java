@@ -43,11 +43,11 @@ public final class Throttle {
     waiting.add(action);
   }
 
-  boolean isHoldingBack() {
+  public boolean isHoldingBack() {
     return !waiting.isEmpty();
   }
 
-  void close() {
+  public void close() {
     if (!on) {
       on = true;
       allowanceBytes = MIN_ALLOWANCE_BYTES;
@@ -56,13 +56,13 @@ public final class Throttle {
     }
   }
 
-  void open() {
+  public void open() {
     on = false;
     wake();
   }
 
   /** The peer has answered a probe, and so has read all that was sent before it. */
-  void grant(long sentAtMs, long nowMs) {
+  public void grant(long sentAtMs, long nowMs) {
     long roundTripMs = nowMs - sentAtMs;
     quickestMs = Math.min(quickestMs, roundTripMs);
     if (roundTripMs - quickestMs > MAX_QUEUE_MS) {

@@ -1,6 +1,4 @@
-/**
- * The other nodes: who they are, whether they can be reached, and where they say partitions are.
- */
+/** The other nodes: who they are, and the links that reach them. */
 @NullMarked
 package dev.baton.core.peer;
 

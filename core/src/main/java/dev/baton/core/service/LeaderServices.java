@@ -3,7 +3,7 @@ package dev.baton.core.service;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.call.Calls;
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;

@@ -1,6 +1,6 @@
 package dev.baton.core.service;
 
-import dev.baton.core.leg.Copies;
+import dev.baton.core.leg.InSyncReplicas;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Replies;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MinInSync {
   private final int members;
-  private final Copies copies;
+  private final InSyncReplicas copies;
 
   private int configured;
 

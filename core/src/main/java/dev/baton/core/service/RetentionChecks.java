@@ -1,6 +1,6 @@
 package dev.baton.core.service;
 
-import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.NodeState;

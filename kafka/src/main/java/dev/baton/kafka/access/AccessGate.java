@@ -2,13 +2,13 @@ package dev.baton.kafka.access;
 
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.User;
+import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
 import dev.baton.kafka.wire.ConnectionPhase;
-import dev.baton.kafka.wire.Limits;
 import dev.baton.kafka.wire.RefusalLog;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -22,18 +22,18 @@ import org.jspecify.annotations.Nullable;
 public final class AccessGate implements AutoCloseable {
   private static final long SWEEP_MS = 250;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final Clients clients;
   private final MetadataCache metadataCache;
   private final Lease lease;
   private final RefusalLog log = new RefusalLog(AccessGate.class);
   private Scheduler.Timer sweeper = () -> {};
 
-  public AccessGate(Mirror broker, Clients clients, MetadataCache metadataCache, long leaseMs) {
-    this.broker = broker;
+  public AccessGate(Mirror mirror, Clients clients, MetadataCache metadataCache, long leaseMs) {
+    this.mirror = mirror;
     this.clients = clients;
     this.metadataCache = metadataCache;
-    this.lease = new Lease(broker, clients, leaseMs);
+    this.lease = new Lease(mirror, clients, leaseMs);
   }
 
   public void start() {
@@ -78,7 +78,7 @@ public final class AccessGate implements AutoCloseable {
       cause = "it has not logged in within " + Limits.LOGIN_MS + " ms";
     } else if (!lease.isHeld()) {
       cause = "this node has not reached the catalog within kafka.sasl.lease.ms";
-    } else if (!session.follow(broker.catalog().access())) {
+    } else if (!session.follow(mirror.catalog().access())) {
       cause =
           "the password of " + session.user() + ", or a right that it may have used, was revoked";
     } else {
@@ -98,8 +98,8 @@ public final class AccessGate implements AutoCloseable {
   }
 
   private void sweep() {
-    sweeper = broker.scheduler().after(SWEEP_MS, this::sweep);
-    broker.setLeaseLapsed(!lease.isHeld());
+    sweeper = mirror.scheduler().after(SWEEP_MS, this::sweep);
+    mirror.setLeaseLapsed(!lease.isHeld());
     for (Client client : clients.all()) {
       if (client.login() != null || client.ageMs() >= Limits.LOGIN_MS) {
         check(client);

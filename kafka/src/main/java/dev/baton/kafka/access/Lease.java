@@ -3,8 +3,8 @@ package dev.baton.kafka.access;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Reply;
+import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Clients;
 
 /**
@@ -22,16 +22,16 @@ public final class Lease implements AutoCloseable {
   /** A login is worth a fresh catalog, but not a whole failover of the catalog's leader. */
   private static final long PATIENCE_MS = 250;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final Scheduler scheduler;
   private final Clients clients;
   private final long lengthMs;
   private volatile long endMs = ClientProfile.NEVER;
   private Scheduler.Timer renewal = () -> {};
 
-  Lease(Mirror broker, Clients clients, long lengthMs) {
-    this.broker = broker;
-    this.scheduler = broker.scheduler();
+  Lease(Mirror mirror, Clients clients, long lengthMs) {
+    this.mirror = mirror;
+    this.scheduler = mirror.scheduler();
     this.clients = clients;
     this.lengthMs = lengthMs;
   }
@@ -66,7 +66,7 @@ public final class Lease implements AutoCloseable {
     long nowMs = scheduler.nowMs();
     boolean missedRenewal = endMs < nowMs + lengthMs - 2 * lengthMs / RENEWALS_PER_LEASE;
     if (missedRenewal) {
-      broker.<Reply>ask(
+      mirror.<Reply>ask(
           (core, answer) -> core.confirmRevocations(answer),
           Replies.then(_ -> extendFrom(nowMs), _ -> {}));
     }

@@ -22,7 +22,7 @@ import org.apache.kafka.common.requests.ApiError;
  *
  * @param enforced whether this node authenticates. If not, anyone could ask, so nobody may
  */
-record AccessChanges(Mirror broker, boolean enforced) {
+record AccessChanges(Mirror mirror, boolean enforced) {
   static final int MAX_CHANGE_BYTES = 1 << 20;
 
   /** How many users or principals the record of a change names. */
@@ -65,7 +65,7 @@ record AccessChanges(Mirror broker, boolean enforced) {
       done.accept(Replies.refused("One request may change " + MAX_CHANGE_BYTES + " bytes at most"));
     } else {
       RecordedChange.make(
-          broker,
+          mirror,
           exchange,
           summaryOf(change),
           (core, answer) -> core.changeAccess(change, exchange, answer),

@@ -30,12 +30,12 @@ public final class AclsApi {
   /** Bounds the time for which one DeleteAcls holds its loop. */
   private static final long MAX_COMPARISONS = 2_000_000;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final AccessChanges changes;
 
-  public AclsApi(Mirror broker, boolean enforced) {
-    this.broker = broker;
-    this.changes = new AccessChanges(broker, enforced);
+  public AclsApi(Mirror mirror, boolean enforced) {
+    this.mirror = mirror;
+    this.changes = new AccessChanges(mirror, enforced);
   }
 
   public void describe(Exchange exchange, DescribeAclsRequestData request) {
@@ -49,7 +49,7 @@ public final class AclsApi {
             () -> bindings().stream().filter(Acls.filterOf(request)::matches).forEach(found::add));
     if (found.stream().anyMatch(it -> it.entry().permissionType() == AclPermissionType.DENY)) {
       // Kafka's tool takes a listed ACL for made, and does not repeat its creation.
-      broker.<Reply>ask(
+      mirror.<Reply>ask(
           Broker::bindDenials,
           reply -> exchange.answer(description(found, AccessChanges.errorOf(reply))));
     } else {
@@ -147,6 +147,6 @@ public final class AclsApi {
   }
 
   private List<AclBinding> bindings() {
-    return broker.catalog().access().acls().stream().map(Acls::bindingOf).toList();
+    return mirror.catalog().access().acls().stream().map(Acls::bindingOf).toList();
   }
 }

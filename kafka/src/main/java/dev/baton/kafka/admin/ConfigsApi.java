@@ -43,11 +43,11 @@ public final class ConfigsApi {
 
   private record Change(String name, OpType operation, @Nullable String value) {}
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final MetadataCache metadataCache;
 
-  public ConfigsApi(Mirror broker, MetadataCache metadataCache) {
-    this.broker = broker;
+  public ConfigsApi(Mirror mirror, MetadataCache metadataCache) {
+    this.mirror = mirror;
     this.metadataCache = metadataCache;
   }
 
@@ -216,14 +216,14 @@ public final class ConfigsApi {
     if (dry) {
       done.accept(Replies.OK);
     } else {
-      broker.ask(
+      mirror.ask(
           (core, answer) -> core.topics().onBehalfOf(sender).configure(topic, set, unset, answer),
           done);
     }
   }
 
   private TopicConfigs configsOf(Topic topic) {
-    Route route = broker.route(new PartitionId(topic.getNumber(), 0));
+    Route route = mirror.route(new PartitionId(topic.getNumber(), 0));
     return new TopicConfigs(
         (route == null ? topic.getFirstLegs(0) : route.getLeg()).getMembersCount());
   }

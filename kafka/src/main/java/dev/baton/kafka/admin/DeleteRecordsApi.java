@@ -8,11 +8,11 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
+import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
-import dev.baton.kafka.wire.ClientLibrary.Trait;
-import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,13 +27,13 @@ import org.apache.kafka.common.requests.DeleteRecordsRequest;
 
 /** DeleteRecords. */
 public final class DeleteRecordsApi {
-  private final Mirror broker;
+  private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Redirects redirects;
 
-  public DeleteRecordsApi(Mirror broker, MetadataCache metadataCache, Redirects redirects) {
+  public DeleteRecordsApi(Mirror mirror, MetadataCache metadataCache, Redirects redirects) {
     this.redirects = redirects;
-    this.broker = broker;
+    this.mirror = mirror;
     this.metadataCache = metadataCache;
   }
 
@@ -91,7 +91,7 @@ public final class DeleteRecordsApi {
 
   private void trim(Sender sender, PartitionId partition, long beforeOffset, Consumer<Reply> done) {
     if (beforeOffset == DeleteRecordsRequest.HIGH_WATERMARK) {
-      broker.call(
+      mirror.call(
           partition,
           Requests.BARRIER,
           Replies.then(reply -> trimAll(sender, partition, reply.getOffset(), done), done));
@@ -99,7 +99,7 @@ public final class DeleteRecordsApi {
       throw Errors.OFFSET_OUT_OF_RANGE.exception();
     } else {
       var trim = Trim.newBuilder().setBeforeOffset(beforeOffset);
-      broker.call(partition, Requests.write(Entry.newBuilder().setTrim(trim)), done);
+      mirror.call(partition, Requests.write(Entry.newBuilder().setTrim(trim)), done);
     }
   }
 }

@@ -23,14 +23,14 @@ import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDi
 public final class LogDirsApi {
   private static final String FOLDER = "data.dir";
 
-  private final Mirror broker;
+  private final Mirror mirror;
 
-  public LogDirsApi(Mirror broker) {
-    this.broker = broker;
+  public LogDirsApi(Mirror mirror) {
+    this.mirror = mirror;
   }
 
   public void serve(Exchange exchange, DescribeLogDirsRequestData request) {
-    broker.ask(
+    mirror.ask(
         Broker::diskUsage,
         (DiskUsage usage) -> exchange.guard(() -> exchange.answer(describe(usage, request))));
   }

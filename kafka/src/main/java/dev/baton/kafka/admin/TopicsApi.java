@@ -46,11 +46,11 @@ public final class TopicsApi {
 
   private static final int USUAL_REPLICAS = 3;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final MetadataCache metadataCache;
 
-  public TopicsApi(Mirror broker, MetadataCache metadataCache) {
-    this.broker = broker;
+  public TopicsApi(Mirror mirror, MetadataCache metadataCache) {
+    this.mirror = mirror;
     this.metadataCache = metadataCache;
   }
 
@@ -58,7 +58,7 @@ public final class TopicsApi {
     if (exchange.awaitCatalogToChange()) {
       return;
     }
-    broker.<Integer>ask(
+    mirror.<Integer>ask(
         (core, answer) -> answer.accept(core.topics().nodesForNewTopics()),
         nodes -> exchange.guard(() -> create(exchange, request, nodes)));
   }
@@ -110,7 +110,7 @@ public final class TopicsApi {
             if (request.validateOnly()) {
               done.accept(Replies.OK);
             } else {
-              broker.ask(
+              mirror.ask(
                   (core, answer) ->
                       core.topics().onBehalfOf(exchange).grow(topic, asked.count(), answer),
                   done);
@@ -146,7 +146,7 @@ public final class TopicsApi {
             Topic topic = outcomes.existing(asked.name(), asked.topicId());
             result.setName(topic.getName()).setTopicId(metadataCache.idOf(topic));
             RecordedChange.make(
-                broker,
+                mirror,
                 exchange,
                 Map.of("topic", topic.getName()),
                 (core, answer) -> core.topics().onBehalfOf(exchange).delete(topic, answer),
@@ -195,7 +195,7 @@ public final class TopicsApi {
     if (dry) {
       done.accept(Replies.OK);
     } else {
-      broker.ask(
+      mirror.ask(
           (core, answer) ->
               core.topics()
                   .onBehalfOf(sender)

@@ -40,12 +40,12 @@ public final class UsersApi {
   private static final int MAX_SALT_BYTES = 256;
   private static final int MAX_USERS_PER_REQUEST = 1_000;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final AccessChanges changes;
 
-  public UsersApi(Mirror broker, boolean enforced) {
-    this.broker = broker;
-    this.changes = new AccessChanges(broker, enforced);
+  public UsersApi(Mirror mirror, boolean enforced) {
+    this.mirror = mirror;
+    this.changes = new AccessChanges(mirror, enforced);
   }
 
   /** Baton has no quotas, but kafka-configs asks for a user's before it shows its credentials. */
@@ -60,7 +60,7 @@ public final class UsersApi {
     var response = new DescribeUserScramCredentialsResponseData();
     Stream<String> names =
         request.users() == null || request.users().isEmpty()
-            ? broker.catalog().access().users().stream().map(User::getName)
+            ? mirror.catalog().access().users().stream().map(User::getName)
             : request.users().stream().map(UserName::name);
     if (exchange.isCatalogConfirmed()) {
       names
@@ -74,7 +74,7 @@ public final class UsersApi {
 
   private DescribeUserScramCredentialsResult describe(String name, long mentions) {
     var result = new DescribeUserScramCredentialsResult().setUser(name);
-    User user = broker.catalog().access().user(name);
+    User user = mirror.catalog().access().user(name);
     if (mentions > 1 || user == null) {
       Errors error = mentions > 1 ? Errors.DUPLICATE_RESOURCE : Errors.RESOURCE_NOT_FOUND;
       return result.setErrorCode(error.code()).setErrorMessage(error.message());
@@ -165,7 +165,7 @@ public final class UsersApi {
       throw new DuplicateResourceException("A credential cannot be altered twice in one request");
     }
     var change = UserChange.newBuilder().setName(asked.user);
-    User user = broker.catalog().access().user(asked.user);
+    User user = mirror.catalog().access().user(asked.user);
     for (ScramCredentialDeletion deletion : asked.deletions) {
       byte type = mechanism(deletion.mechanism()).type();
       if (user == null

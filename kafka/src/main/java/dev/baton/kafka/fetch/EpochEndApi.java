@@ -9,10 +9,10 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
@@ -35,11 +35,11 @@ import org.apache.kafka.common.protocol.Errors;
  * consumer resets its position. librdkafka would not, so it is sent to the start too.
  */
 public final class EpochEndApi {
-  private final Mirror broker;
+  private final Mirror mirror;
   private final MetadataCache metadataCache;
 
-  public EpochEndApi(Mirror broker, MetadataCache metadataCache) {
-    this.broker = broker;
+  public EpochEndApi(Mirror mirror, MetadataCache metadataCache) {
+    this.mirror = mirror;
     this.metadataCache = metadataCache;
   }
 
@@ -84,11 +84,11 @@ public final class EpochEndApi {
       EpochEndOffset answer,
       Gather gather) {
     gather.partStarted();
-    broker.call(
+    mirror.call(
         partition,
         Requests.BARRIER,
         reply -> {
-          Route route = Replies.isOk(reply) ? broker.route(partition) : null;
+          Route route = Replies.isOk(reply) ? mirror.route(partition) : null;
           if (route != null && epoch < firstEpoch) {
             answer.setLeaderEpoch(firstEpoch).setEndOffset(reply.getStartOffset());
           } else if (route != null && epoch <= route.getLeaderEpoch()) {
@@ -108,7 +108,7 @@ public final class EpochEndApi {
   private boolean isLatest(Route route, Reply barrier) {
     return barrier.hasRouteVersion()
         ? route.getVersion() >= barrier.getRouteVersion()
-        : route.getOpen() && route.getLeader() == broker.self().getId();
+        : route.getOpen() && route.getLeader() == mirror.self().getId();
   }
 
   /**

@@ -1,15 +1,15 @@
 package dev.baton.kafka.fetch;
 
+import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.Redirects;
-import dev.baton.kafka.shedding.Rejoins;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
-import dev.baton.kafka.wire.Limits;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,7 +30,7 @@ public final class FetchApi {
   /** What a partition takes in an answer, but for its topic's name. */
   private static final int PARTITION_BYTES = 64;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final LongPoll.Context context;
@@ -40,7 +40,7 @@ public final class FetchApi {
   private final Tails tails;
 
   public FetchApi(
-      Mirror broker,
+      Mirror mirror,
       MetadataCache metadataCache,
       Leaders leaders,
       Redirects redirects,
@@ -49,20 +49,20 @@ public final class FetchApi {
       AtomicLong sessionPartitions,
       int loops) {
     this.sessionPartitions = sessionPartitions;
-    this.tails = new Tails(broker);
+    this.tails = new Tails(mirror);
     this.refresh = refresh;
-    this.broker = broker;
+    this.mirror = mirror;
     this.metadataCache = metadataCache;
     this.leaders = leaders;
     this.context =
         new LongPoll.Context(
-            broker,
+            mirror,
             metadataCache,
             redirects,
             rejoins,
-            new FetchSpacing(loops, broker::usualCallMs));
+            new FetchSpacing(loops, mirror::usualCallMs));
 
-    this.waiting = new WaitingPolls(broker.scheduler());
+    this.waiting = new WaitingPolls(mirror.scheduler());
     leaders.onGain(waiting::gained);
   }
 
@@ -171,7 +171,7 @@ public final class FetchApi {
   private final class Fetcher implements Client.Resident {
     private final List<LongPoll> polls = new ArrayList<>(1);
     private final Consumer<LongPoll> whenAnswered = polls::remove;
-    private final ReadTurn turn = new ReadTurn(broker);
+    private final ReadTurn turn = new ReadTurn(mirror);
     private final EpochErasures erasures = new EpochErasures();
     private @Nullable FetchSession kept;
 
@@ -217,14 +217,14 @@ public final class FetchApi {
       }
       if (wantsSession && hasRoom(request)) {
         int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
-        var session = new FetchSession(broker.scheduler(), tails, id, usesTopicIds(exchange));
+        var session = new FetchSession(mirror.scheduler(), tails, id, usesTopicIds(exchange));
         if (session.takesMissing(missingBytes(request))) {
           kept = session;
           return session;
         }
       }
       return new FetchSession(
-          broker.scheduler(), tails, FetchMetadata.INVALID_SESSION_ID, usesTopicIds(exchange));
+          mirror.scheduler(), tails, FetchMetadata.INVALID_SESSION_ID, usesTopicIds(exchange));
     }
 
     private LongPoll poll(Exchange exchange, FetchMessage request, FetchSession session) {
@@ -235,7 +235,7 @@ public final class FetchApi {
         sessionPartitions.addAndGet(session.size() - sizeBefore);
       }
       if (session.size() > 0) {
-        exchange.client().profile().served(broker.scheduler().nowMs());
+        exchange.client().profile().served(mirror.scheduler().nowMs());
       }
       var poll = new LongPoll(context, exchange, request, session, turn, erasures, whenAnswered);
       polls.add(poll);

@@ -2,7 +2,7 @@ package dev.baton.kafka.fetch;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
-import dev.baton.kafka.wire.Limits;
+import dev.baton.kafka.memory.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -16,9 +16,9 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
-import dev.baton.kafka.shedding.Rejoins;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.OutgoingRecords;
 import dev.baton.kafka.wire.StoredRecords;
@@ -51,19 +51,19 @@ public final class ListOffsetsApi {
           LATEST_TIERED_TIMESTAMP, 9,
           EARLIEST_PENDING_UPLOAD_TIMESTAMP, 11);
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Redirects redirects;
   private final Rejoins rejoins;
   private final TimeSearches searches;
 
   public ListOffsetsApi(
-      Mirror broker, MetadataCache metadataCache, Redirects redirects, Rejoins rejoins) {
+      Mirror mirror, MetadataCache metadataCache, Redirects redirects, Rejoins rejoins) {
     this.rejoins = rejoins;
-    this.broker = broker;
+    this.mirror = mirror;
     this.metadataCache = metadataCache;
     this.redirects = redirects;
-    this.searches = new TimeSearches(broker.scheduler()::soon);
+    this.searches = new TimeSearches(mirror.scheduler()::soon);
   }
 
   public void serve(Exchange exchange, ListOffsetsRequestData request) {
@@ -95,7 +95,7 @@ public final class ListOffsetsApi {
           gather.partStarted();
           var lookup = new Lookup(exchange, partition, asked.timestamp(), answer, gather);
           lookup.isolationLevel = request.isolationLevel();
-          broker.call(partition, Requests.BARRIER, lookup::afterBarrier);
+          mirror.call(partition, Requests.BARRIER, lookup::afterBarrier);
         }
       }
     }
@@ -176,7 +176,7 @@ public final class ListOffsetsApi {
         endSearch(Errors.NOT_LEADER_OR_FOLLOWER);
         return;
       }
-      broker.readByTimeInTurn(
+      mirror.readByTimeInTurn(
           partition,
           fromOffset,
           timestamp == MAX_TIMESTAMP ? Long.MAX_VALUE : timestamp,

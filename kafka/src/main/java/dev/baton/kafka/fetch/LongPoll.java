@@ -9,17 +9,17 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.fetch.FetchAnswer.Share;
+import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.ReadRoom;
 import dev.baton.kafka.mirror.ReadRoom.Loan;
+import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
-import dev.baton.kafka.shedding.Rejoins;
-import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
-import dev.baton.kafka.wire.Limits;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class LongPoll {
   /** What all of a client loop's fetches work with. */
   record Context(
-      Mirror broker,
+      Mirror mirror,
       MetadataCache metadataCache,
       Redirects redirects,
       Rejoins rejoins,
@@ -57,7 +57,7 @@ final class LongPoll {
   private static final short FIRST_FOLLOWER_VERSION = 11;
 
   private final Context context;
-  private final Mirror broker;
+  private final Mirror mirror;
   private final Redirects redirects;
   private final Exchange exchange;
   private final FetchSession session;
@@ -113,7 +113,7 @@ final class LongPoll {
       ReadTurn turn,
       EpochErasures erasures,
       Consumer<LongPoll> whenAnswered) {
-    this.broker = context.broker();
+    this.mirror = context.mirror();
     this.context = context;
     this.redirects = context.redirects();
     this.turn = turn;
@@ -125,7 +125,7 @@ final class LongPoll {
     this.maxBytes = Math.clamp(request.maxBytes, 1, Limits.FETCH_BYTES);
     this.minBytes = Math.min(request.minBytes, maxBytes);
     this.maxWaitMs = Math.clamp(request.maxWaitMs, 0, Limits.FETCH_WAIT_MS);
-    this.startedAtMs = broker.scheduler().nowMs();
+    this.startedAtMs = mirror.scheduler().nowMs();
     this.due = maxWaitMs == 0 || session.size() == 0;
   }
 
@@ -149,7 +149,7 @@ final class LongPoll {
       restOrAdvance();
     } else {
       advancing = true;
-      broker.afterRoundTrip(this::advance);
+      mirror.afterRoundTrip(this::advance);
     }
   }
 
@@ -157,7 +157,7 @@ final class LongPoll {
     long restMs = Math.min(session.nextAnswerAtMs() - startedAtMs, maxWaitMs);
     if (restMs > 0 && !due) {
       resting = true;
-      deadline = broker.scheduler().after(restMs, this::endRest);
+      deadline = mirror.scheduler().after(restMs, this::endRest);
     } else {
       advance();
     }
@@ -180,7 +180,7 @@ final class LongPoll {
   void wake() {
     if (!advancing && !answered && !resting) {
       advancing = true;
-      broker.scheduler().soon(this::advance);
+      mirror.scheduler().soon(this::advance);
     }
   }
 
@@ -206,7 +206,7 @@ final class LongPoll {
     if (!exchange.isNextToBeAnswered()) {
       // Whatever it gathered would be held for as long as the earlier request takes.
       advancing = true;
-      exchange.whenNextToBeAnswered(() -> broker.scheduler().soon(this::advance));
+      exchange.whenNextToBeAnswered(() -> mirror.scheduler().soon(this::advance));
       return;
     }
     advancing = true;
@@ -222,8 +222,8 @@ final class LongPoll {
     if (readsInProgress == 0 && !waitsOn()) {
       respond();
     } else if (deadline == null) {
-      long leftMs = startedAtMs + maxWaitMs - broker.scheduler().nowMs();
-      deadline = broker.scheduler().after(Math.max(leftMs, 0), this::end);
+      long leftMs = startedAtMs + maxWaitMs - mirror.scheduler().nowMs();
+      deadline = mirror.scheduler().after(Math.max(leftMs, 0), this::end);
     }
   }
 
@@ -236,22 +236,22 @@ final class LongPoll {
       return false;
     }
     if (answer.bytes() - countedBytes > FREE_BYTES) {
-      answer.hold(broker.readRoom().overdraw(answer.bytes() - countedBytes));
+      answer.hold(mirror.readRoom().overdraw(answer.bytes() - countedBytes));
       countedBytes = answer.bytes();
     }
     if (answer.holdsRoom() || exchange.holdsPartitionRoom()) {
       checkRoomIn(HOLDING_CHECK_MS);
     }
-    boolean hasWaited = broker.scheduler().nowMs() - startedAtMs >= HOLDING_CHECK_MS;
+    boolean hasWaited = mirror.scheduler().nowMs() - startedAtMs >= HOLDING_CHECK_MS;
     if (exchange.holdsPartitionRoom() && hasWaited && exchange.isPartitionRoomAwaited()) {
       return false;
     }
-    return !answer.holdsRoom() || !broker.readRoom().isFull();
+    return !answer.holdsRoom() || !mirror.readRoom().isFull();
   }
 
   /** Even with other records in hand, or a busy partition could starve one that needs the store. */
   private boolean waitsForRoom() {
-    long leftMs = startedAtMs + Limits.READ_ROOM_WAIT_MS - broker.scheduler().nowMs();
+    long leftMs = startedAtMs + Limits.READ_ROOM_WAIT_MS - mirror.scheduler().nowMs();
     if (leftMs <= 0 && (due || answer.bytes() > 0)) {
       return false;
     }
@@ -266,7 +266,7 @@ final class LongPoll {
     if (roomCheck != null) {
       roomCheck.cancel();
     }
-    roomCheck = broker.scheduler().after(delayMs, this::wake);
+    roomCheck = mirror.scheduler().after(delayMs, this::wake);
   }
 
   private void onGranted(Loan loan) {
@@ -314,7 +314,7 @@ final class LongPoll {
     PartitionId partition = tail.partition;
     long endOffset = tail.endOffset();
     context.rejoins().fetched(exchange, isolationLevel, partition, cursor.offset, endOffset);
-    if (redirects.isLedHere(route) && broker.lostLeads().contains(partition)) {
+    if (redirects.isLedHere(route) && mirror.lostLeads().contains(partition)) {
       refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return;
     }
@@ -350,13 +350,13 @@ final class LongPoll {
   }
 
   private boolean isOfDeletedTopic(Cursor cursor, PartitionId partition) {
-    Topic topic = cursor.leaderEpoch < 0 ? null : broker.catalog().topic(partition.topic());
+    Topic topic = cursor.leaderEpoch < 0 ? null : mirror.catalog().topic(partition.topic());
     return topic != null && cursor.leaderEpoch < topic.getFirstEpoch();
   }
 
   /** The poll ends with the hush, and a consumer that is still there asks again. */
   private void withhold(Cursor cursor) {
-    long leftMs = context.rejoins().hushedUntilMs(exchange) - broker.scheduler().nowMs();
+    long leftMs = context.rejoins().hushedUntilMs(exchange) - mirror.scheduler().nowMs();
     noteEnd(cursor);
     session.revisit(cursor, Math.max(leftMs, RETRY_MS));
     due |= leftMs <= 0;
@@ -475,7 +475,7 @@ final class LongPoll {
     share.reading = true;
     readsInProgress++;
     bytesBeingRead += expectedBytes;
-    broker.read(
+    mirror.read(
         tail.partition,
         offset,
         limit,
@@ -493,7 +493,7 @@ final class LongPoll {
     Loan loan = granted;
     granted = null;
     if (loan == null) {
-      loan = broker.readRoom().tryLend(bytes);
+      loan = mirror.readRoom().tryLend(bytes);
     }
     wantedBytes = loan == null ? bytes : 0;
     return loan;
@@ -637,7 +637,7 @@ final class LongPoll {
         refused = tail.partition;
       }
     }
-    long nowMs = broker.scheduler().nowMs();
+    long nowMs = mirror.scheduler().nowMs();
     long nextAtMs = context.spacing().nextAnswerAtMs(answer.batches(), answer.bytes(), nowMs);
     // One that has more to read, or an error to act on, comes straight back.
     session.setNextAnswerAtMs(due ? nowMs : nextAtMs);

@@ -11,22 +11,22 @@ import org.jspecify.annotations.Nullable;
  * consumer that is answered empty before it times out need not start again at the end.
  */
 final class ReadTurn {
-  private final Mirror broker;
+  private final Mirror mirror;
   private @Nullable Consumer<Loan> waiter;
   private boolean inLine;
 
   /** What the batch takes for which the last loan was too small, or zero. */
   private long owedBytes;
 
-  ReadTurn(Mirror broker) {
-    this.broker = broker;
+  ReadTurn(Mirror mirror) {
+    this.mirror = mirror;
   }
 
   void await(long bytes, Consumer<Loan> granted) {
     waiter = granted;
     if (!inLine) {
       inLine = true;
-      broker.awaitRoom(Math.max(bytes, owedBytes), owedBytes > 0, this::onGranted);
+      mirror.awaitRoom(Math.max(bytes, owedBytes), owedBytes > 0, this::onGranted);
       owedBytes = 0;
     }
   }

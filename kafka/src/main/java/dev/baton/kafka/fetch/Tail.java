@@ -40,11 +40,11 @@ final class Tail implements Broker.Watcher {
 
   private boolean usedSinceSweep;
 
-  Tail(Mirror broker, PartitionId partition, ObjIntConsumer<Tail> whenCached) {
+  Tail(Mirror mirror, PartitionId partition, ObjIntConsumer<Tail> whenCached) {
     this.partition = partition;
     this.whenCached = whenCached;
-    this.route = broker.route(partition);
-    this.watch = broker.watch(partition, this);
+    this.route = mirror.route(partition);
+    this.watch = mirror.watch(partition, this);
   }
 
   /** False until the protocol loop has first given the bounds. */

@@ -20,7 +20,7 @@ final class Tails {
   /** A consumer without a session lets go of its partitions after each fetch. */
   private static final long LINGER_MS = 5_000;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final PartitionMap<Tail> tails = new PartitionMap<>();
 
   /** Once for each batch that it holds, oldest first. */
@@ -29,13 +29,13 @@ final class Tails {
   private long cachedBytes;
   private boolean sweepDue;
 
-  Tails(Mirror broker) {
-    this.broker = broker;
-    broker.watchRoutes(
+  Tails(Mirror mirror) {
+    this.mirror = mirror;
+    mirror.watchRoutes(
         partition -> {
           Tail tail = tails.get(partition);
           if (tail != null) {
-            tail.onRoute(broker.route(partition));
+            tail.onRoute(mirror.route(partition));
           }
         });
   }
@@ -43,9 +43,9 @@ final class Tails {
   Tail of(PartitionId partition) {
     if (!sweepDue) {
       sweepDue = true;
-      broker.scheduler().after(LINGER_MS, this::sweep);
+      mirror.scheduler().after(LINGER_MS, this::sweep);
     }
-    return tails.computeIfAbsent(partition, _ -> new Tail(broker, partition, this::onCached));
+    return tails.computeIfAbsent(partition, _ -> new Tail(mirror, partition, this::onCached));
   }
 
   private void onCached(Tail tail, int bytes) {
@@ -60,7 +60,7 @@ final class Tails {
     tails.removeIf(partition -> requireNonNull(tails.get(partition)).closeIfUnused());
     sweepDue = !tails.values().isEmpty();
     if (sweepDue) {
-      broker.scheduler().after(LINGER_MS, this::sweep);
+      mirror.scheduler().after(LINGER_MS, this::sweep);
     }
   }
 }

@@ -3,14 +3,14 @@ package dev.baton.kafka.login;
 import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
 import dev.baton.kafka.access.AccessGate;
+import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
+import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.ClientLibrary;
-import dev.baton.kafka.wire.ClientLibrary.Trait;
-import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.ConnectionPhase;
 import dev.baton.kafka.wire.Exchange;
-import dev.baton.kafka.wire.Limits;
 import dev.baton.kafka.wire.RefusalLog;
 import java.security.GeneralSecurityException;
 import java.util.List;
@@ -34,14 +34,14 @@ public final class SaslApi implements AutoCloseable {
   /** With a heartbeat interval, well within kafka-python's session timeout of 10 s. */
   private static final long HUNG_MS = 3_000;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final SaslSettings settings;
   private final AccessGate gate;
   private final LoginWorkers workers;
   private final RefusalLog log = new RefusalLog(SaslApi.class);
 
-  public SaslApi(Mirror broker, SaslSettings settings, AccessGate gate, Executor loop) {
-    this.broker = broker;
+  public SaslApi(Mirror mirror, SaslSettings settings, AccessGate gate, Executor loop) {
+    this.mirror = mirror;
     this.settings = settings;
     this.gate = gate;
     this.workers = new LoginWorkers(loop);
@@ -126,7 +126,7 @@ public final class SaslApi implements AutoCloseable {
     if (leftMs <= 0) {
       client.closeIfQuiet();
     } else {
-      broker.scheduler().after(leftMs, () -> closeIfHung(client));
+      mirror.scheduler().after(leftMs, () -> closeIfHung(client));
     }
   }
 
@@ -176,7 +176,7 @@ public final class SaslApi implements AutoCloseable {
 
     private Optional<Claim> claimIn(byte[] token) {
       try {
-        User user = broker.catalog().access().user(authenticator.claimedUser(token));
+        User user = mirror.catalog().access().user(authenticator.claimedUser(token));
         return Optional.ofNullable(user)
             .map(it -> new Claim(it.getName(), authenticator.credentialsOf(it)))
             .filter(it -> !it.credentials().isEmpty());
@@ -216,7 +216,7 @@ public final class SaslApi implements AutoCloseable {
               .setErrorMessage("Authentication failed: invalid credentials for " + mechanism);
       boolean bare = client.phase() == ConnectionPhase.BARE_TOKENS;
       client.closeAfterAnswers();
-      broker
+      mirror
           .scheduler()
           .after(FAILURE_DELAY_MS, bare ? exchange::finish : () -> exchange.answer(refusal));
     }

@@ -1,13 +1,13 @@
 package dev.baton.kafka.metadata;
 
+import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.ClientLibrary;
-import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -30,7 +30,7 @@ public final class ApiVersionsApi {
    */
   private static final long MISADDRESSED_STAY_MS = 1_000;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Map<ApiKeys, Api> apis;
   private final LagMonitors monitors;
@@ -40,13 +40,13 @@ public final class ApiVersionsApi {
   private @Nullable ApiVersionsResponseData offer;
 
   public ApiVersionsApi(
-      Mirror broker,
+      Mirror mirror,
       MetadataCache metadataCache,
       Map<ApiKeys, Api> apis,
       LagMonitors monitors,
       ForcedRefresh refresh) {
     this.refresh = refresh;
-    this.broker = broker;
+    this.mirror = mirror;
     this.metadataCache = metadataCache;
     this.apis = apis;
     this.monitors = monitors;
@@ -77,9 +77,9 @@ public final class ApiVersionsApi {
       return;
     }
     monitors.admitted(client);
-    if (request.nodeId() != broker.self().getId()
+    if (request.nodeId() != mirror.self().getId()
         && metadataCache.serving().containsKey(request.nodeId())) {
-      broker.scheduler().after(MISADDRESSED_STAY_MS, client::closeAfterAnswers);
+      mirror.scheduler().after(MISADDRESSED_STAY_MS, client::closeAfterAnswers);
     }
     if (request.nodeId() < 0) {
       refresh.mayBeBootstrap(exchange);

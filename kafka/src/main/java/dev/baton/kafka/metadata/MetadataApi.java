@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
+import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.memory.AnswerTurns;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
-import dev.baton.kafka.wire.AnswerTurns;
-import dev.baton.kafka.wire.ClientLibrary.Trait;
-import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
 import java.util.HashSet;
@@ -47,7 +47,7 @@ public final class MetadataApi {
   /** Routes can change during a check, and its result can lie through a stall. */
   private static final int MAX_CHECKS = 3;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final Leaders leaders;
   private final MetadataCache metadataCache;
   private final ForcedRefresh refresh;
@@ -58,19 +58,19 @@ public final class MetadataApi {
   private final BrokerLists brokerLists = new BrokerLists();
 
   public MetadataApi(
-      Mirror broker,
+      Mirror mirror,
       MetadataCache metadataCache,
       Leaders leaders,
       ForcedRefresh refresh,
       LagMonitors monitors) {
     this.monitors = monitors;
     this.refresh = refresh;
-    this.broker = broker;
+    this.mirror = mirror;
     this.leaders = leaders;
     this.metadataCache = metadataCache;
-    this.views = new TopicViews(broker, metadataCache, leaders);
-    this.newLeads = new NewLeads(broker, leaders);
-    this.turns = new AnswerTurns(broker.scheduler());
+    this.views = new TopicViews(mirror, metadataCache, leaders);
+    this.newLeads = new NewLeads(mirror, leaders);
+    this.turns = new AnswerTurns(mirror.scheduler());
   }
 
   /** Such a request is refused whole, with nothing in the answer but what it asked. */
@@ -112,7 +112,7 @@ public final class MetadataApi {
     if (mayBePlainProducer(profile)) {
       Supplier<Stream<Topic>> topics =
           wantsAll
-              ? () -> broker.catalog().topics().stream()
+              ? () -> mirror.catalog().topics().stream()
               : () -> named.stream().map(this::find).filter(Objects::nonNull);
       whenCurrent(exchange, topics, MAX_CHECKS, () -> answer(exchange, request, named, wantsAll));
     } else {
@@ -148,7 +148,7 @@ public final class MetadataApi {
   }
 
   private void goOn(Exchange exchange, Runnable step) {
-    broker.scheduler().soon(() -> exchange.guard(step));
+    mirror.scheduler().soon(() -> exchange.guard(step));
   }
 
   private void answer(
@@ -173,10 +173,10 @@ public final class MetadataApi {
       alsoListed.addAll(metadataCache.shedding());
     }
     if (profile.has(Trait.DROPS_UNLISTED_BROKERS) && mayBePlainProducer(profile)) {
-      broker.stalledBrokers().forEach(node -> alsoListed.add(Endpoint.of(node)));
+      mirror.stalledBrokers().forEach(node -> alsoListed.add(Endpoint.of(node)));
     }
     if (wantsAll) {
-      broker.catalog().topics().forEach(topic -> addTopic(response, topic, serving, alsoListed));
+      mirror.catalog().topics().forEach(topic -> addTopic(response, topic, serving, alsoListed));
     } else if (named.isEmpty()) {
       correctAdminClient(exchange, response, serving, alsoListed);
     }
@@ -192,7 +192,7 @@ public final class MetadataApi {
     boolean kafkajsRefresh =
         exchange.version() == KAFKAJS_VERSION && profile.mayBeKafkajsProducer() && !named.isEmpty();
     if (kafkajsRefresh && !leaders.leadsAnything()) {
-      profile.toldOfVacancy(broker.scheduler().nowMs());
+      profile.toldOfVacancy(mirror.scheduler().nowMs());
     }
     response.setBrokers(
         kafkajsRefresh && !profile.isIdempotentProducer()
@@ -220,7 +220,7 @@ public final class MetadataApi {
     Set<Integer> numbers = monitors.topicsToTell(exchange.client());
     profile.adminCalls().told(numbers);
     for (int number : numbers) {
-      Topic topic = broker.catalog().topic(number);
+      Topic topic = mirror.catalog().topic(number);
       if (topic != null && !topic.getDeleting()) {
         addTopic(response, topic, serving, alsoListed);
       }

@@ -48,14 +48,14 @@ final class NewLeads {
     }
   }
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final Scheduler scheduler;
   private final Leaders leaders;
   private final Map<PartitionId, Check> checks = new HashMap<>();
 
-  NewLeads(Mirror broker, Leaders leaders) {
-    this.broker = broker;
-    this.scheduler = broker.scheduler();
+  NewLeads(Mirror mirror, Leaders leaders) {
+    this.mirror = mirror;
+    this.scheduler = mirror.scheduler();
     this.leaders = leaders;
   }
 
@@ -113,7 +113,7 @@ final class NewLeads {
     for (PartitionId partition : partitions) {
       checks.put(partition, check);
       gather.partStarted();
-      broker.call(partition, BARRIER, _ -> gather.partDone());
+      mirror.call(partition, BARRIER, _ -> gather.partDone());
     }
     gather.then(check::end);
     scheduler.after(

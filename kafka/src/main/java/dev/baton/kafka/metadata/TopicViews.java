@@ -33,7 +33,7 @@ final class TopicViews {
 
   private static final long GUESS_MS = 3_000;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final Map<Integer, View> views = new HashMap<>();
@@ -41,8 +41,8 @@ final class TopicViews {
   private long servingVersion;
   private long catalogVersion;
 
-  TopicViews(Mirror broker, MetadataCache metadataCache, Leaders leaders) {
-    this.broker = broker;
+  TopicViews(Mirror mirror, MetadataCache metadataCache, Leaders leaders) {
+    this.mirror = mirror;
     this.metadataCache = metadataCache;
     this.leaders = leaders;
   }
@@ -66,14 +66,14 @@ final class TopicViews {
   }
 
   private void dropOutdated() {
-    if (servingVersion != metadataCache.servingVersion() || !lostLeads.equals(broker.lostLeads())) {
-      lostLeads = broker.lostLeads();
+    if (servingVersion != metadataCache.servingVersion() || !lostLeads.equals(mirror.lostLeads())) {
+      lostLeads = mirror.lostLeads();
       servingVersion = metadataCache.servingVersion();
       views.clear();
     }
-    if (catalogVersion != broker.catalog().version()) {
-      catalogVersion = broker.catalog().version();
-      views.keySet().removeIf(number -> broker.catalog().topic(number) == null);
+    if (catalogVersion != mirror.catalog().version()) {
+      catalogVersion = mirror.catalog().version();
+      views.keySet().removeIf(number -> mirror.catalog().topic(number) == null);
     }
   }
 
@@ -81,8 +81,8 @@ final class TopicViews {
   private boolean add(View view, PartitionId id, Map<Integer, Endpoint> serving) {
     var partition = new MetadataResponsePartition().setPartitionIndex(id.index());
     view.partitions().add(partition);
-    Route route = broker.route(id);
-    if (route == null || broker.node(route.getLeader()) == null) {
+    Route route = mirror.route(id);
+    if (route == null || mirror.node(route.getLeader()) == null) {
       partition.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()).setLeaderId(-1);
       return false;
     }
@@ -110,9 +110,9 @@ final class TopicViews {
     List<Integer> unreached =
         Routes.nodes(route.getLeg()).stream()
             .filter(node -> node != route.getLeader() && !serving.containsKey(node))
-            .filter(node -> broker.node(node) != null)
+            .filter(node -> mirror.node(node) != null)
             .toList();
-    long turn = broker.scheduler().nowMs() / GUESS_MS;
+    long turn = mirror.scheduler().nowMs() / GUESS_MS;
     return unreached.isEmpty()
         ? route.getLeader()
         : unreached.get(Math.floorMod(turn, unreached.size()));

@@ -8,7 +8,7 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Request;
-import dev.baton.kafka.wire.Limits;
+import dev.baton.kafka.memory.Limits;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.io.InputStream;

@@ -18,17 +18,17 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
+import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.ordering.ProducerTraffic;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
-import dev.baton.kafka.shedding.ProducerTraffic;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Api;
-import dev.baton.kafka.wire.ClientLibrary;
-import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
-import dev.baton.kafka.wire.Limits;
 import dev.baton.kafka.wire.RefusedBatches;
 import java.util.List;
 import org.apache.kafka.common.errors.ApiException;
@@ -40,25 +40,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Produce. Every batch waits for its quorum, whatever its {@code acks}, on whichever node. */
 public final class ProduceApi {
-  private final Mirror broker;
+  private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Redirects redirects;
   private final ProducerTraffic traffic;
   private final ForcedRefresh refresh;
-  private final FirstOffsets firstOffsets;
+  private final DuplicateSearch firstOffsets;
 
   public ProduceApi(
-      Mirror broker,
+      Mirror mirror,
       MetadataCache metadataCache,
       Redirects redirects,
       ProducerTraffic traffic,
       ForcedRefresh refresh) {
     this.refresh = refresh;
-    this.broker = broker;
+    this.mirror = mirror;
     this.metadataCache = metadataCache;
     this.redirects = redirects;
     this.traffic = traffic;
-    this.firstOffsets = new FirstOffsets(broker);
+    this.firstOffsets = new DuplicateSearch(mirror);
   }
 
   /** Checks the batches, and gives the step that writes them. */
@@ -251,7 +251,7 @@ public final class ProduceApi {
       unfinished++;
       Records.Builder header =
           write.records().toBuilder().clearPayload().clearScheduled().clearPast();
-      broker.call(
+      mirror.call(
           partition,
           Request.newBuilder().setFindRetry(header).build(),
           reply -> {
@@ -270,8 +270,8 @@ public final class ProduceApi {
     /** An earlier release refuses the question, so it must judge by its own limits. */
     private void refuseOrRefer(
         PartitionWrite write, PartitionId partition, Errors error, @Nullable String cause) {
-      Redirect redirect = redirects.of(broker.route(partition));
-      NodeInfo leader = redirect == null ? null : broker.node(redirect.leader().id());
+      Redirect redirect = redirects.of(mirror.route(partition));
+      NodeInfo leader = redirect == null ? null : mirror.node(redirect.leader().id());
       if (redirect != null
           && leader != null
           && leader.getMaxFeatureLevel() < FeatureLevel.CLUSTER_LEASES) {
@@ -286,7 +286,7 @@ public final class ProduceApi {
     private Request withPredecessor(PartitionWrite write, Topic topic, PartitionId partition) {
       Records batch = write.records();
       Predecessor known = exchange.client().refusedBatches().onSent(partition, batch);
-      Route route = known == Predecessor.NONE ? broker.route(partition) : null;
+      Route route = known == Predecessor.NONE ? mirror.route(partition) : null;
       if (route != null && route.getRecovered()) {
         known = Predecessor.LOST;
       }
@@ -321,12 +321,12 @@ public final class ProduceApi {
     }
 
     private void call(PartitionWrite write, PartitionId partition, Request request) {
-      broker.call(partition, request, reply -> written(write, partition, reply));
+      mirror.call(partition, request, reply -> written(write, partition, reply));
     }
 
     /** Refuses the batch, if its producer is due to move and can be sent on in that way. */
     private boolean shed(PartitionWrite write, PartitionId partition) {
-      Redirect redirect = redirects.of(broker.route(partition));
+      Redirect redirect = redirects.of(mirror.route(partition));
       if (redirect == null
           || !traffic.refuses(
               exchange.client(), partition, write.records(), !message.isSentOnce())) {
@@ -405,7 +405,7 @@ public final class ProduceApi {
                 ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
                 : errorOf(reply.getStatus());
         write.fail(error, reply.getReason().isEmpty() ? null : reply.getReason());
-        Redirect redirect = redirects.of(broker.route(partition));
+        Redirect redirect = redirects.of(mirror.route(partition));
         if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null) {
           hint(write, partition, redirect);
         } else if (error == Errors.UNKNOWN_PRODUCER_ID) {

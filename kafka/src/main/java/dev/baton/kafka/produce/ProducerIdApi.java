@@ -1,7 +1,7 @@
 package dev.baton.kafka.produce;
 
+import dev.baton.kafka.clients.ClientLibrary;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.wire.ClientLibrary;
 import dev.baton.kafka.wire.Exchange;
 import java.util.OptionalLong;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -11,10 +11,10 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** InitProducerId. As in Kafka, a producer without a transactional id always gets a new id. */
 public final class ProducerIdApi {
-  private final Mirror broker;
+  private final Mirror mirror;
 
-  public ProducerIdApi(Mirror broker) {
-    this.broker = broker;
+  public ProducerIdApi(Mirror mirror) {
+    this.mirror = mirror;
   }
 
   public void serve(Exchange exchange, InitProducerIdRequestData request) {
@@ -29,7 +29,7 @@ public final class ProducerIdApi {
       return;
     }
     short epoch = (short) (mayBeUnnamedSarama(exchange, request) ? 1 : 0);
-    broker.<OptionalLong>ask(
+    mirror.<OptionalLong>ask(
         (core, answer) -> answer.accept(core.nextProducerId()),
         id ->
             exchange.answer(

@@ -7,7 +7,7 @@ import dev.baton.core.model.Digests;
 import dev.baton.core.model.SplitBatches;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Scheduled;
-import dev.baton.kafka.wire.Limits;
+import dev.baton.kafka.memory.Limits;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Iterator;

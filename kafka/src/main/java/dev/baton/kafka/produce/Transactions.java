@@ -1,6 +1,6 @@
 package dev.baton.kafka.produce;
 
-import dev.baton.kafka.wire.ClientLibrary;
+import dev.baton.kafka.clients.ClientLibrary;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.RefusalLog;
 import org.apache.kafka.common.Node;

@@ -30,7 +30,7 @@ public final class Leaders implements AutoCloseable {
   /** Covers the time in which the old leader sends on the producers that name their library. */
   public static final long NEWCOMERS_MS = 10_000;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final int self;
   private final Broker.Watch watch;
   private final Map<Integer, Followed> topics = new HashMap<>();
@@ -42,10 +42,10 @@ public final class Leaders implements AutoCloseable {
   private long lastChangeMs = Long.MIN_VALUE;
   private ChangeListener changeListener = (_, _, _) -> {};
 
-  public Leaders(Mirror broker) {
-    this.broker = broker;
-    this.self = broker.self().getId();
-    this.watch = broker.watchRoutes(this::onRouteChanged);
+  public Leaders(Mirror mirror) {
+    this.mirror = mirror;
+    this.self = mirror.self().getId();
+    this.watch = mirror.watchRoutes(this::onRouteChanged);
     IntStream.range(0, PartitionId.GROUP_SHARDS)
         .forEach(shard -> followShard(new PartitionId(PartitionId.GROUPS_TOPIC, shard)));
   }
@@ -66,12 +66,12 @@ public final class Leaders implements AutoCloseable {
 
   /** Starts to follow new partitions, and forgets deleted ones. Free when there are none. */
   public void followCatalog() {
-    if (catalogVersion == broker.catalog().version()) {
+    if (catalogVersion == mirror.catalog().version()) {
       return;
     }
-    catalogVersion = broker.catalog().version();
+    catalogVersion = mirror.catalog().version();
     Map<Integer, Followed> deleted = new HashMap<>(topics);
-    for (Topic topic : broker.catalog().topics()) {
+    for (Topic topic : mirror.catalog().topics()) {
       deleted.remove(topic.getNumber());
       topics.computeIfAbsent(topic.getNumber(), _ -> new Followed()).grow(topic);
     }
@@ -127,7 +127,7 @@ public final class Leaders implements AutoCloseable {
     followCatalog();
     Followed followed = topics.get(id.topic());
     Partition partition = followed == null ? null : followed.partitions.get(id.index());
-    return partition == null || broker.scheduler().nowMs() - partition.succeededAtMs >= NEWCOMERS_MS
+    return partition == null || mirror.scheduler().nowMs() - partition.succeededAtMs >= NEWCOMERS_MS
         ? Set.of()
         : partition.predecessors;
   }
@@ -143,7 +143,7 @@ public final class Leaders implements AutoCloseable {
   public List<PartitionId> newLeads(int topic) {
     followCatalog();
     Followed followed = topics.get(topic);
-    if (followed == null || broker.scheduler().nowMs() - followed.gainedAtMs >= NEWCOMERS_MS) {
+    if (followed == null || mirror.scheduler().nowMs() - followed.gainedAtMs >= NEWCOMERS_MS) {
       return List.of();
     }
     return followed.partitions.stream()
@@ -155,7 +155,7 @@ public final class Leaders implements AutoCloseable {
   /** Whether clients have a reason to be here: a partition or a group shard. */
   public boolean leadsAnything() {
     followCatalog();
-    return countLedBy(self) > broker.lostLeads().stream().filter(PartitionId::isData).count()
+    return countLedBy(self) > mirror.lostLeads().stream().filter(PartitionId::isData).count()
         || IntStream.range(0, PartitionId.GROUP_SHARDS)
             .anyMatch(shard -> leads(new PartitionId(PartitionId.GROUPS_TOPIC, shard)));
   }
@@ -166,12 +166,12 @@ public final class Leaders implements AutoCloseable {
     return haveLostLeads.contains(node)
         && countLedBy(node) == 0
         && IntStream.range(0, PartitionId.GROUP_SHARDS)
-            .mapToObj(shard -> broker.route(new PartitionId(PartitionId.GROUPS_TOPIC, shard)))
+            .mapToObj(shard -> mirror.route(new PartitionId(PartitionId.GROUPS_TOPIC, shard)))
             .noneMatch(route -> route != null && route.getLeader() == node);
   }
 
   public boolean leads(PartitionId id) {
-    return leads(broker.route(id)) && !broker.lostLeads().contains(id);
+    return leads(mirror.route(id)) && !mirror.lostLeads().contains(id);
   }
 
   @Override
@@ -193,11 +193,11 @@ public final class Leaders implements AutoCloseable {
   }
 
   private void followShard(PartitionId id) {
-    Route route = broker.route(id);
+    Route route = mirror.route(id);
     if (route != null) {
       Integer before = shardLeaders.put(id, route.getLeader());
       if (before != null && before != route.getLeader()) {
-        lastChangeMs = broker.scheduler().nowMs();
+        lastChangeMs = mirror.scheduler().nowMs();
       }
     }
   }
@@ -252,14 +252,14 @@ public final class Leaders implements AutoCloseable {
 
     void update() {
       Route before = route;
-      Route now = broker.route(id);
+      Route now = mirror.route(id);
       if (now == null || (before != null && before.getVersion() == now.getVersion())) {
         return;
       }
       route = now;
       topic.version++;
       if (before == null || before.getLeader() != now.getLeader()) {
-        long nowMs = broker.scheduler().nowMs();
+        long nowMs = mirror.scheduler().nowMs();
         if (before != null) {
           var former = new HashSet<>(Set.of(before.getLeader()));
           if (nowMs - leaderSinceMs < NEWCOMERS_MS) {

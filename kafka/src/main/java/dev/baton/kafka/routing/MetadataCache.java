@@ -21,7 +21,7 @@ public final class MetadataCache {
   /** Looking at all nodes takes time, so a large realm's list may be a little older. */
   private static final int NODES_PER_MS_OF_AGE = 16;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private List<NodeInfo> servingNodes = List.of();
   private Map<Integer, Endpoint> serving = Map.of();
   private List<Endpoint> shedding = List.of();
@@ -29,16 +29,16 @@ public final class MetadataCache {
   private long nextLookMs = Long.MIN_VALUE;
   private long servingVersion;
 
-  public MetadataCache(Mirror broker) {
-    this.broker = broker;
+  public MetadataCache(Mirror mirror) {
+    this.mirror = mirror;
   }
 
   public String clusterId() {
-    return new Uuid(broker.catalog().realmId(), CLUSTER_ID_SUFFIX).toString();
+    return new Uuid(mirror.catalog().realmId(), CLUSTER_ID_SUFFIX).toString();
   }
 
   public Uuid idOf(Topic topic) {
-    return TopicIds.of(broker.catalog(), topic);
+    return TopicIds.of(mirror.catalog(), topic);
   }
 
   public @Nullable Topic topic(String name) {
@@ -49,8 +49,8 @@ public final class MetadataCache {
   public @Nullable Topic topic(@Nullable String name, Uuid id) {
     Topic topic =
         name != null && id.equals(Uuid.ZERO_UUID)
-            ? broker.catalog().topic(name)
-            : TopicIds.find(broker.catalog(), id);
+            ? mirror.catalog().topic(name)
+            : TopicIds.find(mirror.catalog(), id);
     return topic == null || topic.getDeleting() ? null : topic;
   }
 
@@ -97,7 +97,7 @@ public final class MetadataCache {
    */
   public List<Endpoint> standIns() {
     List<Endpoint> live = List.copyOf(serving.values());
-    return broker.departedNodes().stream()
+    return mirror.departedNodes().stream()
         .filter(id -> !live.isEmpty())
         .map(id -> live.get(id % live.size()).withId(id))
         .toList();
@@ -105,7 +105,7 @@ public final class MetadataCache {
 
   /** A node that may be down. */
   public @Nullable Endpoint known(int id) {
-    NodeInfo node = broker.node(id);
+    NodeInfo node = mirror.node(id);
     return node == null ? null : Endpoint.of(node);
   }
 
@@ -118,15 +118,15 @@ public final class MetadataCache {
   /** Where admin clients send their requests. Any node can serve them, so it need only last. */
   public int controllerId() {
     Endpoint successor = successor();
-    return successor == null ? broker.self().getId() : successor.id();
+    return successor == null ? mirror.self().getId() : successor.id();
   }
 
   private void lookAtNodesIfDue() {
-    long nowMs = broker.scheduler().nowMs();
+    long nowMs = mirror.scheduler().nowMs();
     if (nowMs < nextLookMs) {
       return;
     }
-    List<NodeInfo> nodes = broker.brokers();
+    List<NodeInfo> nodes = mirror.brokers();
     nextLookMs = nowMs + 1 + nodes.size() / NODES_PER_MS_OF_AGE;
     if (!nodes.equals(servingNodes)) {
       var endpoints = new LinkedHashMap<Integer, Endpoint>();
@@ -135,10 +135,10 @@ public final class MetadataCache {
       serving = Collections.unmodifiableMap(endpoints);
       servingVersion++;
     }
-    shedding = broker.sheddingBrokers().stream().map(Endpoint::of).toList();
+    shedding = mirror.sheddingBrokers().stream().map(Endpoint::of).toList();
     successor =
         serving.values().stream()
-            .filter(node -> broker.isSuccessor(node.id()))
+            .filter(node -> mirror.isSuccessor(node.id()))
             .findFirst()
             .orElse(null);
   }

@@ -27,15 +27,15 @@ public final class SilentNodes {
   /** Longer than it takes to miss a node's heartbeats. */
   private static final long SUSPICION_MS = 2_500;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final Leaders leaders;
   private final BiConsumer<Integer, Set<PartitionId>> listener;
   private final Map<Integer, Set<PartitionId>> lostBySuspect = new HashMap<>();
 
   /** The listener gets each such node, and those of its partitions that have new leaders. */
   public SilentNodes(
-      Mirror broker, Leaders leaders, BiConsumer<Integer, Set<PartitionId>> listener) {
-    this.broker = broker;
+      Mirror mirror, Leaders leaders, BiConsumer<Integer, Set<PartitionId>> listener) {
+    this.mirror = mirror;
     this.leaders = leaders;
     this.listener = listener;
   }
@@ -44,26 +44,26 @@ public final class SilentNodes {
     int former = before.getLeader();
     // A handoff begins a new leg. An election does not, though a handoff may follow at once.
     boolean elected = Leaders.isByElection(before, now);
-    if (!elected && broker.broker(former) != null) {
+    if (!elected && mirror.broker(former) != null) {
       return;
     }
     if (!lostBySuspect.containsKey(former)) {
-      long sinceMs = broker.scheduler().nowMs();
-      broker.scheduler().soon(() -> check(former, sinceMs));
+      long sinceMs = mirror.scheduler().nowMs();
+      mirror.scheduler().soon(() -> check(former, sinceMs));
     }
     lostBySuspect.computeIfAbsent(former, _ -> new HashSet<>()).add(partition);
   }
 
   private void check(int node, long sinceMs) {
-    long waitedMs = broker.scheduler().nowMs() - sinceMs;
-    if (broker.isSilent(node) && (leaders.countLedBy(node) == 0 || waitedMs >= ELECTIONS_MS)) {
-      broker
+    long waitedMs = mirror.scheduler().nowMs() - sinceMs;
+    if (mirror.isSilent(node) && (leaders.countLedBy(node) == 0 || waitedMs >= ELECTIONS_MS)) {
+      mirror
           .scheduler()
           .after(GRACE_MS, () -> listener.accept(node, requireNonNull(lostBySuspect.remove(node))));
     } else if (waitedMs >= SUSPICION_MS) {
       lostBySuspect.remove(node);
     } else {
-      broker.scheduler().after(CHECK_MS, () -> check(node, sinceMs));
+      mirror.scheduler().after(CHECK_MS, () -> check(node, sinceMs));
     }
   }
 }

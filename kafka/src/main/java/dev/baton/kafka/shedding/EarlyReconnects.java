@@ -1,9 +1,9 @@
 package dev.baton.kafka.shedding;
 
 import dev.baton.core.port.Scheduler;
+import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.ClientLibrary;
-import dev.baton.kafka.wire.ClientProfile;
 import java.net.InetAddress;
 import java.util.Map;
 
@@ -14,7 +14,7 @@ import java.util.Map;
  * what crosses a close again in reverse. It may have sent nothing, so it is known only by its
  * address.
  */
-final class EarlyReconnects {
+public final class EarlyReconnects {
   private static final long RECONNECTS_WITHIN_MS = 3_000;
 
   /** Longer than what was left of the throttle. */
@@ -25,12 +25,12 @@ final class EarlyReconnects {
   /** The producers that were closed in the last {@code RECONNECTS_WITHIN_MS}, by address. */
   private final Map<InetAddress, Integer> expected;
 
-  EarlyReconnects(Scheduler scheduler, SharedByLoops shared) {
+  public EarlyReconnects(Scheduler scheduler, SharedByLoops shared) {
     this.expected = shared.expectedBack;
     this.scheduler = scheduler;
   }
 
-  void closedInThrottle(Client client) {
+  public void closedInThrottle(Client client) {
     InetAddress address = client.address();
     expected.merge(address, 1, Integer::sum);
     scheduler.after(
@@ -38,7 +38,7 @@ final class EarlyReconnects {
         () -> expected.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1));
   }
 
-  void connected(Client client) {
+  public void connected(Client client) {
     if (expected.containsKey(client.address())) {
       scheduler.after(SILENCE_MS, () -> promptIfSilent(client));
     }

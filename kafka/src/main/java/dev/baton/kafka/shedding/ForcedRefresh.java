@@ -1,16 +1,16 @@
 package dev.baton.kafka.shedding;
 
-import static dev.baton.kafka.wire.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
-import static dev.baton.kafka.wire.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
+import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.SilentNodes;
 import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Clients;
 import dev.baton.kafka.wire.Exchange;
 import java.util.HashMap;
@@ -40,7 +40,7 @@ public final class ForcedRefresh {
 
   private static final Logger LOG = LoggerFactory.getLogger(ForcedRefresh.class);
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final Scheduler scheduler;
   private final Clients clients;
   private final Rebootstrap rebootstrap;
@@ -52,16 +52,16 @@ public final class ForcedRefresh {
   private Scheduler.Timer end = () -> {};
 
   public ForcedRefresh(
-      Mirror broker,
+      Mirror mirror,
       Clients clients,
       MetadataCache metadataCache,
       Leaders leaders,
       SharedByLoops shared) {
-    this.broker = broker;
-    this.scheduler = broker.scheduler();
+    this.mirror = mirror;
+    this.scheduler = mirror.scheduler();
     this.clients = clients;
-    this.rebootstrap = new Rebootstrap(broker, metadataCache, shared);
-    leaders.onLeaderChange(new SilentNodes(broker, leaders, this::begin)::onLeaderChange);
+    this.rebootstrap = new Rebootstrap(mirror, metadataCache, shared);
+    leaders.onLeaderChange(new SilentNodes(mirror, leaders, this::begin)::onLeaderChange);
   }
 
   /** Whether to refuse this producer's batch. */
@@ -137,7 +137,7 @@ public final class ForcedRefresh {
     if (silentNodes.isEmpty()) {
       return false;
     }
-    silentNodes.removeIf(node -> !broker.isSilent(node));
+    silentNodes.removeIf(node -> !mirror.isSilent(node));
     if (silentNodes.isEmpty()) {
       end();
     }

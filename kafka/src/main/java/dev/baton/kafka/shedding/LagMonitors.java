@@ -2,9 +2,9 @@ package dev.baton.kafka.shedding;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import dev.baton.kafka.wire.AdminCalls;
+import dev.baton.kafka.clients.AdminCalls;
+import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.ClientProfile;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

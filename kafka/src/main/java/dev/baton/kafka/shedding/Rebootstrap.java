@@ -3,11 +3,11 @@ package dev.baton.kafka.shedding;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.ClientProfile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -80,7 +80,7 @@ final class Rebootstrap {
     }
   }
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final Scheduler scheduler;
   private final MetadataCache metadataCache;
   private final Set<Integer> silentNodes = new HashSet<>();
@@ -98,10 +98,10 @@ final class Rebootstrap {
   /** Bootstrap connections, until they are closed or turn out to be others. */
   private final Set<Client> closing = new HashSet<>();
 
-  Rebootstrap(Mirror broker, MetadataCache metadataCache, SharedByLoops shared) {
+  Rebootstrap(Mirror mirror, MetadataCache metadataCache, SharedByLoops shared) {
     this.awaitingSpare = shared.awaitingSpare;
-    this.broker = broker;
-    this.scheduler = broker.scheduler();
+    this.mirror = mirror;
+    this.scheduler = mirror.scheduler();
     this.metadataCache = metadataCache;
   }
 
@@ -198,7 +198,7 @@ final class Rebootstrap {
         .computeIfAbsent(new ClientName(client), _ -> new ConcurrentLinkedQueue<>())
         .add(attempt);
     var brokers = new MetadataResponseBrokerCollection();
-    brokers.add(Endpoint.of(broker.self()).toBroker().setNodeId(FIRST_BOOTSTRAP_ID));
+    brokers.add(Endpoint.of(mirror.self()).toBroker().setNodeId(FIRST_BOOTSTRAP_ID));
     return withoutNewLeaders(truth).setBrokers(brokers);
   }
 
@@ -207,7 +207,7 @@ final class Rebootstrap {
     if (allNodes) {
       brokers = truth.brokers().duplicate();
     } else {
-      brokers.add(Endpoint.of(broker.self()).toBroker());
+      brokers.add(Endpoint.of(mirror.self()).toBroker());
     }
     for (int id : silentNodes) {
       Endpoint node = metadataCache.known(id);

@@ -2,12 +2,12 @@ package dev.baton.kafka.shedding;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.ClientLibrary.Trait;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ public final class Redirects {
   /** Forwarding lasts as long as we like, so producers are spread widely. */
   private static final long PRODUCER_SPREAD_MS = 2_000;
 
-  static final long GOOD_MOMENT_MS = 2_000;
+  public static final long GOOD_MOMENT_MS = 2_000;
 
   /** Consumers read from this node's shadow replica, which may be released within a second. */
   private static final long CONSUMER_SPREAD_MS = 400;
@@ -31,16 +31,16 @@ public final class Redirects {
   /** How long a request is held for a partition that is nowhere to be had. */
   private static final long HOLD_MS = 2_000;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final int self;
 
-  public Redirects(Mirror broker, MetadataCache metadataCache, Leaders leaders) {
-    this.broker = broker;
+  public Redirects(Mirror mirror, MetadataCache metadataCache, Leaders leaders) {
+    this.mirror = mirror;
     this.metadataCache = metadataCache;
     this.leaders = leaders;
-    this.self = broker.self().getId();
+    this.self = mirror.self().getId();
   }
 
   public boolean isLedHere(Route route) {
@@ -58,7 +58,7 @@ public final class Redirects {
 
   /** A hint that changes only the epoch that the client knows. With -1, it forgets that. */
   public Redirect here(int leaderEpoch) {
-    return new Redirect(Endpoint.of(broker.self()), leaderEpoch);
+    return new Redirect(Endpoint.of(mirror.self()), leaderEpoch);
   }
 
   /** One that is still here so long after a change may be ignoring a recreated topic's epochs. */
@@ -74,8 +74,8 @@ public final class Redirects {
   }
 
   /** Whether a producer has been due for too long to wait for a good moment. */
-  boolean isProducerOverdue(PartitionId partition, Client client) {
-    return broker.isSlow()
+  public boolean isProducerOverdue(PartitionId partition, Client client) {
+    return mirror.isSlow()
         || leaderAgeMs(partition) >= turnMs(client, PRODUCER_SPREAD_MS) + GOOD_MOMENT_MS;
   }
 
@@ -86,7 +86,7 @@ public final class Redirects {
 
   /** A client that is refused and sent on refreshes its metadata, if only from another node. */
   public void sent(Client client, Redirect redirect) {
-    if (broker.isSuccessor(redirect.leader().id())) {
+    if (mirror.isSuccessor(redirect.leader().id())) {
       client.profile().toldOfSuccessor();
     }
   }
@@ -97,14 +97,14 @@ public final class Redirects {
    */
   public boolean shed(PartitionId partition, Client client) {
     if (client.profile().has(Trait.KEEPS_LEADERS)) {
-      client.profile().adminCalls().calledLeader(partition.topic(), broker.scheduler().nowMs());
+      client.profile().adminCalls().calledLeader(partition.topic(), mirror.scheduler().nowMs());
     }
-    Redirect redirect = of(broker.route(partition));
+    Redirect redirect = of(mirror.route(partition));
     if (redirect == null || consumerDueInMs(partition, client) > 0) {
       return false;
     }
     if (!client.profile().has(Trait.RETRIES_LOOKUPS)) {
-      client.profile().served(broker.scheduler().nowMs());
+      client.profile().served(mirror.scheduler().nowMs());
       return false;
     }
     sent(client, redirect);
@@ -126,7 +126,7 @@ public final class Redirects {
   }
 
   /** Whether a producer that writes here may still have batches on their way from another node. */
-  boolean expectsNewcomers(PartitionId partition, @Nullable Route route) {
+  public boolean expectsNewcomers(PartitionId partition, @Nullable Route route) {
     if (route == null) {
       return false;
     }
@@ -139,8 +139,8 @@ public final class Redirects {
    * The leader epoch by which a producer has come to this node. One may hear of a seal first. But
    * at a former leader it is far more likely not to have left yet.
    */
-  int arrivalEpoch(PartitionId partition) {
-    Route route = broker.route(partition);
+  public int arrivalEpoch(PartitionId partition) {
+    Route route = mirror.route(partition);
     return route != null
             && !isLedHere(route)
             && isComingHere(route)
@@ -151,19 +151,19 @@ public final class Redirects {
 
   /** Whether a batch that comes here now is forwarded to another node. */
   private boolean isPassedOn(PartitionId partition) {
-    Route route = broker.route(partition);
+    Route route = mirror.route(partition);
     return route != null && !isLedHere(route) && !isComingHere(route);
   }
 
   /** The other nodes at which a newcomer's earlier batches may be. */
-  Set<Integer> formerLeaders(PartitionId partition) {
+  public Set<Integer> formerLeaders(PartitionId partition) {
     Set<Integer> predecessors = leaders.predecessors(partition);
     if (isPassedOn(partition) && !predecessors.isEmpty()) {
       // A node that has led only since has none of them.
       return predecessors;
     }
     var nodes = new HashSet<>(leaders.formerLeaders(partition));
-    Route route = broker.route(partition);
+    Route route = mirror.route(partition);
     if (route != null) {
       nodes.add(route.getLeader());
     }
@@ -173,7 +173,7 @@ public final class Redirects {
 
   /** Whether this node has led the partition for so long that no batch can be at another. */
   public boolean isSettledHere(PartitionId partition) {
-    Route route = broker.route(partition);
+    Route route = mirror.route(partition);
     return route != null && isLedHere(route) && !expectsNewcomers(partition, route);
   }
 
@@ -184,11 +184,11 @@ public final class Redirects {
 
   /** A slow node's clients gain nothing by staying. */
   private long turnMs(Client client, long spreadMs) {
-    return broker.isSlow() ? 0 : GRACE_MS + client.jitterMs(spreadMs);
+    return mirror.isSlow() ? 0 : GRACE_MS + client.jitterMs(spreadMs);
   }
 
   private long leaderAgeMs(PartitionId partition) {
     long sinceMs = leaders.leaderSinceMs(partition);
-    return broker.scheduler().nowMs() - sinceMs;
+    return mirror.scheduler().nowMs() - sinceMs;
   }
 }

@@ -1,19 +1,19 @@
 package dev.baton.kafka.shedding;
 
-import static dev.baton.kafka.wire.ClientProfile.NEVER;
+import static dev.baton.kafka.clients.ClientProfile.NEVER;
 import static java.util.stream.Collectors.joining;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeStats;
+import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.shedding.SheddingPolicy.Action;
 import dev.baton.kafka.shedding.SheddingPolicy.Snapshot;
 import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Clients;
-import dev.baton.kafka.wire.Limits;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -59,7 +59,7 @@ public final class Shedder implements AutoCloseable {
     VACATING
   }
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final Clients clients;
   private final Leaders leaders;
   private final LagMonitors monitors;
@@ -81,8 +81,8 @@ public final class Shedder implements AutoCloseable {
   private long lastDismissalMs = NEVER;
   private long lastReportMs = NEVER;
 
-  public Shedder(Mirror broker, Clients clients, Leaders leaders, SharedByLoops shared) {
-    this.broker = broker;
+  public Shedder(Mirror mirror, Clients clients, Leaders leaders, SharedByLoops shared) {
+    this.mirror = mirror;
     this.clients = clients;
     this.leaders = leaders;
     this.monitors = shared.monitors;
@@ -90,7 +90,7 @@ public final class Shedder implements AutoCloseable {
   }
 
   public void start() {
-    broker.onCutOff(clients::followCutOff);
+    mirror.onCutOff(clients::followCutOff);
     tick();
   }
 
@@ -101,8 +101,8 @@ public final class Shedder implements AutoCloseable {
 
   /** Adds the clients that this loop waits for now, and names a few. */
   public void addStats(NodeStats.Builder stats) {
-    if (broker.isVacating()) {
-      long nowMs = broker.scheduler().nowMs();
+    if (mirror.isVacating()) {
+      long nowMs = mirror.scheduler().nowMs();
       followReason(nowMs);
       List<Client> awaited = clients.all().stream().filter(c -> isAwaited(c, nowMs)).toList();
       stats.setDependentClients(stats.getDependentClients() + awaited.size());
@@ -113,7 +113,7 @@ public final class Shedder implements AutoCloseable {
   }
 
   private void tick() {
-    long nowMs = broker.scheduler().nowMs();
+    long nowMs = mirror.scheduler().nowMs();
     leaders.followCatalog();
     monitors.forgetExpired();
     clients.followCutOff();
@@ -127,12 +127,12 @@ public final class Shedder implements AutoCloseable {
     continueRound(nowMs);
     dismissSome(nowMs);
     lastTickMs = nowMs;
-    timer = broker.scheduler().after(reason == Reason.NONE ? TICK_MS : LEAVING_TICK_MS, this::tick);
+    timer = mirror.scheduler().after(reason == Reason.NONE ? TICK_MS : LEAVING_TICK_MS, this::tick);
   }
 
   private void followReason(long nowMs) {
     Reason now =
-        broker.isVacating() ? Reason.VACATING : broker.isDraining() ? Reason.DRAINING : Reason.NONE;
+        mirror.isVacating() ? Reason.VACATING : mirror.isDraining() ? Reason.DRAINING : Reason.NONE;
     if (now != reason) {
       if (reason != Reason.NONE) {
         // What clients were told for one reason to leave does not do for another.
@@ -144,7 +144,7 @@ public final class Shedder implements AutoCloseable {
       pacedConnections = Math.max(clients.all().size(), minPacedConnections);
       lastLedAtMs = nowMs;
       // Until a round has counted them, any connection may be dependent.
-      broker.setDependentClients(reason == Reason.NONE ? 0 : clients.all().size());
+      mirror.setDependentClients(reason == Reason.NONE ? 0 : clients.all().size());
     }
     leading = reason != Reason.NONE && leaders.leadsAnything();
     if (leading) {
@@ -178,7 +178,7 @@ public final class Shedder implements AutoCloseable {
       boolean refreshing =
           (nowMs - lastDismissalMs < REFRESH_MS || monitors.isAwaitingAny())
               && nowMs - lastLedAtMs < SheddingPolicy.PATIENCE_MS;
-      broker.setDependentClients(Math.max(awaitedInRound, refreshing ? 1 : 0));
+      mirror.setDependentClients(Math.max(awaitedInRound, refreshing ? 1 : 0));
       report(nowMs);
     }
   }

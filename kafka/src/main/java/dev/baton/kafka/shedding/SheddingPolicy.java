@@ -1,26 +1,26 @@
 package dev.baton.kafka.shedding;
 
-import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
-import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
-import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.OVERLOOKS_CLOSE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.SURVIVES_CLOSE;
 
+import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientLibrary.Redirection;
+import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.ClientLibrary;
-import dev.baton.kafka.wire.ClientLibrary.Redirection;
-import dev.baton.kafka.wire.ClientProfile;
 
 /**
  * When to close a connection whose client belongs elsewhere, and how long to wait for one that will
  * not go. These are pure functions of its {@link ClientProfile} and of time.
  */
-final class SheddingPolicy {
-  enum Action {
+public final class SheddingPolicy {
+  public enum Action {
     KEEP,
     PROMPT_IF_QUIET,
     CLOSE_IF_QUIET,
     CLOSE_AFTER_ANSWERS;
 
-    void applyTo(Client client) {
+    public void applyTo(Client client) {
       switch (this) {
         case KEEP -> {}
         case PROMPT_IF_QUIET -> client.promptIfQuiet();
@@ -35,14 +35,14 @@ final class SheddingPolicy {
    *
    * @param jitterMs its own part of a second, which keeps clients from all acting at once
    */
-  record Snapshot(
+  public record Snapshot(
       ClientProfile profile,
       long nowMs,
       long ageMs,
       long quietMs,
       long jitterMs,
       boolean prompted) {
-    static Snapshot of(Client client, long nowMs) {
+    public static Snapshot of(Client client, long nowMs) {
       return new Snapshot(
           client.profile(),
           nowMs,
@@ -75,7 +75,7 @@ final class SheddingPolicy {
   private static final long DORMANT_MS = 10_000;
 
   /** The silence after which a busy kafka-python has read its last answer, unless it is paused. */
-  static final long LONG_QUIET_MS = 1_000;
+  public static final long LONG_QUIET_MS = 1_000;
 
   /**
    * A kafka-python that reads a prompt together with its throttle can sleep until its batches
@@ -126,14 +126,14 @@ final class SheddingPolicy {
    * Whether the connection may be closed at all. A send can cross any close, so a producer must be
    * known to repeat it, or to watch its socket while it pauses.
    */
-  static boolean mayClose(ClientProfile profile) {
+  public static boolean mayClose(ClientProfile profile) {
     return profile.produceVersion() < 0
         ? !profile.has(OVERLOOKS_CLOSE)
         : profile.has(SURVIVES_CLOSE) || profile.library() == ClientLibrary.KAFKA_PYTHON;
   }
 
   /** The throttle time for an answer to a misdirected producer. */
-  static int throttleMs(Snapshot client) {
+  public static int throttleMs(Snapshot client) {
     ClientProfile profile = client.profile();
     long overdueMs = producerOverdueMs(client);
     // One that heeds no prompt is another library, and must not be slowed for ever.
@@ -185,7 +185,7 @@ final class SheddingPolicy {
   }
 
   /** How long after a throttled answer a producer that has sent nothing more is to be closed. */
-  static long silenceMs(ClientProfile profile) {
+  public static long silenceMs(ClientProfile profile) {
     if (!needsPause(profile)) {
       return QUIET_MS;
     }
@@ -201,7 +201,7 @@ final class SheddingPolicy {
   }
 
   /** For a misdirected producer. */
-  static Action forProducer(Snapshot client) {
+  public static Action forProducer(Snapshot client) {
     Redirection redirection = client.profile().library().redirection();
     long overdueMs = producerOverdueMs(client);
     if (overdueMs < 0 || !mayClose(client.profile())) {
@@ -258,7 +258,8 @@ final class SheddingPolicy {
     long idleMs = (profile.usesGroups() ? GROUP_STAY_MS : STAY_MS) + client.jitterMs();
     long classicMs =
         Math.max(
-            CLASSIC_MEMBER_STAY_MS, GroupTraffic.sparedMs(profile, client.nowMs()) + GROUP_STAY_MS);
+            CLASSIC_MEMBER_STAY_MS,
+            FragileCommits.sparedMs(profile, client.nowMs()) + GROUP_STAY_MS);
     long stayMs = profile.isClassicMember() ? classicMs + client.jitterMs() : idleMs;
     long overdueMs = Math.min(vacantMs, client.ageMs()) - stayMs;
     // Whatever else a named library does, it has nothing to lose but a read.

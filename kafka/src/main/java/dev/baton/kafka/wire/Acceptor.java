@@ -1,6 +1,8 @@
 package dev.baton.kafka.wire;
 
 import dev.baton.groups.request.Moment;
+import dev.baton.kafka.memory.Limits;
+import dev.baton.kafka.memory.NodeRoom;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.socket.TlsPort;
@@ -25,7 +27,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 @ChannelHandler.Sharable
 public final class Acceptor extends ChannelInboundHandlerAdapter {
   /** What serves the connections of one client loop. */
-  public record Handlers(Mirror broker, Map<ApiKeys, Api> apis, Clients clients) {}
+  public record Handlers(Mirror mirror, Map<ApiKeys, Api> apis, Clients clients) {}
 
   private final Optional<TlsPort> tls;
   private final AcceptTime acceptTime;

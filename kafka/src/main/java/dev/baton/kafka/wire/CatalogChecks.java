@@ -12,12 +12,12 @@ import java.util.function.Consumer;
  * shares a read that began before it arrived, since that one may miss a topic just created.
  */
 final class CatalogChecks {
-  private final Mirror broker;
+  private final Mirror mirror;
   private List<Consumer<Boolean>> waiting = new ArrayList<>();
   private boolean reading;
 
-  CatalogChecks(Mirror broker) {
-    this.broker = broker;
+  CatalogChecks(Mirror mirror) {
+    this.mirror = mirror;
   }
 
   void confirm(Consumer<Boolean> done) {
@@ -32,14 +32,14 @@ final class CatalogChecks {
     reading = true;
     List<Consumer<Boolean>> served = waiting;
     waiting = new ArrayList<>();
-    broker.<Reply>ask(
+    mirror.<Reply>ask(
         (core, answer) -> core.topics().confirm(answer),
         reply -> later(served, Replies.isOk(reply)));
   }
 
   /** The requests go on to call the broker, which is in the middle of answering. */
   private void later(List<Consumer<Boolean>> served, boolean confirmed) {
-    broker
+    mirror
         .scheduler()
         .soon(
             () -> {

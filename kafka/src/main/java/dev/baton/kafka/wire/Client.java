@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.model.BrokenInvariant;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
+import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.memory.AnswerTurns;
 import dev.baton.kafka.mirror.TaskQueue;
-import dev.baton.kafka.socket.Probe;
+import dev.baton.kafka.socket.ClientLivenessCheck;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -301,7 +303,7 @@ public final class Client {
     exchange.probe(this::startHeld);
   }
 
-  Probe newProbe(Exchange exchange, Runnable done) {
+  ClientLivenessCheck newProbe(Exchange exchange, Runnable done) {
     return connection.newProbe(exchange, done);
   }
 

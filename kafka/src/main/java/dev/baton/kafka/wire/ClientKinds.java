@@ -1,6 +1,7 @@
 package dev.baton.kafka.wire;
 
 import dev.baton.core.proto.ClientKind;
+import dev.baton.kafka.clients.ClientProfile;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ public final class ClientKinds {
   }
 
   /** A client's text, made fit to keep and to print. */
-  static String printable(String text) {
+  public static String printable(String text) {
     return UNPRINTABLE
         .matcher(text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)))
         .replaceAll("?");

@@ -1,5 +1,7 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.kafka.memory.NodeRoom;
+import dev.baton.kafka.memory.SharedBytes;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.socket.SocketLoop;
@@ -32,19 +34,19 @@ record ClientLoop(
       int maxQueuedWork,
       int maxWritingWork,
       NodeRoom room) {
-    Mirror broker = handlers.broker();
+    Mirror mirror = handlers.mirror();
     var toHandlers =
         new TaskQueue(
-            broker.scheduler()::soon,
+            mirror.scheduler()::soon,
             tasks -> {
               // A request may follow an answer that another loop has given.
-              broker.catchUp();
+              mirror.catchUp();
               tasks.forEach(Runnable::run);
             });
     var admission =
         new Admission(
             loop,
-            task -> toHandlers.execute(() -> broker.afterRoundTrip(task)),
+            task -> toHandlers.execute(() -> mirror.afterRoundTrip(task)),
             maxQueuedWork,
             maxWritingWork);
     return new ClientLoop(

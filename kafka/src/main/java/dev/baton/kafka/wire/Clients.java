@@ -2,6 +2,9 @@ package dev.baton.kafka.wire;
 
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.request.Moment;
+import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.memory.AnswerTurns;
 import dev.baton.kafka.mirror.Mirror;
 import java.util.Collection;
 import java.util.Collections;
@@ -22,7 +25,7 @@ public final class Clients {
 
   private static final long DEPARTURE_CHECK_MS = 10;
 
-  private final Mirror broker;
+  private final Mirror mirror;
   private final Scheduler scheduler;
   private final CatalogChecks catalogChecks;
   final AnswerTurns answerTurns;
@@ -33,11 +36,11 @@ public final class Clients {
   private long isolatedMs;
   private long lookedAtMs;
 
-  public Clients(Mirror broker, ConnectionPhase firstPhase) {
+  public Clients(Mirror mirror, ConnectionPhase firstPhase) {
     this.firstPhase = firstPhase;
-    this.broker = broker;
-    this.scheduler = broker.scheduler();
-    this.catalogChecks = new CatalogChecks(broker);
+    this.mirror = mirror;
+    this.scheduler = mirror.scheduler();
+    this.catalogChecks = new CatalogChecks(mirror);
     this.answerTurns = new AnswerTurns(scheduler);
   }
 
@@ -47,14 +50,14 @@ public final class Clients {
    */
   public void followCutOff() {
     long nowMs = scheduler.nowMs();
-    isolatedMs = broker.isIsolated() ? isolatedMs + Math.min(nowMs - lookedAtMs, LOOK_MS) : 0;
+    isolatedMs = mirror.isIsolated() ? isolatedMs + Math.min(nowMs - lookedAtMs, LOOK_MS) : 0;
     lookedAtMs = nowMs;
-    if (broker.isCutOff()) {
-      boolean lasting = isolatedMs > (broker.wasStarved() ? STARVED_RELINK_MS : RELINK_MS);
+    if (mirror.isCutOff()) {
+      boolean lasting = isolatedMs > (mirror.wasStarved() ? STARVED_RELINK_MS : RELINK_MS);
       for (Client client : connected) {
         // A producer's first batches on this connection may have lain through the stall.
         boolean mayProduce =
-            !broker.wasStarved() && client.profile().produceVersion() < 0 && client.hasBacklog();
+            !mirror.wasStarved() && client.profile().produceVersion() < 0 && client.hasBacklog();
         if (lasting || (losesOnlyTime(client) && !mayProduce)) {
           client.hangUp();
         }
@@ -63,7 +66,7 @@ public final class Clients {
   }
 
   boolean isTooStarvedFor(Client client) {
-    return broker.isStarved() && losesOnlyTime(client);
+    return mirror.isStarved() && losesOnlyTime(client);
   }
 
   /**
@@ -110,7 +113,7 @@ public final class Clients {
     client.opened(accepted, scheduler.wallClockMs());
     connected.add(client);
     connectListener.accept(client);
-    if (broker.isCutOff()) {
+    if (mirror.isCutOff()) {
       client.hangUp();
     }
     barIfUnprotected(client);
@@ -126,7 +129,7 @@ public final class Clients {
 
   /** Any thread may ask. */
   public boolean isUnprotected() {
-    return firstPhase == ConnectionPhase.OPEN && !broker.catalog().access().users().isEmpty();
+    return firstPhase == ConnectionPhase.OPEN && !mirror.catalog().access().users().isEmpty();
   }
 
   ConnectionPhase firstPhase() {
@@ -143,7 +146,7 @@ public final class Clients {
   }
 
   int topics() {
-    return broker.catalog().topics().size();
+    return mirror.catalog().topics().size();
   }
 
   public long nowMs() {

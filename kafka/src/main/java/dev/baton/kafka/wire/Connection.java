@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.groups.request.Moment;
+import dev.baton.kafka.memory.Limits;
+import dev.baton.kafka.memory.NodeRoom;
 import dev.baton.kafka.mirror.TaskQueue;
+import dev.baton.kafka.socket.ClientLivenessCheck;
 import dev.baton.kafka.socket.ClientSocket;
-import dev.baton.kafka.socket.Probe;
 import dev.baton.kafka.socket.TlsPort;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -209,8 +211,8 @@ final class Connection implements ClientSocket.Owner {
     return ClientSocket.isEstablished(socket) && !arrivals.hasStalledSince(exchange.arrivedAfterMs);
   }
 
-  Probe newProbe(Exchange exchange, Runnable done) {
-    return new Probe(
+  ClientLivenessCheck newProbe(Exchange exchange, Runnable done) {
+    return new ClientLivenessCheck(
         socket, loop.events(), () -> beginAnswer(exchange), () -> toHandlers.execute(done));
   }
 

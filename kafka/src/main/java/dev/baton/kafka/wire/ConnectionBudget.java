@@ -1,5 +1,8 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.kafka.memory.Limits;
+import dev.baton.kafka.memory.NodeRoom;
+import dev.baton.kafka.memory.SharedBytes;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**

@@ -1,5 +1,6 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.kafka.memory.Limits;
 import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
 

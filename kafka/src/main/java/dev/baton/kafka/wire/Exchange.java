@@ -3,8 +3,9 @@ package dev.baton.kafka.wire;
 import dev.baton.core.api.Sender;
 import dev.baton.core.model.BrokenInvariant;
 import dev.baton.core.model.Invariants;
+import dev.baton.kafka.memory.NodeRoom;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.socket.Probe;
+import dev.baton.kafka.socket.ClientLivenessCheck;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -50,7 +51,7 @@ public final class Exchange implements Sender {
 
   private @Nullable Supplier<Response> layout;
 
-  private volatile @Nullable Probe probe;
+  private volatile @Nullable ClientLivenessCheck probe;
 
   /** The first byte of its answer has gone ahead. */
   boolean isAnswerBegun;
@@ -191,7 +192,7 @@ public final class Exchange implements Sender {
    */
   @Override
   public boolean isWaiting() {
-    Probe last = probe;
+    ClientLivenessCheck last = probe;
     return client.awaits(this) && (last == null || !last.hasFailed());
   }
 
@@ -203,14 +204,14 @@ public final class Exchange implements Sender {
   }
 
   void probe(Runnable done) {
-    Probe started = client.newProbe(this, done);
+    ClientLivenessCheck started = client.newProbe(this, done);
     probe = started;
     started.start();
   }
 
   @Override
   public boolean isBeingProbed() {
-    Probe last = probe;
+    ClientLivenessCheck last = probe;
     return last != null && last.isRunning();
   }
 
@@ -223,8 +224,8 @@ public final class Exchange implements Sender {
    * As {@link Mirror#ask}, for a question that handles the client's own data. If it cannot cope
    * with that, the client loses its connection and the node goes on.
    */
-  public <T> void ask(Mirror broker, Mirror.Question<T> question, Consumer<T> then) {
-    broker.<Runnable>ask(
+  public <T> void ask(Mirror mirror, Mirror.Question<T> question, Consumer<T> then) {
+    mirror.<Runnable>ask(
         (core, back) -> {
           try {
             question.ask(core, answer -> back.accept(() -> then.accept(answer)));

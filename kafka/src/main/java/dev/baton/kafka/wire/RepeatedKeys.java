@@ -1,5 +1,6 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.kafka.memory.Limits;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.HashSet;

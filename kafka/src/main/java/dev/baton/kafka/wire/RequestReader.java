@@ -2,6 +2,7 @@ package dev.baton.kafka.wire;
 
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
+import dev.baton.kafka.memory.Limits;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidRequestException;

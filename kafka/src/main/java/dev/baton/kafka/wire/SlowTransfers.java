@@ -3,6 +3,8 @@ package dev.baton.kafka.wire;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.baton.kafka.memory.Limits;
+import dev.baton.kafka.memory.NodeRoom;
 import dev.baton.kafka.socket.ClientSocket;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;

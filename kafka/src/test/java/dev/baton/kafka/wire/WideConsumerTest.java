@@ -3,6 +3,7 @@ package dev.baton.kafka.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.kafka.memory.Limits;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;

@@ -1,6 +1,6 @@
 package dev.baton.server.admin;
 
-import dev.baton.kafka.socket.Probe;
+import dev.baton.kafka.socket.ClientLivenessCheck;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,10 +9,13 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.unix.Socket;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the "H" of "HTTP" ahead, for a {@link Probe}, and leaves it out of the answer. */
+/**
+ * Sends the "H" of "HTTP" ahead, for a {@link ClientLivenessCheck}, and leaves it out of the
+ * answer.
+ */
 final class FirstByte extends ChannelOutboundHandlerAdapter {
   private final Socket socket;
-  private volatile @Nullable Probe probe;
+  private volatile @Nullable ClientLivenessCheck probe;
   private @Nullable ChannelFuture sent;
   private boolean ahead;
 
@@ -22,14 +25,14 @@ final class FirstByte extends ChannelOutboundHandlerAdapter {
 
   void probe(ChannelHandlerContext other, Runnable done) {
     ChannelHandlerContext own = other.pipeline().context(this);
-    var started = new Probe(socket, other.executor(), () -> send(own), done);
+    var started = new ClientLivenessCheck(socket, other.executor(), () -> send(own), done);
     probe = started;
     started.start();
   }
 
   /** Any thread may ask. */
   boolean wentUnanswered() {
-    Probe last = probe;
+    ClientLivenessCheck last = probe;
     return last != null && last.hasFailed();
   }
 

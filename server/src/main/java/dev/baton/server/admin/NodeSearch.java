@@ -36,14 +36,14 @@ public final class NodeSearch {
 
   private static final int MAX_FAILURES_NAMED = 3;
 
-  private record Probe(
+  private record ClientLivenessCheck(
       Address node, boolean serving, boolean takesCensus, @Nullable String failure) {}
 
   private final Queue<Address> unprobed;
   private final @Nullable SSLSocketFactory tls;
   private final long deadlineNanos;
   private final long patienceMs;
-  private final BlockingQueue<Probe> finished = new LinkedBlockingQueue<>();
+  private final BlockingQueue<ClientLivenessCheck> finished = new LinkedBlockingQueue<>();
   private final Queue<Address> secondBest = new ArrayDeque<>();
   private final Queue<Address> notServing = new ArrayDeque<>();
   private final Map<Address, String> failures = new LinkedHashMap<>();
@@ -88,7 +88,7 @@ public final class NodeSearch {
       }
       long waitMs = !unprobed.isEmpty() ? HEAD_START_MS : anyAnswered ? patienceMs : remainingMs();
       // Half of the time is kept for asking a node that has answered.
-      Probe probe =
+      ClientLivenessCheck probe =
           finished.poll(Math.min(waitMs, remainingMs() / (anyAnswered ? 2 : 1)), MILLISECONDS);
       if (probe == null) {
         if (unprobed.isEmpty()) {
@@ -133,16 +133,16 @@ public final class NodeSearch {
     Thread.ofPlatform().daemon().name("admin-probe").start(() -> finished.add(probe(node)));
   }
 
-  private Probe probe(Address node) {
+  private ClientLivenessCheck probe(Address node) {
     try {
       HttpCall.Response answer =
           HttpCall.send(node, tls, AdminRoute.READY, null, new byte[0], remainingMs());
       int code = answer.code();
       boolean isNode = code == HTTP_OK || code == HTTP_UNAVAILABLE;
-      return new Probe(
+      return new ClientLivenessCheck(
           node, code == HTTP_OK, answer.takesCensus(), isNode ? null : "not a Baton admin port");
     } catch (IOException e) {
-      return new Probe(node, false, false, describe(e));
+      return new ClientLivenessCheck(node, false, false, describe(e));
     }
   }
 

@@ -6,7 +6,7 @@ import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.baton.control.salvage.Leaps;
+import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Operator.MoveRequest;
@@ -497,7 +497,7 @@ class RecoveryStoriesTest extends Stories {
     scenario.runFor(5_000);
 
     assertThat(written.getFirst().getBaseOffset())
-        .isBetween(gapEnd - 5 * Leaps.OFFSETS_PER_SECOND, gapEnd);
+        .isBetween(gapEnd - 5 * RecoveryJumps.OFFSETS_PER_SECOND, gapEnd);
     assertThat(clients.readFrom(partition, 0)).isEqualTo(written);
     demandThatAllIsWhole();
   }
@@ -717,7 +717,7 @@ class RecoveryStoriesTest extends Stories {
     scenario.runFor(10_000);
     realm.heal();
 
-    assertThat(recover()).isGreaterThan(gapEnd(first) + 10 * Leaps.OFFSETS_PER_SECOND);
+    assertThat(recover()).isGreaterThan(gapEnd(first) + 10 * RecoveryJumps.OFFSETS_PER_SECOND);
     demandThatAllIsWhole();
   }
 
@@ -1037,7 +1037,7 @@ class RecoveryStoriesTest extends Stories {
 
     goBackTo(backup);
 
-    assertThat(produce(0).getOffset()).isGreaterThan(offset + Leaps.OFFSETS_PER_SECOND);
+    assertThat(produce(0).getOffset()).isGreaterThan(offset + RecoveryJumps.OFFSETS_PER_SECOND);
     assertThat(scenario.createTopic("other", 1).topic()).isNotEqualTo(topic);
     assertThat(newProducerIds()).doesNotContainAnyElementsOf(producerIds);
   }
@@ -1094,14 +1094,15 @@ class RecoveryStoriesTest extends Stories {
     lose(scenario.followers(partition));
     long end = recover() + 1;
     Route.Builder lost = route().toBuilder().setVersion(route().getVersion() + (1L << 40));
-    long leg = route().getLeg().getNumber() + Leaps.LEG;
+    long leg = route().getLeg().getNumber() + RecoveryJumps.LEG;
     lost.getLegBuilder().setNumber(leg);
-    long resumedAt = (Math.round((double) end / LEAST_GAP_END) + leg / Leaps.LEG) * LEAST_GAP_END;
+    long resumedAt =
+        (Math.round((double) end / LEAST_GAP_END) + leg / RecoveryJumps.LEG) * LEAST_GAP_END;
 
     var catalog = CatalogContent.empty();
-    long timeS = Leaps.timeS(lost.build(), catalog, realm.wallClockMs() + HOUR_MS);
+    long timeS = RecoveryJumps.timeS(lost.build(), catalog, realm.wallClockMs() + HOUR_MS);
 
-    assertThat(Leaps.resumeOffset(0, leg + Leaps.LEG, timeS))
+    assertThat(RecoveryJumps.resumeOffset(0, leg + RecoveryJumps.LEG, timeS))
         .isGreaterThan(resumedAt + LEAST_GAP_END / 4);
   }
 

@@ -1,7 +1,7 @@
 package dev.baton.sim.check;
 
 import com.google.protobuf.ByteString;
-import dev.baton.control.salvage.Leaps;
+import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.sim.world.Garbling;
@@ -83,7 +83,7 @@ final class OneDenseOrder {
   private boolean isLeap(PartitionId partition, long from, long to) {
     return mayLeap.contains(partition)
         && to >= 1_000_000_000_000L
-        && to % Leaps.OFFSETS_PER_SECOND == 0
+        && to % RecoveryJumps.OFFSETS_PER_SECOND == 0
         && log(partition).subMap(from, to).isEmpty();
   }
 

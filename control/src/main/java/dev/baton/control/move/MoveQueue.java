@@ -1,0 +1,38 @@
+package dev.baton.control.move;
+
+import dev.baton.control.placement.Survey;
+import dev.baton.core.model.PartitionId;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * The partitions that a move has yet to plan, in their order. The group shards are spread evenly
+ * among the rest, since each brings a wave of clients, and the end of a move is busy enough.
+ */
+final class MoveQueue {
+  private final Queue<Survey.Item> shards = new ArrayDeque<>();
+  private final Queue<Survey.Item> others = new ArrayDeque<>();
+  private long othersInMove;
+
+  /** Takes each partition of the move, and whether it still waits. */
+  void add(Survey.Item item, boolean waits) {
+    boolean shard = item.id().topic() == PartitionId.GROUPS_TOPIC;
+    othersInMove += shard ? 0 : 1;
+    if (waits) {
+      (shard ? shards : others).add(item);
+    }
+  }
+
+  boolean isEmpty() {
+    return shards.isEmpty() && others.isEmpty();
+  }
+
+  Survey.Item remove() {
+    boolean shardIsDue =
+        shards.size() * othersInMove >= others.size() * (PartitionId.GROUP_SHARDS + 1L);
+    // The catalog is the last of the others, and goes after everything.
+    return !shards.isEmpty() && (shardIsDue || others.size() <= 1)
+        ? shards.remove()
+        : others.remove();
+  }
+}

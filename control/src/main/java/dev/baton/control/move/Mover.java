@@ -1,0 +1,273 @@
+package dev.baton.control.move;
+
+import dev.baton.control.placement.HealthGate;
+import dev.baton.control.placement.PlacementClient;
+import dev.baton.control.placement.Placer;
+import dev.baton.control.placement.Repairer;
+import dev.baton.control.placement.Survey;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeCount;
+import dev.baton.core.proto.Plan;
+import dev.baton.core.proto.Route;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings partitions to this cluster, at the pace that the move allows. A survey finds those that
+ * are left. Between surveys it plans them in small steps, and looks only at those under way.
+ */
+public final class Mover {
+  /** Bounds the partitions that shadow at once, and so those that a cut can catch at their seal. */
+  private static final int SHADOWING_PER_NODE = 4;
+
+  private static final int MIN_SHADOWING = 128;
+
+  /** State grows while a move waits or runs, so the target's heaps are checked again and again. */
+  private static final long RECOUNT_MS = 5_000;
+
+  private final Host host;
+  private final PlacementClient placementClient;
+  private final BiConsumer<Move, Consumer<Map<Integer, NodeCount>>> counter;
+  private final MovePace pace = new MovePace();
+
+  /**
+   * The busiest source's waits hold back only the partitions that it leads. The others cost it
+   * little, and one congested node would otherwise slow them all.
+   */
+  private final MovePace busiestPace = new MovePace();
+
+  private Scheduler.@Nullable Timer nextStep;
+
+  private long completeMoveId;
+  private String gateCause = "";
+
+  private Map<Integer, NodeCount> counts = Map.of();
+  private long countedMoveId;
+  private long countedAtMs;
+  private boolean isCounting;
+
+  public Mover(
+      Host host,
+      PlacementClient placementClient,
+      BiConsumer<Move, Consumer<Map<Integer, NodeCount>>> counter) {
+    this.counter = counter;
+    this.host = host;
+    this.placementClient = placementClient;
+  }
+
+  /** What a survey finds left of a move. */
+  public final class Backlog {
+    private final MoveScope scope;
+    private final MoveQueue waiting = new MoveQueue();
+    private final Queue<Survey.Item> heldBack = new ArrayDeque<>();
+    private final List<Survey.Item> shadowing = new ArrayList<>();
+    private final List<Survey.Item> withoutQuorum = new ArrayList<>();
+    private boolean allReleased = true;
+
+    public Backlog(MoveScope scope) {
+      this.scope = scope;
+    }
+
+    private boolean hasUnplanned() {
+      return !waiting.isEmpty() || !heldBack.isEmpty();
+    }
+
+    public void add(Survey.Item item) {
+      if (!isOursToRun(scope.move())) {
+        return;
+      }
+      if (HealthGate.lacksQuorumOn(host.cluster(), item.route(), host.directory())) {
+        withoutQuorum.add(item);
+      }
+      if (!scope.selects(item)) {
+        return;
+      }
+      allReleased &= scope.phase(item.route()) == MoveScope.Phase.RELEASED;
+      boolean underWay = scope.isOnSource(item) && isUnderWay(item, scope.move());
+      waiting.add(item, scope.isOnSource(item) && !underWay);
+      if (underWay && isLed(item)) {
+        shadowing.add(item);
+      }
+    }
+  }
+
+  /** Returns whether partitions are left that could not be planned yet. */
+  public boolean advance(Backlog left, Placer placer) {
+    halt();
+    Move move = left.scope.move();
+    if (!isOursToRun(move)) {
+      return false;
+    }
+    if (left.waiting.isEmpty() && left.shadowing.isEmpty()) {
+      if (left.allReleased && completeMoveId != move.getFirstId()) {
+        completeMoveId = move.getFirstId();
+        host.observer().log("the move from " + move.getFrom() + " has released all its partitions");
+      }
+      return false;
+    }
+    if (!left.waiting.isEmpty() && hasCounts(move) && !isGated(move, left.withoutQuorum)) {
+      step(left, placer);
+    }
+    return true;
+  }
+
+  /** Whether it has work that needs no survey. */
+  public boolean isStepping() {
+    return nextStep != null;
+  }
+
+  /** Plans nothing more until the next survey. */
+  public void halt() {
+    if (nextStep != null) {
+      nextStep.cancel();
+      nextStep = null;
+    }
+  }
+
+  private boolean isOursToRun(Move move) {
+    return move.getState() == Move.State.RUNNING && move.getTo().equals(host.cluster());
+  }
+
+  private void step(Backlog left, Placer placer) {
+    MoveScope scope = left.scope;
+    left.shadowing.removeIf(item -> !scope.isOnSource(afresh(item)));
+    int nodes = host.directory().nodesOf(host.cluster()).size();
+    int busiest = MovePace.busiestSource(host.directory(), scope.move());
+    refill(pace, scope.move(), nodes, busiest);
+    refill(busiestPace, scope.move(), nodes, /* leftOut= */ 0);
+    int maxShadowing = Math.max(MIN_SHADOWING, SHADOWING_PER_NODE * nodes);
+    while (pace.allows() && left.shadowing.size() < maxShadowing) {
+      boolean resumes = !left.heldBack.isEmpty() && busiestPace.allows();
+      if (!resumes && left.waiting.isEmpty()) {
+        break;
+      }
+      Survey.Item item = afresh(resumes ? left.heldBack.remove() : left.waiting.remove());
+      if (!scope.isOnSource(item) || !isLed(item)) {
+        continue;
+      }
+      boolean ofBusiest = item.route().getLeader() == busiest;
+      // The steps of the survey before went on while this one was taken.
+      if (isUnderWay(item, scope.move())) {
+        left.shadowing.add(item);
+      } else if ((ofBusiest && !busiestPace.allows()) || isCatalogTooEarly(item, left)) {
+        left.heldBack.add(item);
+      } else if (plan(item, scope.move(), placer)) {
+        pace.spend(item.id(), host.routes().all().size());
+        if (ofBusiest) {
+          busiestPace.spend(item.id(), host.routes().all().size());
+        }
+        left.shadowing.add(item);
+      }
+    }
+    nextStep =
+        left.hasUnplanned()
+            ? host.scheduler().after(MovePace.STEP_MS, () -> step(left, placer))
+            : null;
+  }
+
+  private static boolean isCatalogTooEarly(Survey.Item item, Backlog left) {
+    return item.id().equals(PartitionId.CATALOG) && !left.heldBack.isEmpty();
+  }
+
+  private void refill(MovePace which, Move move, int nodes, int leftOut) {
+    int waitMs = MovePace.waitToYieldTo(host.directory(), move, leftOut);
+    which.refill(move, nodes, host.scheduler().nowMs(), waitMs);
+  }
+
+  private Survey.Item afresh(Survey.Item item) {
+    return new Survey.Item(
+        item.id(),
+        item.topic(),
+        Objects.requireNonNullElse(host.routes().get(item.id()), item.route()));
+  }
+
+  /** Asks again well before the last counts are too old, so that a running move does not wait. */
+  private boolean hasCounts(Move move) {
+    long ageMs =
+        countedMoveId == move.getId() ? host.scheduler().nowMs() - countedAtMs : Long.MAX_VALUE;
+    if (ageMs >= RECOUNT_MS && !isCounting) {
+      isCounting = true;
+      counter.accept(
+          move,
+          fresh -> {
+            isCounting = false;
+            counts = withLastOfTheSilent(move, fresh);
+            countedMoveId = move.getId();
+            countedAtMs = host.scheduler().nowMs();
+          });
+    }
+    return ageMs < 6 * RECOUNT_MS;
+  }
+
+  /** One late answer must not open the gate. A node that is down leads and takes nothing. */
+  private Map<Integer, NodeCount> withLastOfTheSilent(Move move, Map<Integer, NodeCount> fresh) {
+    var all = new TreeMap<>(countedMoveId >= move.getFirstId() ? counts : Map.of());
+    all.keySet().removeIf(node -> !host.directory().isUp(node));
+    all.putAll(fresh);
+    return all;
+  }
+
+  private boolean isGated(Move move, List<Survey.Item> items) {
+    String cause =
+        HealthGate.check(host, move, items)
+            .or(() -> new TargetHeap(host.directory(), move, counts).shortage())
+            .map(HealthGate.Closure::cause)
+            .orElse("");
+    if (!cause.equals(gateCause)) {
+      gateCause = cause;
+      if (cause.isEmpty()) {
+        host.observer().log("the move goes on");
+      } else {
+        host.observer().warn("the move waits: " + cause);
+      }
+    }
+    return !cause.isEmpty();
+  }
+
+  private boolean isUnderWay(Survey.Item item, Move move) {
+    Route route = item.route();
+    return placementClient.awaits(item)
+        || (route.getMoveId() >= move.getId()
+            && Routes.isPlannedOn(route, host.cluster())
+            && !host.directory().slowNodes().wouldLead(route.getPlanned())
+            && route.getPlanned().getNodesList().stream()
+                .noneMatch(node -> Repairer.isLostToPlans(host, node)));
+  }
+
+  private boolean isLed(Survey.Item item) {
+    return host.directory().isLed(item.route());
+  }
+
+  private boolean plan(Survey.Item item, Move move, Placer placer) {
+    boolean copyFirst = move.getCopyFirst() && item.id().isData();
+    // Any other plan is as quick as a repair on the source, and as good.
+    if (copyFirst && Routes.isPlannedOn(item.route(), move.getFrom())) {
+      return false;
+    }
+    List<Integer> nodes = placer.chooseForMove(item);
+    if (nodes.isEmpty()) {
+      return false;
+    }
+    placementClient.plan(
+        item,
+        Plan.newBuilder()
+            .setMoveId(move.getId())
+            .setCopyFirst(copyFirst)
+            .setWave(move.getWave())
+            .setHold(move.getHold()),
+        placer.seatNewcomer(item.route(), nodes));
+    return true;
+  }
+}

@@ -1,0 +1,264 @@
+package dev.baton.control.placement;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Route;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evens out a cluster's seats by count and its leaders by weight, a few handoffs at a time. So a
+ * node that was away gets its share back, first of all the partitions whose history it still holds.
+ *
+ * <p>Each step narrows the gap between two nodes, so balancing always comes to an end. Steps that
+ * also spread a topic come first, or a node would get its share as the whole of a few topics.
+ */
+public final class Balancer {
+  /** A node that has just come up may be about to fail again. */
+  private static final long SETTLED_AFTER_MS = 5_000;
+
+  /**
+   * A node that has come back has yet to compile its code and fill its caches. It may lead this
+   * many partitions at first, and twice as many with each second.
+   */
+  private static final int FIRST_LEADS = 8;
+
+  private static final long WARM_AFTER_MS = 10_000;
+
+  static final int MAX_COPIES = 16;
+
+  /** A large cluster gets more, one for each node in a round, or a zone would be slow to return. */
+  private static final int STEPS_PER_SECOND = 160;
+
+  /** Gaps within this share of the larger load are left alone. */
+  private static final int TOLERANCE_PERCENT = 10;
+
+  /** Leads move with no copy, and the hottest loop sets the worst wait. */
+  private static final int LEAD_TOLERANCE_PERCENT = 4;
+
+  /**
+   * For each pass of a round, how many more of the topic's partitions the giver must have than the
+   * taker: the step spreads the topic, leaves it as it was, or is needed all the same.
+   */
+  private static final int[] TOPIC_GAPS = {2, 1, Integer.MIN_VALUE};
+
+  private final Host host;
+  private final PlacementClient placementClient;
+  private List<Integer> lightestNodes = List.of();
+  private final LeaderOffload offload;
+  private @Nullable TopicShares shares;
+  private int pass;
+  private boolean putOff;
+  private boolean onlyOffload;
+  private int copies;
+  private long stepsLeft;
+
+  public Balancer(Host host, PlacementClient placementClient, LeaderOffload offload) {
+    this.host = host;
+    this.placementClient = placementClient;
+    this.offload = offload;
+  }
+
+  static boolean isSettled(Host host, int node) {
+    return host.directory().upForMs(node) >= SETTLED_AFTER_MS;
+  }
+
+  /** Whether the balancer will treat the node differently as time passes. */
+  public static boolean isWarmingUp(Host host, int node) {
+    return host.directory().isUp(node)
+        && !host.directory().isSlow(node)
+        && (backForMs(host, node) < WARM_AFTER_MS || Placer.isJoining(host.directory(), node));
+  }
+
+  private static long backForMs(Host host, int node) {
+    return Math.min(
+        host.directory().upForMs(node) - SETTLED_AFTER_MS,
+        Math.min(
+            host.directory().duties().backForMs(node),
+            host.directory().slowNodes().wellForMs(node)));
+  }
+
+  /** Begins a round, of which there is one in each such interval. */
+  public void begin(int copiesUnderWay, long intervalMs, Placer placer, boolean onlyOffload) {
+    this.onlyOffload = onlyOffload;
+    shares = null;
+    pass = 0;
+    putOff = false;
+    lightestNodes = placer.lightestOfEachZone(this::mayTakeSeats);
+    copies = copiesUnderWay;
+    stepsLeft =
+        Math.max(
+            STEPS_PER_SECOND * intervalMs / 1000, host.directory().nodesOf(host.cluster()).size());
+  }
+
+  /** Returns whether all partitions should be considered once more, with less regard for topics. */
+  public boolean beginNextPass() {
+    boolean worthwhile = putOff && stepsLeft > 0;
+    putOff = false;
+    pass += worthwhile ? 1 : 0;
+    return worthwhile;
+  }
+
+  /** Takes each of this cluster's partitions that may be steered now. */
+  public void consider(Survey.Item item, Placer placer) {
+    Route route = item.route();
+    if (stepsLeft == 0
+        || (onlyOffload && !offload.isOverloaded(route.getLeader()))
+        || route.hasPlanned()
+        || placementClient.awaits(item)
+        || item.id().topic() < PartitionId.GROUPS_TOPIC) {
+      return;
+    }
+    List<Integer> members = Routes.nodes(route.getLeg());
+    if (!members.stream().allMatch(this::isUp) || spansACut(members)) {
+      return;
+    }
+    if (offload.isOverloaded(route.getLeader())) {
+      stepsLeft -= relieve(item, members, placer) ? 1 : 0;
+    } else if (route.getUnreleased()) {
+      stepsLeft -= swapSeat(item, members, returnedHolders(route), 0, placer) ? 1 : 0;
+    } else if (copies < MAX_COPIES
+        && swapSeat(item, members, lightestNodes, TOLERANCE_PERCENT, placer)) {
+      copies++;
+      stepsLeft--;
+    } else if (swapLeader(item, members, placer)) {
+      stepsLeft--;
+    }
+  }
+
+  private boolean swapSeat(
+      Survey.Item item, List<Integer> members, List<Integer> takers, int tolerance, Placer placer) {
+    for (int taker : takers) {
+      for (int giver : members) {
+        if (isGap(placer.seats(giver), placer.seats(taker), tolerance)
+            && placer.spread().mayReplace(members, giver, taker)
+            && members.stream().noneMatch(node -> host.directory().isCut(node, taker))
+            && isDue(sharesOf(item).seats(giver) - sharesOf(item).seats(taker))) {
+          List<Integer> nodes = members.stream().map(node -> node == giver ? taker : node).toList();
+          int leader = item.route().getLeader();
+          replan(
+              item,
+              nodes,
+              leader == giver ? heir(item, nodes, placer).orElse(taker) : leader,
+              placer);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean swapLeader(Survey.Item item, List<Integer> members, Placer placer) {
+    int leader = item.route().getLeader();
+    int lightest = lightestLeader(members, placer).orElse(leader);
+    // A busy partition must narrow the gap, and not just turn it round.
+    int extraWeight = Routes.weight(item.route()) - 1;
+    boolean swap =
+        isGap(placer.leads(leader), placer.leads(lightest) + extraWeight, LEAD_TOLERANCE_PERCENT)
+            && isDue(item, sharesOf(item).leads(leader) - sharesOf(item).leads(lightest));
+    if (swap) {
+      replan(item, members, lightest, placer);
+    }
+    return swap;
+  }
+
+  /** Group shards stay, since their members would have to find them again. */
+  private boolean relieve(Survey.Item item, List<Integer> members, Placer placer) {
+    int leader = item.route().getLeader();
+    int weight = Routes.weight(item.route());
+    Optional<Integer> heir =
+        lightestLeader(
+            members.stream().filter(node -> offload.allows(leader, node, weight, placer)).toList(),
+            placer);
+    if (!item.id().isData()
+        || heir.isEmpty()
+        || !isDue(sharesOf(item).leads(leader) - sharesOf(item).leads(heir.get()))) {
+      return false;
+    }
+    offload.count(leader, heir.get(), weight);
+    replan(item, members, heir.get(), placer);
+    return true;
+  }
+
+  /** A shard's members must all find it again, so it goes only to spread the shards. */
+  private boolean isDue(Survey.Item item, int topicGap) {
+    return item.id().isData() ? isDue(topicGap) : topicGap >= TOPIC_GAPS[0];
+  }
+
+  private boolean isDue(int topicGap) {
+    boolean due = topicGap >= TOPIC_GAPS[pass];
+    putOff |= !due;
+    return due;
+  }
+
+  /** A topic's partitions come one after another, so it is counted at most once in a pass. */
+  private TopicShares sharesOf(Survey.Item item) {
+    if (shares == null || !shares.covers(item.id())) {
+      shares = new TopicShares(host, placementClient, item);
+    }
+    return shares;
+  }
+
+  private Optional<Integer> heir(Survey.Item item, List<Integer> members, Placer placer) {
+    return members.stream()
+        .filter(node -> isFit(node) && mayLeadMore(node, placer))
+        .min(Comparator.comparingInt(sharesOf(item)::leads).thenComparingInt(placer::leads));
+  }
+
+  private Optional<Integer> lightestLeader(List<Integer> members, Placer placer) {
+    return members.stream()
+        .filter(node -> isFit(node) && mayLeadMore(node, placer))
+        .min(Comparator.comparingInt(placer::leads));
+  }
+
+  private boolean mayLeadMore(int node, Placer placer) {
+    return !isWarmingUp(host, node)
+        || placer.leads(node) < FIRST_LEADS * StrictMath.pow(2, backForMs(host, node) / 1000.0);
+  }
+
+  private void replan(Survey.Item item, List<Integer> nodes, int leader, Placer placer) {
+    host.observer().on(Observer.Event.REBALANCED, item.id());
+    sharesOf(item).reassign(item.route(), nodes, leader);
+    placementClient.plan(
+        item, item.route().getMoveId(), placer.reassign(item.route(), nodes, leader));
+  }
+
+  private List<Integer> returnedHolders(Route route) {
+    return Routes.formerNodes(route).stream().filter(this::mayTakeSeats).toList();
+  }
+
+  /** Its leader has been chosen for its links, and another would only hand the lead back. */
+  private boolean spansACut(List<Integer> members) {
+    return members.stream()
+        .anyMatch(one -> members.stream().anyMatch(other -> host.directory().isCut(one, other)));
+  }
+
+  private boolean isUp(int node) {
+    return host.directory().participant(node, PartitionId.CATALOG) != null;
+  }
+
+  private boolean isFit(int node) {
+    return isUp(node)
+        && isSettled(host, node)
+        && !Placer.isJoining(host.directory(), node)
+        && !host.directory().isDraining(node)
+        && !host.directory().isSlow(node)
+        && !offload.spares(node);
+  }
+
+  private boolean mayTakeSeats(int node) {
+    return isFit(node) && !HealthGate.isDiskLow(host.directory(), node);
+  }
+
+  public static boolean isCopying(Route route) {
+    return route.hasPlanned() || route.getFormerCount() > 0;
+  }
+
+  private static boolean isGap(int heavy, int light, int tolerancePercent) {
+    return heavy - light > 1 + heavy * tolerancePercent / 100;
+  }
+}

@@ -1,0 +1,100 @@
+package dev.baton.control.placement;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Route;
+import java.util.List;
+
+/**
+ * Moves seats that are in the wrong place, a few at a time: those of a node that is being
+ * decommissioned, and those that share a zone or a host needlessly, as after a repair, or once a
+ * zone has been added.
+ */
+public final class Reassigner {
+  private final Host host;
+  private final PlacementClient placementClient;
+  private int copies;
+
+  public Reassigner(Host host, PlacementClient placementClient) {
+    this.host = host;
+    this.placementClient = placementClient;
+  }
+
+  /** Begins a round, in which that many partitions are being copied already. */
+  public void begin(int copiesUnderWay) {
+    copies = copiesUnderWay;
+  }
+
+  /** Takes each of this cluster's partitions that may be steered now. */
+  public void consider(Survey.Item item, Placer placer) {
+    if (copies < Balancer.MAX_COPIES
+        && (!item.route().hasPlanned() || isHeldUpByAMove(item.route()))
+        && !placementClient.awaits(item)
+        && reassign(item, placer)) {
+      copies++;
+    }
+  }
+
+  /** Such a plan stays until the other cluster has the nodes for a new one. */
+  public boolean isBlockedMove(Route route) {
+    return route.hasPlanned()
+        && !Routes.isPlannedOn(route, host.cluster())
+        && Routes.wouldSeat(route, node -> Repairer.isLostToPlans(host, node));
+  }
+
+  private boolean isHeldUpByAMove(Route route) {
+    return isBlockedMove(route)
+        && Routes.nodes(route.getLeg()).stream().anyMatch(host.directory().duties()::isLeaving);
+  }
+
+  private boolean reassign(Survey.Item item, Placer placer) {
+    Route route = item.route();
+    List<Integer> members = Routes.nodes(route.getLeg());
+    List<Integer> staying =
+        members.stream().filter(node -> !host.directory().duties().isLeaving(node)).toList();
+    boolean leaving = staying.size() < members.size();
+    boolean misplaced = leaving || (!route.getUnreleased() && placer.spread().isCrowded(members));
+    if (!misplaced
+        || !staying.stream().allMatch(node -> isUp(item, node))
+        || members.stream().anyMatch(host.directory()::isStopping)) {
+      return false;
+    }
+    // A cluster that shrinks below five nodes keeps control on three: four would outlast no zone.
+    int count = placer.replicas(item.id(), item.topic().getReplicas());
+    List<Integer> undrained = undrained(staying);
+    // Drained members are spared a copy only while they are a minority.
+    boolean keepsDrained = !leaving || staying.size() - undrained.size() < count - count / 2;
+    List<Integer> chosen =
+        placer.choose(
+            count,
+            List.of(),
+            keepsDrained ? staying : undrained,
+            node -> staying.contains(node) || mayTakeSeat(item, node, leaving));
+    if (chosen.size() < count
+        || undrained(chosen).size() <= count / 2
+        || !(leaving || placer.spread().isBetterSpread(chosen, members))) {
+      return false;
+    }
+    host.observer().on(Observer.Event.RESEATED, item.id());
+    int leader = chosen.contains(route.getLeader()) ? route.getLeader() : chosen.getFirst();
+    placementClient.plan(item, route.getMoveId(), placer.reassign(route, chosen, leader));
+    return true;
+  }
+
+  private List<Integer> undrained(List<Integer> nodes) {
+    return nodes.stream().filter(node -> !host.directory().isDraining(node)).toList();
+  }
+
+  /** A better spread is not worth filling a disk, but a leaving node's seat must go somewhere. */
+  private boolean mayTakeSeat(Survey.Item item, int node, boolean ofALeavingNode) {
+    return Placer.takesSeats(host.directory(), node, item.id())
+        && Balancer.isSettled(host, node)
+        && (ofALeavingNode
+            || !(HealthGate.isDiskLow(host.directory(), node) || host.directory().isSlow(node)));
+  }
+
+  private boolean isUp(Survey.Item item, int node) {
+    return host.directory().participant(node, item.id()) != null;
+  }
+}

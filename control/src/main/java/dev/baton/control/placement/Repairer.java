@@ -1,0 +1,121 @@
+package dev.baton.control.placement;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Duty;
+import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Route;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/**
+ * Keeps this cluster's partitions at full strength. A new leg needs only the state and the tail, so
+ * a dead member is replaced within seconds, and the history follows.
+ */
+public final class Repairer {
+  /** Long enough for most restarts, which need only a renewal. */
+  private static final long DEAD_AFTER_MS = 3_000;
+
+  /** A node that was drained first is expected back, so its partitions are not copied so soon. */
+  private static final long DRAINED_GRACE_MS = 300_000;
+
+  /**
+   * A dead node has thousands of seats, and its neighbours have just taken on its clients. Handoffs
+   * that all began at once would hold writes for seconds. So each replacement uses up some of a
+   * round's time, and more if its leader is short of CPU.
+   */
+  private static final double REPLACEMENT_MS = 2;
+
+  private static final double REPLACEMENT_MS_PER_LAG_MS = 0.2;
+
+  private final Host host;
+  private final PlacementClient placementClient;
+  private double budgetMs = REPLACEMENT_MS;
+
+  public Repairer(Host host, PlacementClient placementClient) {
+    this.host = host;
+    this.placementClient = placementClient;
+  }
+
+  static boolean isDead(Host host, int node) {
+    return host.directory().downForMs(node) >= DEAD_AFTER_MS;
+  }
+
+  /** Whether a plan that would give the node a seat must be made anew. */
+  public static boolean isLostToPlans(Host host, int node) {
+    return isDead(host, node)
+        || host.directory().isStopping(node)
+        || host.directory().duties().of(node) != Duty.IN_SERVICE;
+  }
+
+  /** Whether the node's seats should go to others. */
+  public static boolean isGivenUp(Host host, int node) {
+    boolean expected =
+        host.directory().isDraining(node) && !host.directory().duties().isLeaving(node);
+    return host.directory().downForMs(node) >= (expected ? DRAINED_GRACE_MS : DEAD_AFTER_MS);
+  }
+
+  /** Begins a round, of which there is one in each such interval. */
+  public void begin(long intervalMs) {
+    budgetMs = intervalMs;
+  }
+
+  /** Whether replacements may be left for the next round. */
+  public boolean isSpent() {
+    return budgetMs <= 0;
+  }
+
+  public void repair(Survey.Item item, Placer placer) {
+    Route route = item.route();
+    if (route.hasPlanned() && isViable(route)) {
+      return;
+    }
+    List<Integer> members = Routes.nodes(route.getLeg());
+    int count = Math.max(placer.replicas(item.id(), item.topic().getReplicas()), members.size());
+    List<Integer> kept = members.stream().filter(node -> !isGivenUp(host, node)).toList();
+    if ((kept.size() == count && !route.hasPlanned()) || (isSpent() && item.id().isData())) {
+      return;
+    }
+    List<Integer> chosen =
+        placer.choose(
+            count,
+            kept,
+            Routes.formerNodes(route),
+            node -> Placer.takesSeats(host.directory(), node, item.id()));
+    if (!members.containsAll(chosen)) {
+      // Dead members that nobody can replace keep their seats, for they may come back.
+      var nodes = new LinkedHashSet<>(chosen);
+      members.stream().takeWhile(_ -> nodes.size() < count).forEach(nodes::add);
+      budgetMs -= costMs(route);
+      host.observer().on(Observer.Event.MEMBER_REPLACED, item.id());
+      int leader = nodes.contains(route.getLeader()) ? route.getLeader() : nodes.getFirst();
+      placementClient.plan(
+          item, route.getMoveId(), placer.reassign(route, List.copyOf(nodes), leader));
+    } else if (Routes.isPlannedOn(route, host.cluster())) {
+      placementClient.plan(item, route.getMoveId(), null);
+    }
+  }
+
+  /** One with no quorum will be tried again and again, and must not use up the others' turns. */
+  private double costMs(Route route) {
+    NodeState leader = host.directory().nodeState(route.getLeader());
+    return leader == null || HealthGate.lacksQuorumOn(host.cluster(), route, host.directory())
+        ? 0
+        : REPLACEMENT_MS + REPLACEMENT_MS_PER_LAG_MS * leader.getLagMs();
+  }
+
+  /**
+   * Whether the plan can still be sealed. A dead or drained node may stay a member, but not become
+   * one.
+   */
+  private boolean isViable(Route route) {
+    // A plan that copies first may last for hours, so it yields to a repair.
+    if (route.getCopyFirst()
+        && Routes.nodes(route.getLeg()).stream().anyMatch(node -> isDead(host, node))) {
+      return false;
+    }
+    return !isDead(host, route.getPlanned().getNodes(0))
+        && !Routes.wouldSeat(route, node -> isLostToPlans(host, node));
+  }
+}

@@ -1,0 +1,127 @@
+package dev.baton.control.placement;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.Routes;
+import dev.baton.core.model.TopicSetting;
+import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/**
+ * Keeps partitions writable whose members are stopped together, or whose min.insync.replicas cannot
+ * spare one that is drained. Just enough of their seats go to nodes that stay, and the stopping
+ * nodes wait for that. The balancer gives the seats back.
+ */
+public final class TemporaryMembers {
+  /** As many in a second as a repair replaces. */
+  private static final int MS_PER_HANDOFF = 2;
+
+  private final Host host;
+  private final PlacementClient placementClient;
+  private long stepsLeft = 1;
+
+  public TemporaryMembers(Host host, PlacementClient placementClient) {
+    this.host = host;
+    this.placementClient = placementClient;
+  }
+
+  /** Whether this node, which is stopping, would help the partition by staying a little longer. */
+  static boolean isAwaited(NodeDirectory directory, Route route, Topic topic) {
+    int self = directory.self().getNode();
+    int members = route.getLeg().getMembersCount();
+    List<Integer> former = Routes.formerNodes(route);
+    if (former.contains(self)) {
+      // After most members have been replaced, none of the rest need have the history yet.
+      return former.size() > members / 2
+          && former.stream().noneMatch(node -> stays(directory, route, node))
+          && hasQuorumThatStays(directory, route);
+    }
+    int needed = needed(route, topic);
+    boolean enoughStay =
+        hasQuorumThatStays(directory, route) && staying(directory, route).size() >= needed;
+    return Routes.member(route.getLeg(), self) != null
+        && Quorum.isReached(route.getLeg(), directory::incarnation)
+        && !enoughStay
+        && directory.nodesOf(route.getLeg().getCluster()).stream()
+                .filter(node -> stays(directory, route, node.getId()))
+                .count()
+            >= (hasQuorumThatStays(directory, route) ? needed : members / 2 + 1);
+  }
+
+  /** Begins a round, of which there is one in each such interval. */
+  public void begin(long intervalMs) {
+    stepsLeft = intervalMs / MS_PER_HANDOFF;
+  }
+
+  /** Whether handoffs may be left for the next round. */
+  public boolean isSpent() {
+    return stepsLeft <= 0;
+  }
+
+  /** Returns whether the partition has been dealt with for this round. */
+  public boolean consider(Survey.Item item, Placer placer) {
+    NodeDirectory directory = host.directory();
+    Route route = item.route();
+    List<Integer> members = Routes.nodes(route.getLeg());
+    int majority = members.size() / 2 + 1;
+    int needed = needed(route, item.topic());
+    if (members.stream()
+            .noneMatch(needed > majority ? directory::isDraining : directory::isStopping)
+        || (route.hasPlanned()
+            && !route.getCopyFirst()
+            && !Routes.wouldSeat(route, directory::isDraining))) {
+      return false;
+    }
+    List<Integer> staying = staying(directory, route);
+    if (staying.size() >= needed) {
+      return false;
+    }
+    List<Integer> chosen =
+        placer.chooseInAnyZone(
+            needed, staying, Routes.formerNodes(route), node -> stays(directory, route, node));
+    if (chosen.size() < (staying.size() < majority ? majority : needed)) {
+      return false;
+    }
+    if (!isSpent()) {
+      stepsLeft--;
+      var nodes = new LinkedHashSet<>(chosen);
+      members.stream().takeWhile(_ -> nodes.size() < members.size()).forEach(nodes::add);
+      // A leader of a released build would let its controller give the seats back at once.
+      int leader =
+          Collections.min(
+              chosen,
+              Comparator.comparing(
+                      (Integer node) -> needed > majority && !directory.runsThisBuild(node))
+                  .thenComparing(node -> node != route.getLeader()));
+      host.observer().on(Observer.Event.RESEATED, item.id());
+      placementClient.plan(
+          item, route.getMoveId(), placer.reassign(route, List.copyOf(nodes), leader));
+    }
+    return true;
+  }
+
+  static boolean hasQuorumThatStays(NodeDirectory directory, Route route) {
+    return Quorum.isReached(
+        route.getLeg(), node -> stays(directory, route, node) ? directory.incarnation(node) : null);
+  }
+
+  /** How many members must be up for the partition to take every write. */
+  private static int needed(Route route, Topic topic) {
+    int members = route.getLeg().getMembersCount();
+    return Math.clamp(TopicSetting.minInSyncReplicas(topic), members / 2 + 1, members);
+  }
+
+  private static List<Integer> staying(NodeDirectory directory, Route route) {
+    return Routes.nodes(route.getLeg()).stream().filter(it -> stays(directory, route, it)).toList();
+  }
+
+  private static boolean stays(NodeDirectory directory, Route route, int node) {
+    return Placer.takesSeats(directory, node, Routes.partition(route));
+  }
+}

@@ -1,0 +1,164 @@
+package dev.baton.core.catalog;
+
+import dev.baton.core.api.Access;
+import dev.baton.core.api.Catalog;
+import dev.baton.core.api.Sender;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import dev.baton.core.state.CatalogContent;
+import dev.baton.core.state.ControlContent;
+import dev.baton.core.state.PartitionState;
+import java.util.Collection;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of the catalog, and the way to change the original. */
+public final class CatalogCopy implements Catalog {
+  private static final CatalogContent NONE = CatalogContent.empty();
+
+  /** Each time that a change is overtaken, another of the same subject has been made. */
+  private static final int MAX_TRIES = 1_000;
+
+  private static final Reply OVERTAKEN =
+      Replies.of(Status.NOT_YET, "another change of the same thing came first").toBuilder()
+          .setOvertaken(true)
+          .build();
+
+  private final Replicas replicas;
+  private final SharedState shared;
+  private final Sender sender;
+
+  public CatalogCopy(Replicas replicas, SharedState shared) {
+    this(replicas, shared, Sender.SELF);
+  }
+
+  private CatalogCopy(Replicas replicas, SharedState shared, Sender sender) {
+    this.sender = sender;
+    this.replicas = replicas;
+    this.shared = shared;
+  }
+
+  /** The same copy, whose changes are made only while the sender waits for them. */
+  public CatalogCopy onBehalfOf(Sender sender) {
+    return new CatalogCopy(replicas, shared, sender);
+  }
+
+  public CatalogContent content() {
+    PartitionState state = replicas.state(PartitionId.CATALOG);
+    return state == null ? NONE : (CatalogContent) state.content();
+  }
+
+  /** The lowest leg that this node's cluster may take part in, as far as the node knows. */
+  public long floor(PartitionId partition) {
+    ControlContent control = replicas.control();
+    return control == null ? 0 : control.floors().of(partition);
+  }
+
+  /**
+   * Answered once this copy shows the change. It takes effect at most once, and never after a
+   * change of the same subject that was asked for after its sender had given up.
+   */
+  public void change(CatalogChange.Builder change, Consumer<Reply> done) {
+    changeWhile(() -> true, change, done);
+  }
+
+  /**
+   * For a change that was worked out from this copy. Once its basis no longer stands it is not sent
+   * again, and the reply says that it was overtaken.
+   */
+  public void changeWhile(
+      BooleanSupplier basisStands, CatalogChange.Builder change, Consumer<Reply> done) {
+    boolean raises =
+        MinInSyncRaise.isAskedBy(change.getConfigureTopic().getSetMap())
+            || MinInSyncRaise.isAskedBy(change.getCreateTopic().getConfigsMap());
+    send(
+        change.setId(shared.newChangeId()),
+        basisStands,
+        MAX_TRIES,
+        raises ? Replies.then(made -> bind(change, made, done), done) : done);
+  }
+
+  private void bind(CatalogChange.Builder change, Reply made, Consumer<Reply> done) {
+    Topic topic =
+        change.hasCreateTopic()
+            ? topic(change.getCreateTopic().getName())
+            : topic(change.getConfigureTopic().getTopic());
+    if (topic == null) {
+      done.accept(made);
+    } else {
+      shared.newRaise(Replies.then(_ -> done.accept(made), done)).bind(topic, version());
+    }
+  }
+
+  /** The version is read before the sender is found waiting, so all that follows is above it. */
+  private void send(
+      CatalogChange.Builder change,
+      BooleanSupplier basisStands,
+      int triesLeft,
+      Consumer<Reply> done) {
+    if (!basisStands.getAsBoolean()) {
+      done.accept(OVERTAKEN);
+      return;
+    }
+    shared.call(
+        PartitionId.CATALOG,
+        Requests.write(Entry.newBuilder().setCatalogChange(change.setSeenVersion(version()))),
+        sender,
+        reply -> {
+          if (reply.getOvertaken() && triesLeft > 1) {
+            send(change, basisStands, triesLeft - 1, done);
+          } else {
+            done.accept(reply);
+          }
+        });
+  }
+
+  /** Answered once this copy shows all that had committed at the time of the call. */
+  public void confirm(Consumer<Reply> done) {
+    shared.call(PartitionId.CATALOG, Requests.BARRIER, done);
+  }
+
+  @Override
+  public long realmId() {
+    return content().realmId();
+  }
+
+  @Override
+  public long version() {
+    return content().version();
+  }
+
+  @Override
+  public Collection<Topic> topics() {
+    return content().topics().all().stream().filter(topic -> visible(topic) != null).toList();
+  }
+
+  @Override
+  public @Nullable Topic topic(String name) {
+    return visible(content().topics().get(name));
+  }
+
+  @Override
+  public @Nullable Topic topic(int number) {
+    return visible(content().topics().get(number));
+  }
+
+  @Override
+  public Access access() {
+    return content().access();
+  }
+
+  private static @Nullable Topic visible(@Nullable Topic topic) {
+    return topic == null || topic.getDeleting() || topic.getNumber() < PartitionId.FIRST_USER_TOPIC
+        ? null
+        : topic;
+  }
+}

@@ -1,0 +1,100 @@
+package dev.baton.core.health;
+
+import dev.baton.core.model.DiskSpace;
+import dev.baton.core.model.Sizes;
+import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.peer.Peers;
+import dev.baton.core.port.Journal;
+import dev.baton.core.port.Observer;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.NodeState;
+import dev.baton.core.route.DiskRollback;
+
+/**
+ * Tells a node's peers how much room its disk has and how far its journal is, and takes it off its
+ * links while its journal is stuck. Such a node would go on answering heartbeats, and they would
+ * wait for it for ever.
+ */
+public final class DiskWatch {
+  private static final long CHECK_MS = 500;
+  private static final int CHECKS_UNTIL_STALLED = 6;
+
+  private final Scheduler scheduler;
+  private final Journal journal;
+  private final NodeDirectory directory;
+  private final Peers peers;
+  private final DiskRollback turnBack;
+  private final Observer observer;
+
+  /** Counted in checks rather than time, so that a paused process does not blame its disk. */
+  private int checksWaited;
+
+  public DiskWatch(
+      Scheduler scheduler,
+      Journal journal,
+      NodeDirectory directory,
+      Peers peers,
+      DiskRollback turnBack,
+      Observer observer) {
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.journal = journal;
+    this.peers = peers;
+    this.turnBack = turnBack;
+    this.observer = observer;
+  }
+
+  public void start() {
+    turnBack.setStartPosition(journal.position());
+    check();
+  }
+
+  private void check() {
+    if (checksWaited++ == 0) {
+      long position = journal.position();
+      journal.whenDurable(() -> onAnswered(position));
+    } else if (checksWaited == CHECKS_UNTIL_STALLED + 1) {
+      observer.warn("the disk has stalled, so this node stands aside until it answers");
+      peers.setAside(true);
+    }
+    scheduler.after(CHECK_MS, this::check);
+  }
+
+  public void setSpace(DiskSpace space) {
+    NodeState before = directory.nodeState();
+    boolean full = space.isFull(before.getDiskFull());
+    directory.setNodeState(
+        before.toBuilder()
+            .setDiskFilling(space.isFilling())
+            .setDiskLow(space.isLow())
+            .setDiskFull(full)
+            .setWriteShare(writeShare(space)));
+    if (full != before.getDiskFull()) {
+      peers.announceNodeState();
+      warn(space, full ? "is full, so records are refused" : "has room for records again");
+    } else if (space.isLow() != before.getDiskLow()) {
+      warn(space, space.isLow() ? "is nearly full, so copies wait" : "has room for copies again");
+    }
+  }
+
+  /**
+   * Several leaders write here, and an entry goes to the journal, to a checkpoint or two and to the
+   * store before the disk is next measured. Zero if the disk has room for whatever a heap holds.
+   */
+  private static long writeShare(DiskSpace space) {
+    long share = space.freeBytes() / 16;
+    return share > 256 << 20 ? 0 : Math.max(share, 1);
+  }
+
+  private void warn(DiskSpace space, String news) {
+    observer.warn(
+        "the disk %s: %s of %s is free"
+            .formatted(news, Sizes.text(space.freeBytes()), Sizes.text(space.totalBytes())));
+  }
+
+  private void onAnswered(long position) {
+    turnBack.setDurablePosition(position);
+    checksWaited = 0;
+    peers.setAside(false);
+  }
+}

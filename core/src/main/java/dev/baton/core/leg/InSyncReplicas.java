@@ -1,0 +1,151 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.proto.Member;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Tells a leader when more members than a quorum have what has committed. Only those who ask wait
+ * for that, so one slow member holds up no other write.
+ */
+public final class InSyncReplicas {
+  /** A member that is waited for this long is out of sync until it has caught up. */
+  private static final long MAX_LAG_MS = 5_000;
+
+  /** Under steady writes, a member that is a little slower than the others is never fully there. */
+  private static final long CAUGHT_UP_MS = 1_000;
+
+  /** A seal ends the term, and with it the count. It waits for what is nearly there. */
+  private static final long SEAL_PATIENCE_MS = 1_000;
+
+  private static final long REVIEW_MS = 100;
+
+  /**
+   * @param isRetry its batch lies somewhere before the index, so a snapshot has to do for a copy
+   */
+  private record Waiter(
+      long index, int copies, boolean isRetry, long sinceMs, Consumer<Boolean> done) {}
+
+  /** A member that was waited for in vain is out of sync while it lacks this entry. */
+  private record Overdue(long index, long sinceMs) {}
+
+  private final Replica replica;
+  private final IntToLongFunction matchIndex;
+  private final Deque<Waiter> waiters = new ArrayDeque<>(0);
+
+  /** By node, so that one that stays behind raises the bar for no other. */
+  private final Map<Integer, Overdue> overdue = new HashMap<>(0);
+
+  private boolean reviewDue;
+  private boolean ended;
+
+  InSyncReplicas(Replica replica, IntToLongFunction matchIndex) {
+    this.replica = replica;
+    this.matchIndex = matchIndex;
+  }
+
+  /** Whether more may be wanted than this node's copy of the catalog says. */
+  public boolean isMinimumInDoubt() {
+    return replica.host().directory().lacksMinInSyncRaise();
+  }
+
+  public int membersInSync() {
+    int count = 0;
+    for (Member member : replica.persistent().leg().getMembersList()) {
+      int node = member.getNode();
+      count += replica.host().directory().isUp(node) && keepsUp(node) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private boolean keepsUp(int node) {
+    Overdue bar = overdue.isEmpty() ? null : overdue.get(node);
+    if (bar == null || matchIndex.applyAsLong(node) >= bar.index()) {
+      return true;
+    }
+    if (nowMs() - bar.sinceMs() > CAUGHT_UP_MS) {
+      overdue.put(node, new Overdue(replica.persistent().commitIndex(), nowMs()));
+    }
+    return false;
+  }
+
+  private void noteOverdue(long index) {
+    for (Member member : replica.persistent().leg().getMembersList()) {
+      int node = member.getNode();
+      if (matchIndex.applyAsLong(node) < index && keepsUp(node)) {
+        overdue.put(node, new Overdue(replica.persistent().commitIndex(), nowMs()));
+      }
+    }
+  }
+
+  /**
+   * Says whether this many members have synced all that has committed by now, once that is known.
+   */
+  public void await(int copies, boolean isRetry, Consumer<Boolean> done) {
+    if (ended) {
+      done.accept(false);
+      return;
+    }
+    waiters.add(new Waiter(replica.persistent().commitIndex(), copies, isRetry, nowMs(), done));
+    review();
+  }
+
+  /** Answers in order, as far as the members' progress and the time allow. */
+  void review() {
+    while (!waiters.isEmpty()) {
+      Waiter first = waiters.getFirst();
+      boolean met = isMet(first);
+      if (!met && nowMs() - first.sinceMs() > MAX_LAG_MS) {
+        noteOverdue(first.index());
+      } else if (!met && membersInSync() >= first.copies()) {
+        reviewLater();
+        return;
+      }
+      waiters.removeFirst().done().accept(met);
+    }
+  }
+
+  boolean holdsSeal() {
+    return !waiters.isEmpty() && nowMs() - waiters.getFirst().sinceMs() < SEAL_PATIENCE_MS;
+  }
+
+  void end() {
+    ended = true;
+    while (!waiters.isEmpty()) {
+      waiters.removeFirst().done().accept(false);
+    }
+  }
+
+  private boolean isMet(Waiter waiter) {
+    int count = 0;
+    for (Member member : replica.persistent().leg().getMembersList()) {
+      Feed feed = replica.feeds().to(member.getNode());
+      boolean skipped = feed != null && feed.snapshotIndex >= waiter.index() && !waiter.isRetry();
+      count += !skipped && matchIndex.applyAsLong(member.getNode()) >= waiter.index() ? 1 : 0;
+    }
+    return count >= waiter.copies();
+  }
+
+  private void reviewLater() {
+    if (!reviewDue) {
+      reviewDue = true;
+      replica
+          .host()
+          .scheduler()
+          .after(
+              REVIEW_MS,
+              () -> {
+                reviewDue = false;
+                replica.flushSoon();
+              });
+    }
+  }
+
+  private long nowMs() {
+    return replica.host().scheduler().nowMs();
+  }
+}

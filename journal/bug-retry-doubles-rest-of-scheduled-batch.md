@@ -1,33 +1,0 @@
-# After `recover`, a retry doubled the unscheduled records of a batch
-
-**Found by** a model, by reading [what a recovery cannot know](bug-W12-recover.md), and then shown on real processes. A survivor's store had
-two batches that its journal had lost, each with a scheduled record and two others. Their retries stored all four others again.
-
-**Cause.** The port takes the scheduled records out, and builds a new batch of the rest. That named no producer, so the recovery could not
-note it as it does other batches that only a store has.
-
-**Fix.** The rest carries a hash of the whole batch's producer, sequence and fingerprint, as a negative producer id (`SplitBatches`). The
-recovery notes it as the batch of a stand-in producer. The leader turns a retry into [another's](bug-stand-in-leaves-sequence-gap.md), with only the scheduled
-records, and the usual rules store it once. The real producer then goes on as after any lost batch. No fold or format changes.
-
-**What failed,** on paper:
-
-| Idea | Fault |
-|---|---|
-| Note the whole batch under its producer | The retry is acknowledged, and its scheduled records are lost |
-| Note the rest under its producer, and add the others at the next sequence | The producer's next batch in the store takes that sequence |
-| Forget the producer | Its retry is young, so it passes for new, and comes again in a new epoch |
-
-**Cost.** A hash for each such batch, at the port and at the leader. A consumer that looks sees a negative producer id other than -1.
-
-**What is left.** A retry still doubles a rest that an earlier release built, or one before a partition's last 256. So it does under a leader of an
-earlier release, or in an epoch that a node has lent to kafkajs. These were tried on paper:
-
-| Idea | Fault |
-|---|---|
-| Know an earlier release's rest by its records | It is byte for byte the batch of a producer without idempotence. A retry that matched one would lose its records |
-| Note every rest | A name hides its producer, so each needs a row. A store that has outlived its journal can have millions, and the recovery would run out of memory |
-| Leave the epoch out of the name | A new batch with the same records, at the same sequence of a later epoch, would lose its rest |
-
-**Tests.** `RecoveryStoriesTest.aRetryAddsOnlyWhatTheStoreLacksOfABatchWithScheduledMessages`, and `ScheduledTest` for the name.
-`aRestThatAnEarlierReleaseBuiltIsNotStoredAgain` and `andBehindAnyNumber` are expected to fail.

@@ -1,0 +1,343 @@
+# Bugs
+
+Each has who found it, how it showed, its cause, the fix with its cost, and the test. [The known issues](../../README.md#known-issues) are those that are open.
+[What the fixes cost](../cost-of-correctness.md) was also measured for all of them together.
+
+- [The journal passed its planned size on a small disk](H11.md)
+- [A kafka-python member could hang in its login](H9-kafka-python-hangs-in-login.md)
+- [A commit that fell to 0 was the bench's own](W1-is-true-out-of-range.md)
+- [A batch that went wrong on its way to a disk was served](W10-damaged-batch-served.md)
+- [After a recovery, an offset may hold another record](W12-recover.md)
+- [After a recovery, the retry of a batch from the store was stored again](W12-store-retry-twice.md)
+- [Abandon gave lost offsets to new records](W13-abandon-skips.md)
+- [A cluster that was restored from backups served its old state](W14-restored-cluster-serves-old-state.md)
+- [A librdkafka `assign` consumer rewound its own offset after a failover](W3-assign-repeat-rewinds.md)
+- [A direct batch overtook forwarded ones when the old leader paused](W5-pause-reorders.md)
+- [A drain made kafkajs report success for dropped messages](W6-kafkajs-drain.md)
+- [Stopping a node fails the sends of idempotent Sarama 1.45](W7-sarama-stop.md)
+- [Other records under a used sequence were acknowledged and dropped](W8-other-records-dropped.md)
+- [`abandon` of a third cluster and a held move waited for each other](abandon-and-held-move-wait-for-each-other.md)
+- [Through a blank survivor, `abandon` said that there was no such cluster](abandon-by-blank-node-denies-cluster.md)
+- [Abandoning a third cluster ended the hold of another move](abandon-ends-other-hold.md)
+- [After abandon, a disk that turned up served records that were given up](abandon-found-disk-splits.md)
+- [`abandon` left out topics that the asked survivor had missed](abandon-list-omits-later-topics.md)
+- [`abandon` took a cluster that was only cut off for lost](abandon-of-a-cut-off-cluster.md)
+- [`abandon` restarted lost partitions on a cluster that a move had emptied](abandon-picks-emptied-cluster.md)
+- [`abandon` was left to a node of the earlier release](abandon-refers-to-earlier-build.md)
+- [Abandon started a partition at offsets that a recovery had given out](abandon-reuses-recovered-offsets.md)
+- [`abandon` took a blank node's empty replica for a copy](abandon-takes-blank-for-copy.md)
+- [`abandon` waited for a move that was waiting for it](abandon-waits-for-move-that-waits.md)
+- [A commit that waited at a paused node's port rewound a newer one](accept-queue-commit-rewinds.md)
+- [An acknowledged config came back after it was undone](acknowledged-config-comes-back.md)
+- [A move dropped writes that ask for no acknowledgement](acks0-lost-after-close.md)
+- [ACLs within the limits filled the catalog, and no node started again](acl-hosts-fill-catalog.md)
+- [Adding an ACL closed the user's connections](added-acl-closes-connection.md)
+- [An admin change could halt a healthy node](admin-change-halts-node.md)
+- [After a move, aiokafka was told an end that was a minute old](aiokafka-gets-stale-end.md)
+- [Plain aiokafka was taken for an old Sarama, and lost messages when its node stopped](aiokafka-taken-for-sarama.md)
+- [After a move, `assign` consumers kept new librdkafka producers waiting for 14 s](assign-consumers-turn-namesakes-away.md)
+- [A relay kept an assignment for ever](assignment-never-withdrawn.md)
+- [A member's assignors were not counted](assignors-uncounted.md)
+- [Consumers that read a backlog killed every node](backlog-readers-kill-cluster.md)
+- [Consumers with a backlog killed the source of a move](backlog-readers-kill-source.md)
+- [A bad journal stopped writes on a disk that had room](bad-journal-refuses-writes.md)
+- [All budgets together exceeded a heap of 128 MiB](budgets-exceed-tiny-heap.md)
+- [A retry in a fuller request was called too large, and stored twice](bundled-retry-too-large-doubles.md)
+- [Steady creation of topics starved `decommission` and `retire`](busy-catalog-starves-removal.md)
+- [`upgrade cancel` after a takeover undrained a node that was about to be restarted](cancel-after-takeover-undrains.md)
+- [`move cancel` sent new topics to the cluster that everything had left](cancel-sends-new-topics-to-left-cluster.md)
+- [`upgrade cancel` undrained a node that was about to be restarted](cancel-undrains-restarting-node.md)
+- [The catalog could move before the partitions of a busy source](catalog-moves-too-early.md)
+- [Fetches with small limits read whole batches without bound](catch-up-fetches-fill-heap.md)
+- [Certificate checks skipped the admin host](certificate-without-admin-host.md)
+- [A deposed leader held its clients for as long as a cut lasted](clients-stuck-on-deposed-leader.md)
+- [A clock that was ahead stopped a regular expression from matching new topics](clock-ahead-freezes-regex.md)
+- [A clock that was ahead stopped retention](clock-ahead-stops-retention.md)
+- [One clock that was far behind refused valid scheduled messages](clock-behind-refuses-scheduled.md)
+- [Different names with equal hashes counted as repeats](colliding-names-close-connection.md)
+- [Of two `move limit` commands at once, one was acknowledged and lost](concurrent-limits-lost.md)
+- [One congested source slowed a whole move to a tenth](congested-source-slows-move.md)
+- [Offsets that were copied with their leader epochs were refused, or stopped a Java group](copied-offsets-refused.md)
+- [A move with `--copy-first` waited for broken links](copy-first-waits-for-links.md)
+- [A crash at a first start could look like a restore](crash-taken-for-restore.md)
+- [Nodes that were all short of CPU made a move worse](crowded-nodes-judge-each-other.md)
+- [With logins on, a cluster that was cut from the catalog stopped after 30 s](cut-cluster-loses-lease.md)
+- [A cut-off node served a deleted topic as its successor](cut-node-serves-deleted-topic.md)
+- [A partition without a quorum slowed its node's healthy partitions](dead-partition-stalls-node.md)
+- [With TLS, a decommissioned node made new Java clients fail for good](decommission-breaks-tls-clients.md)
+- [Nodes were decommissioned by routes that were out of date](decommission-by-stale-routes.md)
+- [`decommission` counted the topics of other clusters](decommission-counts-other-cluster.md)
+- [A waiting `decommission` overrode another operator's `undrain`](decommission-overrides-undrain.md)
+- [`decommission` left "denied" in the record of an earlier release](decommission-recorded-as-denied.md)
+- [decommission took a held source below a topic's replicas](decommission-thins-held-standbys.md)
+- [A node with an old catalog said that a deleted topic already exists](deleted-topic-already-exists.md)
+- [A few descriptions at once filled the coordinators' heaps](describe-groups-kills-coordinators.md)
+- [A move reordered producers that were 35 ms away](distant-producers-reorder.md)
+- [A move just after a group's last KIP-848 member left gave its partitions no owner](downgrade-then-move-orphans-partitions.md)
+- [Two drained members held up a decommission, though other nodes were free](drained-members-hold-decommission.md)
+- [Scheduled messages that fell due together killed every node](due-together-fills-heap.md)
+- [The command line let an earlier release recover or abandon](earlier-release-asked-to-recover.md)
+- [An earlier release recovered the catalog, and forgotten partitions started at offset 0](earlier-release-leaps-catalog.md)
+- [A group whose offsets had been deleted was never swept](emptied-group-never-swept.md)
+- [An OffsetFetch with an epoch but no member logged an error](epoch-without-member-logs-error.md)
+- [Errors and long waits that planned steps still cause](errors-in-planned-steps.md)
+- [An evicted KIP-848 member's commit rewound its successor's](evicted-member-rewinds-commit.md)
+- [A user's text in an exception could start a line of the log](exception-forges-log-line.md)
+- [A failed fsync during a start exited with 1](failed-fsync-at-start-exits-1.md)
+- [A restart trusted pages that had never reached the disk](failed-writeback-then-restart.md)
+- [One large message killed the leader when many consumers waited for it](fanout-heap.md)
+- [A Fetch answer passed its limit though no batch did](fetch-over-max-bytes.md)
+- [A planned move stalls librdkafka without idempotence that has few requests in flight](few-in-flight-stall-in-move.md)
+- [A forced refresh made idempotent librdkafka store records twice](forced-refresh-doubles-librdkafka.md)
+- [A forgotten kafkajs producer never wrote again](forgotten-producer-fails.md)
+- [A forgotten producer's new scheduled message failed](forgotten-producer-scheduled-fails.md)
+- [A forgotten producer's retry was stored twice](forgotten-retry-stored-twice.md)
+- [A topic that `recover` had forgotten started again at offset 0](forgotten-topic-reuses-offsets.md)
+- [A lease could be renewed by a partition that had left the cluster](forwarded-check-renews-lease.md)
+- [A lost disk that turned up made every write need all replicas](found-disk-stops-writes.md)
+- [franz-go without acknowledgements stayed on a drained node, and lost messages when it stopped](franz-go-without-acks-stays.md)
+- [A full leader kept a new disk empty](full-leader-blocks-refill.md)
+- [A partition at its limits killed small nodes at each checkpoint](full-partition-kills-checkpoint.md)
+- [A viewer's glob froze or halted nodes](glob-freezes-node.md)
+- [Members took the heap long before their budget refused one](group-budget-undercounts.md)
+- [A halting upgrade killed its restart command](halt-kills-restart-command.md)
+- [One Heartbeat halted its coordinator](heartbeat-halts-coordinator.md)
+- [A change that the network held back undid later ones](held-back-change.md)
+- [A frozen machine woke, and carried out admin requests that had timed out](frozen-machine-applies-given-up-request.md)
+- [Partitions that were created during a hold had no standbys](hold-misses-new-partitions.md)
+- [A topic that was created during a later wave of a hold had no standbys](hold-misses-topic-of-partial-wave.md)
+- [An admin client that hung up could halt its node](hung-up-admin-client-halts-node.md)
+- [A repeated init founded a second realm](init-founds-second-realm.md)
+- [After `retire`, a kept Java 4.0 or 4.1 admin client's `listOffsets` hung for 60 s](java-40-admin-lost-after-retire.md)
+- [A Java admin client that purged records was never sent on in a move](java-41-delete-records-stranded.md)
+- [Three gaps in how a node copes without the catalog](joining-gaps-in-a-cut.md)
+- [kafka-go reported "Rebalance In Progress" in planned steps](kafka-go-sync-refused.md)
+- [A drain gave up on kafka-python 2.0.2 before it had followed](kafka-python-202-never-sent-on.md)
+- [A kafkajs retry rewound a committed offset](kafkajs-retry-rewinds-commit.md)
+- [kafkajs dropped a seek back just after it had had to rejoin](kafkajs-seek-dropped.md)
+- [A broker left out of Metadata broke idempotent kafkajs](kafkajs-unlisted-broker-fails-sends.md)
+- [A follower that kept stalling killed both healthy nodes](lagging-follower-kills-majority.md)
+- [One very large batch stopped all but the smallest writes of its node](large-batch-starves.md)
+- [Large batches ran through a small disk's reserve](large-batches-overrun-reserve.md)
+- [Produce requests of 98 MB killed nodes with small heaps](large-produce-fills-heap.md)
+- [One large record on a slow link made healthy nodes call each other down](large-record-flaps-links-for-ever.md)
+- [After one large record, a link's queue took a hundred times its size](large-record-inflates-link-buffers.md)
+- [Records of 16 MB, or two requests of 31 MB, filled a small heap](largest-batches-fill-heap.md)
+- [Reading the largest batches leaked native memory](largest-batches-leak-native-memory.md)
+- [The only holder of a history was called safe to stop](last-copy-called-safe.md)
+- [Deleting the only operator's line revoked nothing](last-operator-not-revoked.md)
+- [A node that woke from a pause brought back a deleted ACL and a replaced password](late-acl-undoes-revocation.md)
+- [A node that woke from a pause undid `move back`](late-admin-request.md)
+- [A commit that its client had given up brought a deleted group back](late-commit-undoes-group-deletion.md)
+- [An abandoned DeleteRecords trimmed a topic that was created since](late-delete-records-hits-new-topic.md)
+- [An abandoned heartbeat took its member's assignment](late-heartbeat-swallows-assignment.md)
+- [A join that had waited at a paused node gave librdkafka an error](late-join-displaces-live-one.md)
+- [A node that woke from a pause deleted a recreated topic](late-topic-deletion.md)
+- [A creation that was held up for a whole decommission seated its topic on the removed nodes](late-topic-on-removed-nodes.md)
+- [`user add` garbled a password that was not UTF-8](latin1-password-mangled.md)
+- [A batch that went wrong in one node was stored by all](leader-damage-spreads.md)
+- [A node that was short of CPU reordered plain batches in a move](leaderless-partition-reorders.md)
+- [A leap ran ahead of the clock, and the next resumed below it](leap-ahead-of-the-clock.md)
+- [After `retire`, a librdkafka admin client's `list_offsets` failed on and on](librdkafka-admin-lost-after-retire.md)
+- [After a move, a librdkafka admin client's resets were applied and reported as failed](librdkafka-admin-resets-refused.md)
+- [An asynchronous commit of librdkafka failed with `_WAIT_COORD` in a move](librdkafka-commit-waits-once.md)
+- [A target that kept the source's name became part of it](linked-cluster-merges-by-name.md)
+- [A listing of groups was short when a node came back in the middle of it](listing-short-as-node-returns.md)
+- [With one link down, a listing of groups was silently short](listing-silently-short.md)
+- [`--local` asked only one side of a cut](local-asks-one-side-of-a-cut.md)
+- [A kept admin client's resets and deletions were all refused](long-lived-admin-refused.md)
+- [Lowering `max.message.bytes`, as `move plan` advised, let stored scheduled messages kill the target](lowered-limit-move-kills-target.md)
+- [Lowering `max.message.bytes` stored a retried batch twice](lowered-max-bytes-doubles-retry.md)
+- [A record with millions of headers killed the node that parsed it](many-headers-kill-node.md)
+- [After 25 recoveries, a second restore of one backup used offsets again](many-leaps-ignore-the-clock.md)
+- [The highest timestamp was wrong after DeleteRecords into a batch](max-timestamp-after-delete.md)
+- [What a review suspected of memory and of clients' input](memory-and-input-by-reading.md)
+- [Thousands of clients that asked a new leader for Metadata filled its heap](metadata-storm-kills-new-leader.md)
+- [Metadata that had awaited a quorum could wait for room without end](answer-awaits-room-for-ever.md)
+- [A healthy member never counted as in sync again](min-isr-never-rejoins.md)
+- [A valid `min.insync.replicas` was refused while one node restarted](min-isr-refused-in-restart.md)
+- [With `min.insync.replicas=3`, one slow member held up every write](min-isr-slow-member.md)
+- [A node that was safe to stop took all writes of `min.insync.replicas=3` topics with it](min-isr-upgrade-stalls.md)
+- [A missing segment halted the node](missing-segment-halts.md)
+- [A mistyped `cluster` barred a node id](mistyped-cluster-bars-node-id.md)
+- [`abandon` listed a gap that a survivor of the last release did not leave](mixed-abandon-leaves-no-gap.md)
+- [A planned move failed franz-go's synchronous commit](mixed-commit-refusal-fails-franz-go.md)
+- [A decommission could wait for good under a controller of the previous release](mixed-decommission-waits-for-ever.md)
+- [In a realm of mixed builds, a later `recover` gave lost offsets to new records](mixed-recover-reuses-offsets.md)
+- [Under a leader of an earlier release, a stored retry was called too large](mixed-too-large-for-stored-retry.md)
+- [After a quick move back, nodes turned producers away](move-back-shuts-out-producer.md)
+- [A move to a small cluster stopped writes, and `status` called nothing unavailable](move-below-min-isr-called-available.md)
+- [A planned move fenced a restarted static member](move-fences-static-member.md)
+- [A planned move made a group forget its members' other assignors](move-forgets-assignors.md)
+- [A move could kill a target with smaller heaps, or make it refuse batches](move-kills-smaller-target.md)
+- [A planned move in mid-rebalance cost cooperative members their partitions](move-loses-cooperative-partitions.md)
+- [Partitions were seated on nodes that had been called safe to stop](move-seats-drained-nodes.md)
+- [A move made Sarama and kafkajs groups skip messages on partitions with no commit](move-skips-uncommitted-partitions.md)
+- [Java members that closed during a planned move lost their leave](move-swallows-leave.md)
+- [`move wait` failed after `abandon`, if a start had been refused before it](move-wait-fails-after-abandon.md)
+- [The new command could not slow or undo a move through nodes of 0.1.0](new-command-cannot-steer-old-nodes.md)
+- [A node with an empty disk killed the nodes that filled it](new-disk-kills-its-teachers.md)
+- [A node that was added during a cut never served, yet led partitions](node-added-in-cut-never-serves.md)
+- [A node's own stall closed clients as too slow](node-stall-closes-large-request.md)
+- [Deleting offsets failed in a planned move](offset-delete-fails-in-move.md)
+- [One OffsetFetch filled its coordinator's heap](offset-fetch-fills-heap.md)
+- [Look-ups by time killed every node](offsets-for-times-fills-heap.md)
+- [With one link down in mid-upgrade, leaders changed without end](old-controller-hands-leads-back.md)
+- [A repeated commit rewound the offset once its member's epoch had risen](old-epoch-commit-rewinds.md)
+- [PLAIN took the old password after a new one was set](old-password-works-with-plain.md)
+- [A store outlived its journal, and was believed](old-records-in-new-topic.md)
+- [One connection held a node's room for as long as it liked](one-client-holds-room.md)
+- [One dead node in a target of five hung a move](one-dead-target-node-hangs-move.md)
+- [One member that stayed behind put healthy ones out of sync](one-laggard-puts-others-out-of-sync.md)
+- [With one link to the controller down, a topic could not be deleted](one-link-blocks-deletion.md)
+- [One cut link hid a node's clients from `retire`](one-link-hides-clients-from-retire.md)
+- [With one link to the controller down, a restarted node never served](one-link-keeps-restarted-node-out.md)
+- [With logins on, one broken link stopped a node's partitions](one-link-lapses-leader.md)
+- [With one link down, `status` misjudged topics that need all their members](one-link-misjudges-min-isr.md)
+- [With one link down, the node between its ends was called safe to stop](one-link-safe-to-stop.md)
+- [One broken link stopped a move](one-link-stops-move.md)
+- [With one link down, a node kept consumers whose coordinator it could not reach](one-link-strands-groups.md)
+- [Records stayed for ever after a bad journal](orphans-after-bad-journal.md)
+- [Two oversized records stalled idempotent librdkafka for 10 s](oversize-records-stall-producer.md)
+- [No check read a pack's directory](pack-directory-never-checked.md)
+- [Deleting a small topic freed nothing on a full disk](packs-delete-frees-nothing.md)
+- [A full `packs` disk stopped freeing room just before writes could resume](packs-stop-short-of-room.md)
+- [Creating partitions filled the heap](partitions-fill-heap.md)
+- [Deleting a credential gave PLAIN the replaced password back](password-comes-back-to-plain.md)
+- [A scheduled batch whose time was past got an offset](past-batch-gets-offset.md)
+- [Relaying records that were once scheduled reordered them](past-header-reorders.md)
+- [One paused client stopped all larger requests on its node](paused-client-holds-request-room.md)
+- [A planned move doubled the messages of a paused kafka-python producer](paused-kafka-python-doubles-in-move.md)
+- [A paused member with no commit skipped records in a drain](paused-member-skips.md)
+- [A paused member skipped records if one node was removed and another drained within a minute](paused-member-skips-after-planned-stop.md)
+- [A kafkajs member that resumed minutes after a move skipped all that had come in its pause](late-resume-skips-after-move.md)
+- [A recovery from old backups made the running cluster delete everything](recovery-overrules-forgotten-nodes.md)
+- [A Java producer whose only leader fell silent just after its start never found the next](young-java-producer-loops-on-paused-leader.md)
+- [A paused move halted an upgrade of its target](paused-move-halts-upgrade.md)
+- [Listing what abandon would do deleted the last copy](plain-abandon-deletes-last-copy.md)
+- [Listing what recover would do deleted the best copy](plain-recover-deletes-last-copy.md)
+- [Two pipelined group requests halted any node](queued-group-request-halts-node.md)
+- [A raised `min.insync.replicas` was acknowledged, and ignored by leaders cut from the catalog](raised-min-isr-ignored-in-cut.md)
+- [Records expired by a retention that had been raised](raised-retention-ignored-in-cut.md)
+- [Recover called a cluster whole that had no disk left](recover-calls-dead-cluster-whole.md)
+- [A recovery that was cut short listed nothing](recover-cut-short-lists-nothing.md)
+- [After `recover`, Java stored the batches around a scheduled one twice](recover-doubles-batches-around-scheduled.md)
+- [Recover told waiting consumers that they were out of range](recover-gives-false-out-of-range.md)
+- [Recover gave up records that every store still had](recover-gives-up-whole-stores.md)
+- [`recover` destroyed topics on a cluster that was linked after the backup](recover-ignores-later-linked-cluster.md)
+- [`recover` gave up records that stores with bad journals still had](recover-ignores-set-aside-stores.md)
+- [After `recover`, a running KIP-848 consumer stopped for good](recover-kills-kip848-members.md)
+- [A restored node left later topics out of the list of losses](recover-list-omits-later-topics.md)
+- [Recover did not list the scheduled messages that it gave up](recover-omits-scheduled-losses.md)
+- [Members differed after a recovery from bad journals](recover-splits-after-bad-journals.md)
+- [`recover` never reached the survivor behind blank nodes](recover-starves-behind-blank-nodes.md)
+- [After a recovery, an upgrade could not go back](recovery-gap-halts-rollback.md)
+- [A consumer skipped a recreated topic's records if the leader epochs were equal](recreated-topic-equal-epochs.md)
+- [The Go libraries could not commit in a topic that had once been recreated](recreated-topic-refuses-go-commits.md)
+- [A running consumer skipped the first records of a recreated topic](recreated-topic-silently-skipped.md)
+- [Creating a topic anew under a running Java group stopped the group for good](recreated-topic-stalls-group.md)
+- [A running librdkafka consumer stopped, or skipped, when its topic was created anew](recreated-topic-stalls-librdkafka.md)
+- [An old retry of a well-compressed batch killed each node that got it](reencoded-retry-kills-nodes.md)
+- [One regular expression halted one node after another](regex-halts-every-node.md)
+- [`recover` gave up the whole stores of a partition that had started with a leap](regrown-partition-gives-up-stores.md)
+- [A lost disk replaced the records of a partition that was added again](regrown-partition-loses-records.md)
+- [A partition that was added again shared its identity with a lost one](regrown-partition-splits.md)
+- [A restarted node released a hold while the target was down](release-by-restarted-node.md)
+- [A cluster linked after a restore could repeat producer ids](relinked-cluster-repeats-producer-ids.md)
+- [A decommissioned node that still ran held up recover, abandon and moves](removed-node-blocks-recover.md)
+- [A decommissioned node's old feature level held up `recover`](removed-node-holds-recover-at-level-3.md)
+- [A renewed node vouched for records that nobody had checked](renewed-node-vouches-unchecked.md)
+- [A repair was kept only in memory](repair-undone-by-kill.md)
+- [A repeated deletion called a credential gone while a cut-off cluster took it](repeated-credential-deletion-says-gone.md)
+- [Repeating a denial with `kafka-acls.sh` succeeded while a cut-off cluster ignored it](repeated-deny-says-done.md)
+- [A request that repeats one name froze a node for minutes](repeated-names-freeze-node.md)
+- [A join that named an assignor twice left its group unable to form](repeated-protocol-stops-group.md)
+- [Repeating `move start` undid `move limit`](repeated-start-lifts-limit.md)
+- [A replaced leader asked only one member what had become of its batches](replaced-leader-asks-one-member.md)
+- [A leader that was replaced in a stall made plain producers repeat batches](replaced-leader-doubles-plain-batches.md)
+- [Each start of a full standby ate its reserve](replay-eats-the-reserve.md)
+- [A restart forgot that a disk had been turned back](restart-forgets-turned-back-disk.md)
+- [A node that restarted in a cut expired records by its old config](restarted-node-expires-by-old-config.md)
+- [A restore after two recoveries lowered the leader epoch](restore-lowers-leader-epoch.md)
+- [A cluster that was once restored could not go back a release all at once](restored-cluster-cannot-go-back.md)
+- [Restored members voted before a witness had told them](restored-members-vote-before-witness.md)
+- [A resumed upgrade skipped a node that ran the old build](resumed-upgrade-skips-node.md)
+- [A resumed upgrade undrained a node that an operator had drained](resumed-upgrade-undrains-node.md)
+- [`retire` left a consumer behind that polls rarely](retire-strands-rare-poller.md)
+- [A cluster that was retired during a cut took a removed user for ever](retired-in-cut-keeps-revoked-user.md)
+- [`retire` called nodes of 0.1.0 signposts](retired-old-build-is-no-signpost.md)
+- [After `recover`, a retry doubled the unscheduled records of a batch](retry-doubles-rest-of-scheduled-batch.md)
+- [Plain batches changed places when a new leader stalled and its predecessor led again](returning-leader-reorders.md)
+- [Clients that asked for the same change at once were refused](same-change-crowd-refused.md)
+- [Folders that moved to machines from the same image were taken for backups](same-image-move-taken-for-restore.md)
+- [A refusal made Sarama 1.45 reorder messages](sarama-145-refusal-reorders.md)
+- [Idempotent Sarama 1.45 failed sends in a move if `Version` was set](sarama-145-version-refused.md)
+- [A backlog made Sarama exceed the size of a request](sarama-burst-over-request-limit.md)
+- [A drain makes a lagging Sarama member drop the offsets that it keeps elsewhere](sarama-own-offsets-dropped.md)
+- [Sarama was told an end below its commit, and read its partition again](sarama-told-end-below-its-commit.md)
+- [Damage to a scheduled message spread, and passed for intact](scheduled-damage-spreads.md)
+- [Scheduled messages filled a modest heap before their limit refused any](scheduled-limit-ignores-heap.md)
+- [Scheduled messages for one time changed places when a clock stepped back](scheduled-order-after-clock-step.md)
+- [A large scheduled zstd record stopped kafka-python consumers](scheduled-zstd-stops-kafka-python.md)
+- [A partition that is sealed as the clusters are cut apart waits out the cut](seal-waits-out-a-cut.md)
+- [Deleting `origin` made a folder that was ever restored a lost disk](second-copy-loses-restore-id.md)
+- [A second recovery from the same backup used the same offsets](second-restore-reuses-offsets.md)
+- [A true seek back was refused just after a change of coordinator](seek-back-refused.md)
+- [A drain took a member that had sought to the end back to its generation's start](seek-to-end-replays.md)
+- [Skipped sequences filled the heap](sequence-gaps-fill-heap.md)
+- [Broken links stopped a move where no source member reached every target](several-links-stop-move.md)
+- [A leader's short stall made librdkafka without idempotence store messages twice](short-stall-doubles-plain-librdkafka.md)
+- [A dead member stayed while its coordinator kept changing](short-terms-keep-dead-members.md)
+- [Behind two signposts, a denied host got in after a network fault](signpost-chain-hides-address.md)
+- [ACLs by host saw a signpost's address, and not its client's](signpost-hides-address.md)
+- [Signposts sent a recovery from backups in a circle](signposts-block-recover-from-backup.md)
+- [A source that gave no count hid its partitions from the check of the target's heaps](silent-source-opens-heap-gate.md)
+- [Three stalls that were listed as known, and have no fix](slow-links-secure-moves-and-old-routes.md)
+- [One slow node kept an upgrade by zones from ever stopping a zone](slow-node-halts-upgrade-by-zones.md)
+- [Another client's slow upload stalled writes in a move](slow-upload-stalls-moved-writes.md)
+- [Verdicts of slowness cascaded](slow-verdicts-cascade.md)
+- [A clock that was 100 s ahead expired records at once](small-clock-error-expires.md)
+- [A start on too small a heap set a damaged journal aside without saving its records](small-heap-start-drops-salvage.md)
+- [Large scheduled messages that fell due behind small ones killed one leader after another](small-then-large-scheduled-kill-leaders.md)
+- [A snapshot beside an emptied disk still made a quorum](snapshot-and-blank-disk-lose-silently.md)
+- [While the catalog's cluster was away, a node that came back stopped healthy partitions](stale-catalog-in-a-cut.md)
+- [A late retry of an ended epoch was stored again](stale-epoch-retry-stored-twice.md)
+- [A classic join with an old member id dropped an empty KIP-848 group from memory](stale-join-drops-empty-group.md)
+- [The timer of a rebalance that was long over evicted a group's members](stale-rebalance-timer-evicts.md)
+- [A new leader that stalled for 2 s reordered plain batches, with no error](stalled-new-leader-reorders.md)
+- [A node whose links timed out reordered and doubled plain batches](stalled-node-reorders-plain-batches.md)
+- [After `recover`, a producer's next batch got error 45](stand-in-leaves-sequence-gap.md)
+- [An overloaded move stored plain batches twice](starved-node-doubles-plain-batches.md)
+- [A static member with no rebalance timeout flooded the log](static-member-floods-log.md)
+- [A planned stop stored plain batches twice](stop-drops-answers.md)
+- [The retry of a stored batch was called not stored](stored-retry-called-not-stored.md)
+- [A node that already held more than its heap could carry did not start](stored-state-exceeds-heap.md)
+- [A retry storm in mid-move stalls writes for over 3 s](storm-stalls-a-move.md)
+- [The sweep could delete a group whose offsets were on partitions that it did not know](sweep-misses-new-partitions.md)
+- [A third recovery used lost offsets again](third-recovery-reuses-offsets.md)
+- [A look-up by time could search again for ever](time-search-repeats-for-ever.md)
+- [A record that was finally called too large was stored afterwards](too-large-then-stored.md)
+- [A large record on one node's slow link stalled all the partitions that it led](trickling-leader-stalls-partitions.md)
+- [A second process with a live node's id left the real node cut off](twin-leaves-node-unreachable.md)
+- [Two faults among three members stall a partition](two-faults-stall-a-partition.md)
+- [Changes of users and ACLs went unrecorded, and a viewer could load the disks](unaudited-access-and-viewers-rate.md)
+- [An unnamed plain producer held a drain for 6 minutes](unnamed-producer-holds-drain.md)
+- [A former leader that could not reach its successor froze its consumer](unreachable-leader-frozen-fetch.md)
+- [One partition out of reach stopped librdkafka consumers for good](unreachable-partition-hangs-librdkafka.md)
+- [One partition out of reach made an aiokafka member skip its backlog](unreachable-partition-makes-aiokafka-skip.md)
+- [A group with an odd id halted its coordinator at every sweep](unwritable-group-halts-every-sweep.md)
+- [A store of an earlier release stayed set aside for ever](upgrade-bad-journal-fills-disk.md)
+- [An upgrade forgot that a disk had been turned back](upgrade-forgets-turned-back-disk.md)
+- [An upgrade from 0.1.0 can fail one asynchronous commit](upgrade-from-first-release-fails-a-commit.md)
+- [Clocks that differ halted an upgrade](upgrade-subtracts-wall-clocks.md)
+- [In mid-upgrade, a time beyond 366 days was acknowledged](upgrade-takes-time-beyond-limit.md)
+- [`verify` did not read a journal that was checked just before](verify-skips-journal.md)
+- [`verify` waited for good on a damaged pack](verify-waits-for-room.md)
+- [A batch that waited in its leader was called not stored](waiting-batch-called-not-stored.md)
+- [A move that waited for a drained target held up a decommission on its source](waiting-move-holds-decommission.md)
+- [The close that woke kafka-python reordered its messages](waking-close-reorders-kafka-python.md)
+- [Look-ups of offsets failed after a planned move](watermarks-refused-after-move.md)
+- [A wide classic group reached the limit on groups](wide-classic-group-refused.md)
+- [Emptied source nodes counted as holders of a history](wiped-source-counts-as-holder.md)
+- [A witness forgot how far a restored disk had once been](witness-forgets-furthest-position.md)
+- [One wrong clock expired records, and delivered scheduled messages early](wrong-clock-expires.md)

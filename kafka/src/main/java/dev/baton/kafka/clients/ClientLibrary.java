@@ -1,0 +1,362 @@
+package dev.baton.kafka.clients;
+
+import static dev.baton.kafka.clients.ClientLibrary.Trait.CHECKS_COMMIT_AGAINST_END;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.COMMITS_LIKE_ADMIN;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.FOLLOWS_BY_COMMITS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.FRAGILE_COMMITS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.HANGS_IN_LOGIN;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_COORDINATOR;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_EPOCH_OF_DELETED_TOPIC;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_LEADERS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.LEAVES_GAPS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.NUMBERS_RECORDS_ONCE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.OVERLOOKS_CLOSE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.PIPELINES_COMMITS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.REJOINS_TO_FOLLOW;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_BY_FIRST_PARTITION;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_LOOKUPS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.REWINDS_TO_EPOCH_END;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.SKIPS_SEQUENCES;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.SURVIVES_CLOSE;
+
+import dev.baton.groups.routing.GroupClient;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** What Baton knows of each client library, and how it tells them apart. */
+public enum ClientLibrary {
+  JAVA(
+      Redirection.THROTTLE,
+      "",
+      SURVIVES_CLOSE,
+      NUMBERS_RECORDS_ONCE,
+      REFRESHES_ON_CLOSE,
+      RETRIES_LOOKUPS,
+      REWINDS_TO_EPOCH_END,
+      KEEPS_UNLISTED_BROKERS,
+      FRAGILE_COMMITS,
+      PIPELINES_COMMITS,
+      REUSES_COORDINATOR_CONNECTION,
+      FETCHES_PAST_SILENT_BROKER),
+  LIBRDKAFKA(
+      Redirection.CLOSE,
+      "",
+      SURVIVES_CLOSE,
+      NUMBERS_RECORDS_ONCE,
+      REFRESHES_ON_CLOSE,
+      REWINDS_TO_EPOCH_END,
+      KEEPS_EPOCH_OF_DELETED_TOPIC,
+      KEEPS_COORDINATOR,
+      KEEPS_LEADERS,
+      COMMITS_LIKE_ADMIN,
+      LEAVES_GAPS,
+      PIPELINES_COMMITS,
+      FETCHES_PAST_SILENT_BROKER,
+      DROPS_UNLISTED_BROKERS),
+  KAFKA_PYTHON(
+      Redirection.LONG_THROTTLE,
+      "its writes pause for up to 1.4 s",
+      PIPELINES_COMMITS,
+      REUSES_COORDINATOR_CONNECTION,
+      HANGS_IN_LOGIN),
+
+  /** It has one batch of a partition in flight, and refreshes as soon as it reads a close. */
+  AIOKAFKA(Redirection.REFUSE, "", SURVIVES_CLOSE),
+  KAFKAJS(
+      Redirection.NONE,
+      "it rejoins its group, and a producer holds up retire until its own metadata refresh",
+      REJOINS_TO_FOLLOW),
+  FRANZ_GO(
+      Redirection.REFUSE,
+      "",
+      SURVIVES_CLOSE,
+      RETRIES_LOOKUPS,
+      REUSES_COORDINATOR_CONNECTION,
+      RETRIES_BY_FIRST_PARTITION),
+
+  /** After a close it dials the same node again, and it soon stops reading from the connection. */
+  FRANZ_GO_WITHOUT_ACKS(
+      Redirection.NONE, "it holds up retire until its own metadata refresh", OVERLOOKS_CLOSE),
+  SARAMA(
+      Redirection.REFUSE,
+      "a member that commits nothing rejoins its group",
+      RETRIES_LOOKUPS,
+      FOLLOWS_BY_COMMITS,
+      REJOINS_TO_FOLLOW,
+      CHECKS_COMMIT_AGAINST_END,
+      OVERLOOKS_CLOSE,
+      SKIPS_SEQUENCES),
+
+  /** Before 1.50. It retries a batch ahead of those in flight, and then sends newer ones first. */
+  OLD_SARAMA(
+      Redirection.REFUSE_IN_LULL,
+      "it follows only in a lull, and a close can reorder its sends: restart it before retire",
+      RETRIES_LOOKUPS,
+      FOLLOWS_BY_COMMITS,
+      REJOINS_TO_FOLLOW,
+      CHECKS_COMMIT_AGAINST_END,
+      OVERLOOKS_CLOSE),
+
+  /** Any retry can leave its sequence numbers wrong for good. */
+  OLD_IDEMPOTENT_SARAMA(
+      Redirection.NONE,
+      "it never follows, and a retry can fail all its later sends: restart it before retire",
+      FOLLOWS_BY_COMMITS,
+      REJOINS_TO_FOLLOW,
+      CHECKS_COMMIT_AGAINST_END,
+      OVERLOOKS_CLOSE,
+      SKIPS_SEQUENCES),
+  KAFKA_GO(
+      Redirection.NONE,
+      "it rejoins its group, and needs its configured addresses for as long as it runs",
+      REJOINS_TO_FOLLOW,
+      OVERLOOKS_CLOSE),
+
+  /** Any other that names itself. Nothing is known of how it takes a close that crosses a send. */
+  NAMED(
+      Redirection.NONE,
+      "a producer without leader hints is forwarded until its own metadata refresh",
+      KEEPS_COORDINATOR,
+      PIPELINES_COMMITS),
+
+  /** Any other. It may be kafkajs, and is treated with the same care. */
+  UNKNOWN(
+      Redirection.NONE,
+      "it may rejoin its group, or not learn of new nodes while idle",
+      REJOINS_TO_FOLLOW);
+
+  /**
+   * How a producer is sent to a new leader, unless it is idempotent and takes hints. Each way is
+   * the quickest in which that library neither loses, repeats nor reorders a batch.
+   */
+  public enum Redirection {
+    /** It retries a refused batch in order. */
+    REFUSE,
+
+    /** It does so only if it has no other batch on its way. */
+    REFUSE_IN_LULL,
+
+    /** It requeues unanswered batches in reverse, so it is closed only while it is throttled. */
+    THROTTLE,
+
+    /**
+     * It also drops an answer that it reads together with the close, so that comes much later.
+     * Without idempotence it is prompted to close the connection itself.
+     */
+    LONG_THROTTLE,
+
+    /** It may ignore a throttle, and is then closed behind its last answer. */
+    CLOSE,
+
+    /** It is forwarded until it refreshes its metadata by itself. */
+    NONE
+  }
+
+  /** Ways in which libraries differ. */
+  public enum Trait {
+    /** It repeats a request that crosses a close, and loses nothing by it. */
+    SURVIVES_CLOSE,
+
+    /** The close of an idle connection makes it refresh its metadata. */
+    REFRESHES_ON_CLOSE,
+
+    /**
+     * It notices a close only at its next request, however late, and can report that as an error.
+     */
+    OVERLOOKS_CLOSE,
+
+    /** Told that its position is past an epoch's end, it goes on from that end, with no reset. */
+    REWINDS_TO_EPOCH_END,
+
+    /**
+     * It ignores a recreated topic's lower epochs. Told that its own has no end, it logs a reset,
+     * but stays where it is if it once started from the offset to which it resets.
+     */
+    KEEPS_EPOCH_OF_DELETED_TOPIC,
+
+    /** It takes a refused ListOffsets to the new leader, and not to the application. */
+    RETRIES_LOOKUPS,
+
+    /** It keeps its connection to a broker that has left Metadata. */
+    KEEPS_UNLISTED_BROKERS,
+
+    /** Its admin client looks a coordinator up again only when it fails to connect to it. */
+    KEEPS_COORDINATOR,
+
+    /**
+     * Its admin client caches leaders, and after a close asks for brokers only. But it takes in any
+     * topic that the answer has.
+     */
+    KEEPS_LEADERS,
+
+    /**
+     * Its admin client sends the same commit as a consumer that is no member, and takes a refusal
+     * as final. The consumer looks its coordinator up after a close.
+     */
+    COMMITS_LIKE_ADMIN,
+
+    /** It never gives new records the sequences of stored ones, even after a failed send. */
+    NUMBERS_RECORDS_ONCE,
+
+    /**
+     * A failed send starts a new epoch, in which the messages that it has queued keep their old
+     * sequences. Each of those fails too, so it recovers only if none has queued meanwhile.
+     */
+    SKIPS_SEQUENCES,
+
+    /** Two failed batches can leave a gap in its new epoch, which it closes only when told. */
+    LEAVES_GAPS,
+
+    /** One of its threads can take a login's answer, for which another waits until the close. */
+    HANGS_IN_LOGIN,
+
+    /** It keeps its connection to a former coordinator, and uses it if its group comes back. */
+    REUSES_COORDINATOR_CONNECTION,
+
+    /** It repeats a commit only if the first partition has a coordinator's error. */
+    RETRIES_BY_FIRST_PARTITION,
+
+    /** It sends a commit without waiting for the answer to the last. */
+    PIPELINES_COMMITS,
+
+    /** A classic member whose heartbeat is refused fails the commits that it has sent since. */
+    FRAGILE_COMMITS,
+
+    /** A refused commit only makes it look its coordinator up, and its heartbeats go there too. */
+    FOLLOWS_BY_COMMITS,
+
+    /** A refused heartbeat or fetch can make it rejoin its group, and forget its positions. */
+    REJOINS_TO_FOLLOW,
+
+    /**
+     * It asks for a partition's end even when it has a commit, and drops one that lies past the
+     * answer. It asks by the connection by which it fetches.
+     */
+    CHECKS_COMMIT_AGAINST_END,
+
+    /** After a refresh, its consumer turns to new leaders while a fetch to the old one hangs. */
+    FETCHES_PAST_SILENT_BROKER,
+
+    /** Its producer sends again what it had in flight to a broker that has left Metadata. */
+    DROPS_UNLISTED_BROKERS
+  }
+
+  /** kafkajs and kafka-python 2.0 stop at v7. */
+  static final short FIRST_RECENT_PRODUCE = 8;
+
+  /**
+   * The highest Produce that Sarama is offered. Nothing else tells its versions apart: up to 1.45
+   * it ignores the offer, and names itself only if it is set to send v7, which has the same layout.
+   */
+  public static final short PRODUCE_OFFERED_TO_SARAMA = 6;
+
+  private static final int PRODUCER_ID_POSITION = 43;
+  private static final int PRODUCER_EPOCH_POSITION = 51;
+  private static final int SEQUENCE_POSITION = 53;
+
+  private final Redirection redirection;
+  private final String caveat;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Set.of
+  private final Set<Trait> traits;
+
+  ClientLibrary(Redirection redirection, String caveat, Trait... traits) {
+    this.redirection = redirection;
+    this.caveat = caveat;
+    this.traits = Set.of(traits);
+  }
+
+  GroupClient.Kind groupKind() {
+    return switch (this) {
+      case JAVA -> GroupClient.Kind.JAVA;
+      // Not kafkajs, which retries each commit by itself, after any newer ones.
+      case SARAMA, OLD_SARAMA, OLD_IDEMPOTENT_SARAMA, KAFKA_GO -> GroupClient.Kind.KEEPS_ORDER;
+      default ->
+          has(PIPELINES_COMMITS) ? GroupClient.Kind.PIPELINES : GroupClient.Kind.AWAITS_ANSWERS;
+    };
+  }
+
+  public Redirection redirection() {
+    return redirection;
+  }
+
+  /** What a planned move does to its applications, if anything. */
+  public String caveat() {
+    return caveat;
+  }
+
+  public boolean has(Trait trait) {
+    return traits.contains(trait);
+  }
+
+  /** By the name that it gives in ApiVersions. */
+  static ClientLibrary named(String software) {
+    return switch (software) {
+      case "" -> UNKNOWN;
+      case "apache-kafka-java" -> JAVA;
+      case "kafka-python" -> KAFKA_PYTHON;
+      case "kgo" -> FRANZ_GO;
+      case "sarama" -> SARAMA;
+      default ->
+          software.contains("rdkafka") || software.startsWith("confluent-kafka-")
+              ? LIBRDKAFKA
+              : NAMED;
+    };
+  }
+
+  /** By its default client id, for a library that gives no name. */
+  static ClientLibrary withClientId(String id) {
+    if (id.startsWith("kafka-python-")) {
+      return KAFKA_PYTHON;
+    }
+    if (id.endsWith("(github.com/segmentio/kafka-go)")) {
+      return KAFKA_GO;
+    }
+    return id.equals("sarama") ? SARAMA : id.equals("kafkajs") ? KAFKAJS : UNKNOWN;
+  }
+
+  /**
+   * Sarama 1.45 asks for no versions, and speaks those of Kafka 2.1 unless it is told otherwise.
+   */
+  static boolean isDefaultOfOldSarama(ApiKeys key, short version) {
+    return switch (key) {
+      case METADATA -> version == 7;
+      case FETCH -> version == 10;
+      case LIST_OFFSETS -> version == 4;
+      case JOIN_GROUP -> version == 3;
+      case HEARTBEAT -> version == 2;
+      default -> false;
+    };
+  }
+
+  /**
+   * By how it produces, for a library that has shown nothing else. A batch without a producer id
+   * should have -1 for both its epoch and its sequence, and three libraries leave zeros there.
+   *
+   * @param batch as it was sent, or empty
+   * @param apiVersionsVersion of the connection's ApiVersions, or -1 if it sent none
+   */
+  static ClientLibrary producing(ByteBuffer batch, short version, short apiVersionsVersion) {
+    int start = batch.position();
+    if (batch.remaining() >= SEQUENCE_POSITION + Integer.BYTES
+        && batch.getLong(start + PRODUCER_ID_POSITION) == -1
+        && batch.getInt(start + SEQUENCE_POSITION) == 0) {
+      if (batch.getShort(start + PRODUCER_EPOCH_POSITION) == 0) {
+        return KAFKAJS;
+      }
+      // Sarama asks for versions only where it gives its name too.
+      return apiVersionsVersion == 0 ? AIOKAFKA : SARAMA;
+    }
+    if (version < FIRST_RECENT_PRODUCE) {
+      return UNKNOWN;
+    }
+    // kafka-python names itself on its first connection only, and asks nothing on the others.
+    return apiVersionsVersion == 0 ? KAFKA_GO : KAFKA_PYTHON;
+  }
+}

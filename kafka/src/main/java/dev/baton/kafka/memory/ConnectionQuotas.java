@@ -1,0 +1,49 @@
+package dev.baton.kafka.memory;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Counts a node's connections, and keeps the last of them for addresses that have few. */
+public final class ConnectionQuotas {
+  private final int limit;
+  private final Map<InetAddress, Integer> byAddress = new HashMap<>();
+  private int total;
+
+  ConnectionQuotas(long maxOpenFiles, long heapBytes) {
+    long byFiles = maxOpenFiles - Math.min(maxOpenFiles / 4, Limits.OTHER_OPEN_FILES);
+    long byHeap = heapBytes / Limits.HEAP_BYTES_PER_CONNECTION;
+    limit = (int) Math.min(Math.min(byFiles, byHeap), Limits.CONNECTIONS);
+  }
+
+  static ConnectionQuotas ofThisProcess() {
+    long maxOpenFiles =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : -1;
+    return new ConnectionQuotas(
+        maxOpenFiles > 0 ? maxOpenFiles : Long.MAX_VALUE, Runtime.getRuntime().maxMemory());
+  }
+
+  public int limit() {
+    return limit;
+  }
+
+  public synchronized boolean enter(InetAddress address) {
+    boolean crowded = total >= limit - limit / Limits.RESERVED_CONNECTIONS_DIVISOR;
+    if (total >= limit
+        || (crowded && byAddress.getOrDefault(address, 0) >= Limits.CROWDED_ADDRESS_CONNECTIONS)) {
+      return false;
+    }
+    total++;
+    byAddress.merge(address, 1, Integer::sum);
+    return true;
+  }
+
+  public synchronized void leave(InetAddress address) {
+    total--;
+    byAddress.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);
+  }
+}

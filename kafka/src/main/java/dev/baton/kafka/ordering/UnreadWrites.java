@@ -1,0 +1,114 @@
+package dev.baton.kafka.ordering;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Request;
+import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.Clients;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Waits until this loop has passed on the batches without sequence numbers that have reached its
+ * sockets, so that the node can tell a new leader that none is left here. A client that streams
+ * always has bytes unread, so only those are waited for that may be the producer in question.
+ *
+ * <p>What that producer has sent may also be in the network still, so its connections first get the
+ * time for a round trip and a packet that is sent again.
+ */
+public final class UnreadWrites {
+  /** Sockets are polled between two timers. Questions that come meanwhile share the next round. */
+  private static final long TURN_MS = 2;
+
+  /** A stream never ends. This counts turns, so that a stall of this node does not use it up. */
+  private static final long MAX_CHECKS = ProducerTraffic.CONFIRMATION_MS / TURN_MS;
+
+  /** Linux sends a lost packet again after 200 ms. */
+  private static final long RESEND_MS = 250;
+
+  /** A measurement can be far too high, and writes may stall for only 3 s. */
+  private static final long LONGEST_ROUND_TRIP_MS = 500;
+
+  private final Mirror mirror;
+  private final Scheduler scheduler;
+  private final Clients clients;
+  private final ProducerTraffic traffic;
+  private Map<Integer, List<Runnable>> asked = new HashMap<>();
+
+  public UnreadWrites(Mirror mirror, Clients clients, ProducerTraffic traffic) {
+    this.traffic = traffic;
+    this.mirror = mirror;
+    this.scheduler = mirror.scheduler();
+    this.clients = clients;
+  }
+
+  /** The same for all of a producer's connections. Their addresses may differ. */
+  static int writerOf(Client client) {
+    return client.profile().clientId().hashCode();
+  }
+
+  /** {@code done} runs on the protocol loop, behind those batches. */
+  public void await(PartitionId partition, Request.Barrier question, Runnable done) {
+    if (asked.isEmpty()) {
+      scheduler.after(TURN_MS, this::startRound);
+    }
+    Runnable confirm = () -> mirror.ask((_, _) -> done.run(), _ -> {});
+    asked
+        .computeIfAbsent(question.getWriter(), _ -> new ArrayList<>())
+        .add(() -> traffic.afterHeld(partition, question, confirm));
+  }
+
+  private void startRound() {
+    Map<Integer, List<Runnable>> round = asked;
+    asked = new HashMap<>();
+    scheduler.after(
+        TURN_MS,
+        () -> {
+          Map<Integer, List<Client>> writers =
+              clients.all().stream()
+                  .filter(client -> transitMs(client) > 0 || mayHaveUnread(client))
+                  .collect(groupingBy(UnreadWrites::writerOf));
+          round.forEach((writer, done) -> watch(writers.getOrDefault(writer, List.of()), done));
+        });
+  }
+
+  private void watch(List<Client> candidates, List<Runnable> round) {
+    long transitMs = candidates.stream().mapToLong(UnreadWrites::transitMs).max().orElse(0);
+    // The first check is a turn later, lest this node has stalled and has not polled since.
+    scheduler.after(
+        transitMs, () -> scheduler.after(TURN_MS, () -> check(candidates, MAX_CHECKS, round)));
+  }
+
+  private void check(List<Client> candidates, long checksLeft, List<Runnable> round) {
+    List<Client> behind = candidates.stream().filter(UnreadWrites::mayHaveUnread).toList();
+    if (behind.isEmpty() || checksLeft == 0) {
+      // Requests that have been read are yet to reach their handlers.
+      scheduler.after(TURN_MS, () -> round.forEach(Runnable::run));
+    } else {
+      scheduler.after(TURN_MS, () -> check(behind, checksLeft - 1, round));
+    }
+  }
+
+  /** For how long a batch may be on its way. Only Java's round trip can be measured. */
+  private static long transitMs(Client client) {
+    ClientProfile profile = client.profile();
+    if (client.isClosing()
+        || !profile.hasProducedWithoutIdempotence()
+        || !ProducerTraffic.overtakesItself(client)) {
+      return 0;
+    }
+    long roundTripMs = profile.library() == ClientLibrary.JAVA ? profile.roundTripMs() : 0;
+    return RESEND_MS + Math.min(roundTripMs, LONGEST_ROUND_TRIP_MS);
+  }
+
+  private static boolean mayHaveUnread(Client client) {
+    return !client.isClosed() && !client.profile().isIdempotentProducer() && client.hasBacklog();
+  }
+}

@@ -1,0 +1,230 @@
+package dev.baton.kafka.produce;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
+import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.produce.OldRetries.Miss;
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.OutgoingRecords;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * Looks in the log for the first copy of a batch that is too old for the producer table.
+ *
+ * <p>The table remembers five batches for each node, as many as a connection has in flight. But a
+ * client goes on sending while it retries, so a batch that fails alone can fall further behind. A
+ * true retry mostly has its first copy's timestamps, so the search begins at that time. Failing
+ * that it goes back from the producer's later batches, to see what is stored under those sequences.
+ */
+final class DuplicateSearch {
+  private static final long NO_MATCH = -1;
+
+  /** Other records are stored under the batch's sequences. */
+  private static final long TAKEN = -2;
+
+  /**
+   * For a batch that passes for new if it is not found. Mostly the log has little that is newer.
+   */
+  private static final int MAX_SEARCHED_BYTES_IF_NEW = 256 << 20;
+
+  private static final int MAX_SEARCHED_BYTES = 16 << 20;
+  private static final int READ_BYTES = 256 << 10;
+  private static final int FIRST_STEP_BACK = 64;
+
+  /** So that a storm of retries cannot become one of reads. */
+  private static final int MAX_RUNNING = 4;
+
+  private static final int MAX_QUEUED = 1_000;
+
+  /** All later answers on the client's connection wait for this one. */
+  private static final long MAX_WAIT_MS = 250;
+
+  /** Where a Kafka batch's header has the producer's id. */
+  private static final int PRODUCER_ID_AT = 43;
+
+  private final Mirror mirror;
+  private final Queue<Search> queued = new ArrayDeque<>();
+  private int running;
+
+  DuplicateSearch(Mirror mirror) {
+    this.mirror = mirror;
+  }
+
+  /** Gives what the log shows, or else what may be said without it. */
+  void find(
+      Client client, PartitionId partition, Records retry, Reply verdict, Consumer<Reply> done) {
+    if (retry.getScheduledCount() > 0 || queued.size() == MAX_QUEUED) {
+      done.accept(
+          unfound(
+              client,
+              retry,
+              verdict,
+              retry.getScheduledCount() > 0 ? Miss.UNKNOWN : Miss.NOT_SEARCHED));
+      return;
+    }
+    var search = new Search(client, partition, retry, verdict, done);
+    queued.add(search);
+    startNext();
+    if (!search.started) {
+      mirror.scheduler().after(MAX_WAIT_MS, search::giveUpIfQueued);
+    }
+  }
+
+  private Reply unfound(Client client, Records retry, Reply verdict, Miss miss) {
+    return Replies.isOk(verdict)
+        ? OldRetries.ofPresumed(verdict, miss, client.profile().has(Trait.NUMBERS_RECORDS_ONCE))
+        : OldRetries.ofForgotten(verdict, miss, retry, mirror.scheduler().wallClockMs());
+  }
+
+  private void startNext() {
+    if (running < MAX_RUNNING && !queued.isEmpty()) {
+      running++;
+      queued.remove().start();
+    }
+  }
+
+  private final class Search {
+    final Client client;
+    final PartitionId partition;
+    final Records retry;
+    final Reply verdict;
+    final Consumer<Reply> done;
+    boolean started;
+
+    /** The first copy lies before this offset, unless it is zero. */
+    long before;
+
+    /** The first look is by time, and finds nothing only if there is nothing. */
+    long readFrom = Long.MAX_VALUE;
+
+    boolean reachedEnd;
+    boolean wasTrimmed;
+    long stepBack = FIRST_STEP_BACK;
+    long bytesLeft = MAX_SEARCHED_BYTES;
+
+    Search(
+        Client client, PartitionId partition, Records retry, Reply verdict, Consumer<Reply> done) {
+      this.client = client;
+      this.partition = partition;
+      this.retry = retry;
+      this.done = done;
+      this.verdict = verdict;
+      before = verdict.getStoredBefore();
+      if (!Replies.isOk(verdict)
+          && OldRetries.seemsNew(verdict, retry, mirror.scheduler().wallClockMs())) {
+        bytesLeft = MAX_SEARCHED_BYTES_IF_NEW;
+      }
+    }
+
+    void giveUpIfQueued() {
+      if (!started) {
+        queued.remove(this);
+        done.accept(unfound(client, retry, verdict, Miss.NOT_SEARCHED));
+      }
+    }
+
+    /** Most old retries are strays from a connection that their producer has long since left. */
+    void start() {
+      started = true;
+      if (client.isClosed()) {
+        miss(Miss.NOT_SEARCHED);
+        return;
+      }
+      long until = before == 0 ? Long.MAX_VALUE : before;
+      Runnable otherwise =
+          () -> {
+            bytesLeft = MAX_SEARCHED_BYTES;
+            goBack();
+          };
+      mirror.readByTime(
+          partition, 0, retry.getMaxTimestamp(), first -> scan(first, until, otherwise));
+    }
+
+    void goBack() {
+      if (before <= verdict.getStartOffset() || bytesLeft < 0) {
+        miss(!reachedEnd ? Miss.UNKNOWN : wasTrimmed ? Miss.ABSENT : Miss.NEVER_STORED);
+        return;
+      }
+      long until = before;
+      before = Math.max(before - stepBack, verdict.getStartOffset());
+      stepBack *= 2;
+      read(before, until, this::goBack);
+    }
+
+    void read(long offset, long until, Runnable otherwise) {
+      readFrom = offset;
+      mirror
+          .scheduler()
+          .soon(() -> mirror.read(partition, offset, READ_BYTES, it -> scan(it, until, otherwise)));
+    }
+
+    void scan(Broker.Reading reading, long until, Runnable otherwise) {
+      if (reading.status() != Status.OK) {
+        miss(Miss.NOT_SEARCHED);
+        return;
+      }
+      wasTrimmed |= reading.startOffset() > 0;
+      reachedEnd |= reading.batches().isEmpty() && readFrom >= reading.endOffset();
+      long next = until;
+      for (Batch batch : reading.batches()) {
+        long found = compare(batch);
+        if (found != NO_MATCH) {
+          end(
+              found == TAKEN
+                  ? Replies.of(
+                      Status.OUT_OF_SEQUENCE,
+                      "other records are stored under sequence " + retry.getFirstSequence())
+                  : verdict.toBuilder().clearStatus().setOffset(found).build());
+          return;
+        }
+        bytesLeft -= batch.getPayload().size();
+        next = batch.getBaseOffset() + batch.getCount();
+      }
+      if (next >= until || bytesLeft < 0) {
+        otherwise.run();
+      } else {
+        read(next, until, otherwise);
+      }
+    }
+
+    long compare(Batch batch) {
+      if (batch.getPayload().asReadOnlyByteBuffer().slice().getLong(PRODUCER_ID_AT)
+          != retry.getProducerId()) {
+        return NO_MATCH;
+      }
+      RecordBatch stored = OutgoingRecords.copyOf(batch).firstBatch();
+      // Sequences wrap.
+      int ahead = (retry.getFirstSequence() - stored.baseSequence()) & Integer.MAX_VALUE;
+      int behind = -ahead & Integer.MAX_VALUE;
+      if (stored.producerEpoch() != retry.getProducerEpoch()
+          || (ahead >= batch.getCount() && behind >= retry.getCount())) {
+        return NO_MATCH;
+      }
+      boolean same =
+          ahead == 0
+              && batch.getCount() == retry.getCount()
+              && (batch.getPayload().equals(retry.getPayload())
+                  || Fingerprint.of(stored) == retry.getFingerprint());
+      return same ? batch.getBaseOffset() : TAKEN;
+    }
+
+    void miss(Miss miss) {
+      end(unfound(client, retry, verdict, miss));
+    }
+
+    void end(Reply answer) {
+      running--;
+      mirror.scheduler().soon(DuplicateSearch.this::startNext);
+      done.accept(answer);
+    }
+  }
+}
