@@ -3,6 +3,7 @@ package dev.baton.core.peer;
 import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.Headroom;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
@@ -293,6 +294,11 @@ public final class NodeDirectory {
     }
     Link link = links.get(node);
     return link != null && link.up ? link.nodeState : null;
+  }
+
+  public Headroom headroom(int node) {
+    NodeState stands = nodeState(node);
+    return stands == null ? Headroom.NONE : Headroom.of(stands);
   }
 
   /** How far at least the node's wall clock is ahead of this one's, if the node is up. */
