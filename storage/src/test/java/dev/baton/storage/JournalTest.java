@@ -196,9 +196,36 @@ class JournalTest {
         .forEach(i -> node.store().add(StoreTest.PARTITION, Samples.batch(i, 999)));
     appendDurably(node, 1);
     assertThat(acknowledged).isZero();
+
+    var voted = new AtomicBoolean();
+    append(node, 10);
+    node.journal().whenDurable(() -> voted.set(true));
+    node.settle();
+    assertThat(voted).as("what does not acknowledge records gets through").isTrue();
+
     node.backgroundStalled = false;
     node.settle();
     assertThat(acknowledged).isEqualTo(1);
+  }
+
+  @Example
+  void theBacklogRisesEvenlyBeforeAnyAnswerIsHeldBack() throws IOException {
+    var node = started(1);
+    node.backgroundStalled = true;
+    assertThat(node.journal().backlog()).isZero();
+    for (int offset = 0; acknowledged == offset; offset++) {
+      double before = node.journal().backlog();
+      assertThat(before).isLessThanOrEqualTo(1);
+      node.store().add(StoreTest.PARTITION, Samples.batch(offset, 400));
+      node.journal().whenDurableAndCaughtUp(() -> acknowledged++);
+      node.settle();
+      assertThat(node.journal().backlog()).isBetween(before, before + 0.1);
+    }
+    assertThat(node.journal().backlog()).isGreaterThan(1);
+
+    node.backgroundStalled = false;
+    node.settle();
+    assertThat(node.journal().backlog()).isZero();
   }
 
   @Example
@@ -257,7 +284,7 @@ class JournalTest {
   private void appendDurably(SimulatedNode node, int count) {
     for (int i = 0; i < count; i++) {
       append(node, 300);
-      node.journal().whenDurable(() -> acknowledged++);
+      node.journal().whenDurableAndCaughtUp(() -> acknowledged++);
       node.settle();
     }
   }

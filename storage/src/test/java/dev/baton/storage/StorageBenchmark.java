@@ -146,7 +146,7 @@ class StorageBenchmark {
         node.<Boolean>ask(
             done -> {
               IntStream.range(0, count).forEach(_ -> addOne.accept(node));
-              node.storage.journal().whenDurable(() -> done.accept(true));
+              node.storage.journal().whenDurableAndCaughtUp(() -> done.accept(true));
             }));
   }
 

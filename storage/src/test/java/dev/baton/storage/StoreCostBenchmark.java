@@ -4,7 +4,6 @@ import com.sun.management.ThreadMXBean;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.RecordStore;
-import dev.baton.storage.host.Backlog;
 import dev.baton.storage.store.BufferedStore;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -82,11 +81,8 @@ class StoreCostBenchmark {
                 loopNanos -= THREADS.getCurrentThreadCpuTime();
                 tick.run();
                 loopNanos += THREADS.getCurrentThreadCpuTime();
-                heldTicks +=
-                    ((BufferedStore) node.storage.store()).backlog() == Backlog.WITHIN_LIMIT
-                        ? 0
-                        : 1;
-                node.storage.journal().whenDurable(() -> done.accept(true));
+                heldTicks += ((BufferedStore) node.storage.store()).backlog().isOverLimit() ? 1 : 0;
+                node.storage.journal().whenDurableAndCaughtUp(() -> done.accept(true));
               }));
     }
   }

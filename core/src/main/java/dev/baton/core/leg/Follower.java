@@ -10,6 +10,7 @@ import dev.baton.core.model.Ballot;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Ack;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.FactsRequest;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
@@ -28,6 +29,11 @@ final class Follower {
   private final Relay relay;
   private long settledIndex;
   private boolean leaderHasHistory;
+
+  /** Acknowledgements that may be waiting for the store, and the term of the last of them. */
+  private int heldAcks;
+
+  private long heldTerm;
 
   /** The shadows that this relay has last said that it cannot reach. */
   private List<Integer> unreached = List.of();
@@ -178,12 +184,21 @@ final class Follower {
     boolean declined =
         replica.host().journal().isOverrun()
             && replica.id().isData()
-            && !append.entries.isEmpty()
+            && hasClientWrites(append)
             && !append.quiet;
     if (declined) {
       replica.report(Observer.Event.ENTRIES_DECLINED);
     }
     return declined;
+  }
+
+  private static boolean hasClientWrites(AppendMessage append) {
+    for (EncodedEntry entry : append.entries) {
+      if (entry.body() == Entry.BodyCase.RECORDS || entry.body() == Entry.BodyCase.COMMIT) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private AckMessage asMember(Member from, AppendMessage append, boolean continues) {
@@ -250,16 +265,33 @@ final class Follower {
   private void acknowledge(Member to, AppendMessage append, AckMessage ack) {
     if (!append.quiet) {
       ack.round = append.round;
-      sendWhenDurable(to, ack);
+      sendWhenDurable(to, ack, hasClientWrites(append));
     }
   }
 
-  /**
-   * The message is addressed now, so that it speaks of this leg even if a seal commits meanwhile.
-   */
   private void sendWhenDurable(Member to, AckMessage ack) {
+    sendWhenDurable(to, ack, false);
+  }
+
+  /**
+   * The message is addressed now, so that it speaks of this leg even if a seal commits meanwhile. A
+   * store that is behind holds back what answers clients' writes, and what follows that in the same
+   * term. An election or the handoff of a quiet partition gets through.
+   */
+  private void sendWhenDurable(Member to, AckMessage ack, boolean answersWrites) {
     replica.address(ack);
     Host host = replica.host();
-    host.journal().whenDurable(() -> host.peers().send(to, ack));
+    if (replica.id().isData() && (answersWrites || (heldAcks > 0 && ack.term == heldTerm))) {
+      heldAcks++;
+      heldTerm = ack.term;
+      host.journal()
+          .whenDurableAndCaughtUp(
+              () -> {
+                heldAcks--;
+                host.peers().send(to, ack);
+              });
+    } else {
+      host.journal().whenDurable(() -> host.peers().send(to, ack));
+    }
   }
 }

@@ -210,17 +210,24 @@ public final class Leadership {
     }
   }
 
-  /** The leader's own copy counts like any other: once it is on disk. */
+  /**
+   * The leader's own copy counts like any other: once it is on disk. A store that is behind holds
+   * back a data partition's writes, but not the first commit of a term, which ends its election.
+   */
   void sync() {
     long index = persistent.log().lastIndex();
     if (index > syncingIndex) {
       syncingIndex = index;
-      host.journal()
-          .whenDurable(
-              () -> {
-                syncedIndex = index;
-                replica.flushSoon();
-              });
+      Runnable synced =
+          () -> {
+            syncedIndex = index;
+            replica.flushSoon();
+          };
+      if (replica.id().isData() && persistent.commitIndex() >= firstIndex) {
+        host.journal().whenDurableAndCaughtUp(synced);
+      } else {
+        host.journal().whenDurable(synced);
+      }
     }
   }
 

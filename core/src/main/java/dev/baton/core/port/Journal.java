@@ -13,8 +13,24 @@ public interface Journal {
     append(out -> out.fieldsOf(record));
   }
 
-  /** Runs the action once all records appended so far are fsynced. Actions run in order. */
+  /**
+   * Runs the action once all records appended so far are fsynced. Actions run in order, and wait
+   * for nothing but the disk, so the time that one takes is that of a real sync.
+   */
   void whenDurable(Runnable action);
+
+  /**
+   * The same, but the action also waits while {@link #backlog} is above 1. It is the last resort
+   * that slows writers, so it is only for acknowledging their records. Such actions keep their
+   * order, and never pass an earlier {@link #whenDurable}, but a later one may pass them.
+   */
+  void whenDurableAndCaughtUp(Runnable action);
+
+  /**
+   * How far behind the checkpoints or the store's writes are, whichever is worse. It is zero in
+   * normal work, and rises evenly to 1, beyond which acknowledgements of records wait.
+   */
+  double backlog();
 
   /** The place of the next record: a count of bytes that only rises, across restarts too. */
   long position();
@@ -30,7 +46,7 @@ public interface Journal {
 
   /**
    * Says how long the journal may grow before it needs a checkpoint, in place of any earlier call.
-   * The action runs whenever it is found to be longer. At twice that, durable actions may wait.
+   * The action runs whenever it is found to be longer. What lies beyond that is backlog.
    */
   void whenLongerThan(long bytes, Runnable action);
 
@@ -41,7 +57,7 @@ public interface Journal {
   void check(Runnable done);
 
   /**
-   * Whether the journal or the store has grown well past its limit although durable actions wait,
+   * Whether the journal or the store has grown well past its limit although acknowledgements wait,
    * as on a node that its quorums do without. The node must take no more records for now.
    */
   boolean isOverrun();

@@ -20,6 +20,16 @@ public record MemoryJournal(Scheduler scheduler, List<JournalRecord> records) im
   }
 
   @Override
+  public void whenDurableAndCaughtUp(Runnable action) {
+    whenDurable(action);
+  }
+
+  @Override
+  public double backlog() {
+    return 0;
+  }
+
+  @Override
   public long position() {
     return records.size();
   }

@@ -36,17 +36,18 @@ public final class FileJournal implements Journal, Closeable {
     void accept(JournalRecord record) throws IOException;
   }
 
-  private record Waiter(long position, Runnable action) {}
-
   private final JournalFolder folder;
   private final Workers workers;
   private final Supplier<Backlog> storeBacklog;
   private final long minLimitBytes;
   private final JournalChecks checks;
 
-  // The actions that wait, and the position that each waits for.
+  // The actions that wait, and for each twice its position, plus one if it may be held back.
   private final Queue<Runnable> waiters = new ArrayDeque<>();
   private final LongArrayQueue awaited = new LongArrayQueue();
+
+  /** Actions whose records are durable, and that wait for the backlog to fall. */
+  private final Queue<Runnable> held = new ArrayDeque<>();
 
   private @Nullable JournalWriter writer;
 
@@ -61,15 +62,11 @@ public final class FileJournal implements Journal, Closeable {
   private long awaitedPosition;
   private boolean turnScheduled;
   private boolean lingerScheduled;
-  private long checkpointBytes = Long.MAX_VALUE / 4;
+  private long checkpointBytes = Long.MAX_VALUE / 16;
   private Runnable onCheckpointDue = () -> {};
 
-  /** They do not queue with the other waiters, which may be held back until they have run. */
-  private final Queue<Waiter> discards = new ArrayDeque<>();
-
   /**
-   * @param storeBacklog while it is over its limit no waiting action runs; call {@link #resume}
-   *     when it may have fallen
+   * @param storeBacklog call {@link #resume} when it may have fallen
    */
   public FileJournal(
       Disk folder,
@@ -121,8 +118,22 @@ public final class FileJournal implements Journal, Closeable {
 
   @Override
   public void whenDurable(Runnable action) {
+    await(action, false);
+  }
+
+  @Override
+  public void whenDurableAndCaughtUp(Runnable action) {
+    await(action, true);
+  }
+
+  @Override
+  public double backlog() {
+    return Math.max(ownBacklog().share(), storeBacklog.get().share());
+  }
+
+  private void await(Runnable action, boolean mayBeHeld) {
     waiters.add(action);
-    awaited.addLong(position);
+    awaited.addLong(2 * position + (mayBeHeld ? 1 : 0));
     awaitedPosition = position;
     if (position > submittedPosition || position == durablePosition) {
       scheduleTurn();
@@ -147,9 +158,7 @@ public final class FileJournal implements Journal, Closeable {
           folder.discardBefore(newStart);
           workers.onLoop(() -> discarded(newStart, done));
         };
-    discards.add(new Waiter(position, () -> workers.inBackground(task)));
-    awaitedPosition = position;
-    scheduleTurn();
+    whenDurable(() -> workers.inBackground(task));
   }
 
   @Override
@@ -161,7 +170,7 @@ public final class FileJournal implements Journal, Closeable {
 
   @Override
   public boolean isOverrun() {
-    return backlog() == Backlog.OVERRUN || storeBacklog.get() == Backlog.OVERRUN;
+    return ownBacklog().isOverrun() || storeBacklog.get().isOverrun();
   }
 
   @Override
@@ -171,7 +180,7 @@ public final class FileJournal implements Journal, Closeable {
 
   /** Runs the actions that were held back. */
   public void resume() {
-    if (!waiters.isEmpty()) {
+    if (!held.isEmpty()) {
       scheduleTurn();
     }
   }
@@ -183,9 +192,10 @@ public final class FileJournal implements Journal, Closeable {
     }
   }
 
-  private Backlog backlog() {
+  private Backlog ownBacklog() {
     long limitBytes = Math.max(2 * checkpointBytes, minLimitBytes);
-    return Backlog.of(position - startPosition, limitBytes, limitBytes + limitBytes / 8);
+    return new Backlog(
+        position - startPosition, limitBytes * 5 / 8, limitBytes, limitBytes + limitBytes / 8);
   }
 
   private void leaveFilesThrough(long number) {
@@ -194,7 +204,7 @@ public final class FileJournal implements Journal, Closeable {
   }
 
   private boolean isHoldingBack() {
-    return backlog() != Backlog.WITHIN_LIMIT || storeBacklog.get() != Backlog.WITHIN_LIMIT;
+    return ownBacklog().isOverLimit() || storeBacklog.get().isOverLimit();
   }
 
   private void discarded(long newStart, Runnable done) {
@@ -237,18 +247,22 @@ public final class FileJournal implements Journal, Closeable {
 
   /** Leaves actions that are added meanwhile to a later turn, so that none can starve the loop. */
   private void runWaiters() {
-    while (!discards.isEmpty() && discards.element().position() <= durablePosition) {
-      discards.remove().action().run();
-    }
     if (position - startPosition > checkpointBytes) {
       onCheckpointDue.run();
     }
-    for (int left = waiters.size(); left > 0; left--) {
-      if (awaited.peekLong() > durablePosition || isHoldingBack()) {
-        return;
+    int left = waiters.size();
+    boolean holding = isHoldingBack();
+    while (!held.isEmpty() && !holding) {
+      held.remove().run();
+      holding = isHoldingBack();
+    }
+    for (; left > 0 && awaited.peekLong() / 2 <= durablePosition; left--) {
+      boolean mayBeHeld = awaited.removeLong() % 2 == 1;
+      if (mayBeHeld && holding) {
+        held.add(waiters.remove());
+      } else {
+        waiters.remove().run();
       }
-      awaited.removeLong();
-      waiters.remove().run();
     }
   }
 }

@@ -100,7 +100,7 @@ final class WriteBehind {
   }
 
   Backlog backlog() {
-    return Backlog.of(unwrittenBytes(), budgetBytes, 2 * budgetBytes);
+    return new Backlog(unwrittenBytes(), budgetBytes * 11 / 16, budgetBytes, 2 * budgetBytes);
   }
 
   void whenRoom(Runnable action) {
@@ -150,10 +150,11 @@ final class WriteBehind {
   }
 
   /**
-   * The mark for bulk copies lies above the one that starts a write, so they never wait in vain.
+   * The mark for bulk copies lies above the one that starts a write, so they never wait in vain. It
+   * lies below the start of the backlog, so they yield before live writes are slowed.
    */
   private void shareRoom() {
-    while (!awaitingRoom.isEmpty() && unwrittenBytes() <= budgetBytes * 5 / 8) {
+    while (!awaitingRoom.isEmpty() && unwrittenBytes() <= budgetBytes * 9 / 16) {
       awaitingRoom.remove().run();
     }
   }
