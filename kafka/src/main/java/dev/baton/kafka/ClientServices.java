@@ -6,6 +6,7 @@ import dev.baton.groups.GroupApi;
 import dev.baton.kafka.admin.ConfigsApi;
 import dev.baton.kafka.admin.DeleteRecordsApi;
 import dev.baton.kafka.admin.LogDirsApi;
+import dev.baton.kafka.admin.ReassignmentsApi;
 import dev.baton.kafka.admin.TopicsApi;
 import dev.baton.kafka.fetch.EpochEndApi;
 import dev.baton.kafka.fetch.FetchApi;
@@ -43,6 +44,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -54,6 +56,7 @@ import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -209,6 +212,13 @@ final class ClientServices implements AutoCloseable {
         ApiKeys.DESCRIBE_LOG_DIRS,
         Api.of(1, 5, DescribeLogDirsRequestData.class, new LogDirsApi(mirror)::serve));
     apis.put(ApiKeys.ALTER_CONFIGS, Api.of(0, 2, AlterConfigsRequestData.class, configs::replace));
+    var reassignments = new ReassignmentsApi(metadataCache);
+    apis.put(
+        ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
+        Api.of(0, 1, AlterPartitionReassignmentsRequestData.class, reassignments::alter));
+    apis.put(
+        ApiKeys.LIST_PARTITION_REASSIGNMENTS,
+        Api.of(0, 0, ListPartitionReassignmentsRequestData.class, reassignments::list));
   }
 
   private void addGroupApis() {

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -42,6 +43,7 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -191,6 +193,8 @@ final class RuleCases {
             DESCRIBE,
             CLUSTER,
             0),
+        of(new AlterPartitionReassignmentsRequestData(), ALTER, CLUSTER, 0, 1),
+        of(new ListPartitionReassignmentsRequestData(), DESCRIBE, CLUSTER, 0),
         of(new DescribeLogDirsRequestData(), DESCRIBE, CLUSTER, 3, 5),
         of(new DescribeClientQuotasRequestData(), DESCRIBE_CONFIGS, CLUSTER, 0, 1));
   }

@@ -156,6 +156,8 @@ public final class Comparison {
         admin::create,
         admin::create,
         admin::grow,
+        admin::reassign,
+        admin::listReassignments,
         admin::delete,
         configs::describe,
         configs::alterIncrementally,

@@ -1,6 +1,10 @@
 package dev.baton.cli.comparison;
 
 import java.util.List;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignableTopic;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsAssignment;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -13,6 +17,8 @@ import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Creating, growing and deleting topics. What only one broker accepts is only validated. */
@@ -33,10 +39,7 @@ record TopicRequests(Session session, Topics topics) {
     } else if (session.odd("too many partitions")) {
       topic.setName(session.name("huge")).setNumPartitions(10_001);
     } else if (session.odd("impossible replication factor")) {
-      topic.setReplicationFactor(session.pick(List.of(0, -2, 4)).shortValue());
-    } else if (session.odd("three replicas on one node")) {
-      request.setValidateOnly(true);
-      topic.setName(session.name("copied")).setReplicationFactor((short) 3);
+      topic.setReplicationFactor(session.pick(List.of(0, -2, 3, 4)).shortValue());
     } else if (session.odd("replica assignment")) {
       request.setValidateOnly(true);
       topic.setNumPartitions(-1).setReplicationFactor((short) -1);
@@ -67,6 +70,27 @@ record TopicRequests(Session session, Topics topics) {
               .filter(result -> result.configs() != null)
               .forEach(result -> result.configs().removeIf(c -> ConfigRequests.lacks(c.name())));
         });
+  }
+
+  void reassign() {
+    short version = session.nextVersion(ApiKeys.ALTER_PARTITION_REASSIGNMENTS);
+    // Null cancels a reassignment, and Kafka's only broker is 0.
+    List<Integer> replicas =
+        session.odd("replica assignment") ? List.of(0) : session.oneIn(2) ? List.of(77) : null;
+    var partition =
+        new ReassignablePartition().setPartitionIndex(topics.anyPartition()).setReplicas(replicas);
+    var request = new AlterPartitionReassignmentsRequestData().setTimeoutMs(TIMEOUT_MS);
+    request
+        .topics()
+        .add(new ReassignableTopic().setName(topics.any()).setPartitions(List.of(partition)));
+    session.compare(request, version, AlterPartitionReassignmentsResponseData.class);
+  }
+
+  void listReassignments() {
+    session.compare(
+        new ListPartitionReassignmentsRequestData().setTimeoutMs(TIMEOUT_MS),
+        session.nextVersion(ApiKeys.LIST_PARTITION_REASSIGNMENTS),
+        ListPartitionReassignmentsResponseData.class);
   }
 
   void grow() {

@@ -73,6 +73,8 @@ public final class Rules {
     add(new AlterConfigsRequestData(), AdminRules::replaceConfigs);
     add(new DescribeUserScramCredentialsRequestData(), AdminRules::describeUsers);
     onCluster(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, ALTER);
+    onCluster(ApiKeys.ALTER_PARTITION_REASSIGNMENTS, ALTER);
+    onCluster(ApiKeys.LIST_PARTITION_REASSIGNMENTS, DESCRIBE);
     onCluster(ApiKeys.DESCRIBE_LOG_DIRS, DESCRIBE);
     onCluster(ApiKeys.DESCRIBE_ACLS, DESCRIBE);
     onCluster(ApiKeys.CREATE_ACLS, ALTER);

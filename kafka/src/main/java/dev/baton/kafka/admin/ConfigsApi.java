@@ -225,6 +225,7 @@ public final class ConfigsApi {
   private TopicConfigs configsOf(Topic topic) {
     Route route = mirror.route(new PartitionId(topic.getNumber(), 0));
     return new TopicConfigs(
+        topic.getReplicas(),
         (route == null ? topic.getFirstLegs(0) : route.getLeg()).getMembersCount());
   }
 

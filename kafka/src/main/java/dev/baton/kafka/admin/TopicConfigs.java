@@ -10,6 +10,7 @@ import static org.apache.kafka.common.config.ConfigDef.Type.INT;
 import static org.apache.kafka.common.config.ConfigDef.Type.LONG;
 
 import dev.baton.core.model.TopicSetting;
+import dev.baton.kafka.routing.ReplicationFactor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -57,10 +58,12 @@ final class TopicConfigs {
           .define("max.compaction.lag.ms", LONG, Long.MAX_VALUE, atLeast(1), LOW, "")
           .define("min.cleanable.dirty.ratio", DOUBLE, 0.5, between(0, 1), LOW, "");
 
-  private final int replicas;
+  private final int shownReplicas;
+  private final int keptReplicas;
 
-  TopicConfigs(int replicas) {
-    this.replicas = replicas;
+  TopicConfigs(int askedReplicas, int nodes) {
+    shownReplicas = ReplicationFactor.shown(askedReplicas, nodes);
+    keptReplicas = ReplicationFactor.kept(askedReplicas, nodes);
   }
 
   /** Every config, with the topic's own values in place of the defaults. */
@@ -88,7 +91,7 @@ final class TopicConfigs {
       }
     }
     if (name.equals(MIN_INSYNC_REPLICAS)) {
-      return number(name, value, 1, replicas);
+      return number(name, value, 1, keptReplicas);
     }
     ConfigDef.ConfigKey ignored = IGNORED.configKeys().get(name);
     if (ignored != null) {
@@ -124,7 +127,7 @@ final class TopicConfigs {
     Stream<Config> settings =
         Arrays.stream(TopicSetting.values())
             .map(setting -> preset(setting.key, "" + setting.defaultValue, typeOf(setting)));
-    Config insync = preset(MIN_INSYNC_REPLICAS, "" + (replicas / 2 + 1), ConfigType.INT);
+    Config insync = preset(MIN_INSYNC_REPLICAS, "" + (shownReplicas / 2 + 1), ConfigType.INT);
     Stream<Config> ignored =
         IGNORED.configKeys().values().stream()
             .map(

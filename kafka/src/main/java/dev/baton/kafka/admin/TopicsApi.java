@@ -6,6 +6,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.routing.ReplicationFactor;
 import dev.baton.kafka.wire.Exchange;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -44,8 +45,6 @@ public final class TopicsApi {
   /** Placing is done on the protocol loop, before the catalog can refuse anything. */
   private static final int MAX_REQUEST_PARTITIONS = 100_000;
 
-  private static final int USUAL_REPLICAS = 3;
-
   private final Mirror mirror;
   private final MetadataCache metadataCache;
 
@@ -82,7 +81,6 @@ public final class TopicsApi {
             Topic topic = metadataCache.topic(asked.name());
             if (error.isSuccess() && topic != null) {
               result.setTopicId(metadataCache.idOf(topic));
-              result.setReplicationFactor((short) topic.getFirstLegs(0).getMembersCount());
             }
           });
     }
@@ -177,8 +175,9 @@ public final class TopicsApi {
     int partitions =
         asked.numPartitions() == UNSPECIFIED ? DEFAULT_PARTITIONS : asked.numPartitions();
     checkPartitions(partitions, 1, !asked.assignments().isEmpty());
-    int replicas = expectedReplicas(asked.replicationFactor(), nodes);
-    var configs = new TopicConfigs(replicas);
+    checkReplicas(asked.replicationFactor(), nodes);
+    int replicas = ReplicationFactor.shown(asked.replicationFactor(), nodes);
+    var configs = new TopicConfigs(asked.replicationFactor(), nodes);
     Map<String, String> own = new HashMap<>();
     asked.configs().forEach(c -> own.put(c.name(), configs.check(c.name(), c.value())));
 
@@ -204,14 +203,12 @@ public final class TopicsApi {
     }
   }
 
-  /** Three is always allowed, as tools ask for it by habit. */
-  private static int expectedReplicas(int asked, int nodes) {
-    int max = Math.max(nodes, USUAL_REPLICAS);
-    if (asked != UNSPECIFIED && (asked < 1 || asked > max)) {
+  private static void checkReplicas(int asked, int nodes) {
+    if (asked != UNSPECIFIED && (asked < 1 || asked > nodes)) {
       throw new InvalidReplicationFactorException(
-          "The replication factor must be from 1 to " + max + ", not " + asked);
+          "The cluster has %d nodes, so the replication factor must be from 1 to %d, or -1, not %d"
+              .formatted(nodes, nodes, asked));
     }
-    return Math.min(Math.max(asked, USUAL_REPLICAS), nodes);
   }
 
   private static long total(IntStream partitions) {

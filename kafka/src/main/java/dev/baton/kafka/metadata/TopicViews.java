@@ -2,13 +2,14 @@ package dev.baton.kafka.metadata;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.routing.ReplicationFactor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,7 +57,7 @@ final class TopicViews {
       view = new View(routesVersion, new ArrayList<>(), new HashSet<>());
       boolean lasting = true;
       for (int index = 0; index < topic.getFirstLegsCount(); index++) {
-        lasting &= add(view, new PartitionId(topic.getNumber(), index), serving);
+        lasting &= add(view, topic, index, serving);
       }
       if (lasting) {
         views.put(topic.getNumber(), view);
@@ -78,12 +79,15 @@ final class TopicViews {
   }
 
   /** False if the leader is unknown, which can end without notice. */
-  private boolean add(View view, PartitionId id, Map<Integer, Endpoint> serving) {
-    var partition = new MetadataResponsePartition().setPartitionIndex(id.index());
+  private boolean add(View view, Topic topic, int index, Map<Integer, Endpoint> serving) {
+    var id = new PartitionId(topic.getNumber(), index);
+    var partition = new MetadataResponsePartition().setPartitionIndex(index);
     view.partitions().add(partition);
     Route route = mirror.route(id);
     if (route == null || mirror.node(route.getLeader()) == null) {
       partition.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()).setLeaderId(-1);
+      Leg leg = route == null ? topic.getFirstLegs(index) : route.getLeg();
+      addReplicas(partition, topic, leg, serving);
       return false;
     }
     // Clients give up sooner on "no leader" than on a dead one, so the last known one is named.
@@ -93,13 +97,19 @@ final class TopicViews {
     if (!serving.containsKey(leader)) {
       view.absentLeaders().add(leader);
     }
-    for (Member member : route.getLeg().getMembersList()) {
-      Integer node = member.getNode();
+    addReplicas(partition, topic, route.getLeg(), serving);
+    return !lost;
+  }
+
+  private static void addReplicas(
+      MetadataResponsePartition partition, Topic topic, Leg leg, Map<Integer, Endpoint> serving) {
+    int leader = partition.leaderId();
+    for (Integer node :
+        ReplicationFactor.shownReplicas(topic.getReplicas(), leg, leader, serving::containsKey)) {
       boolean up = node == leader || serving.containsKey(node);
       partition.replicaNodes().add(node);
       (up ? partition.isrNodes() : partition.offlineReplicas()).add(node);
     }
-    return !lost;
   }
 
   /**

@@ -1,0 +1,47 @@
+package dev.baton.kafka.routing;
+
+import static java.util.Comparator.comparing;
+
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Leg;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * What clients are shown of a partition's members: as many as its topic asked for.
+ *
+ * <p>Baton keeps three copies where fewer were asked for, and seats stand-ins beside them. Tools
+ * such as Terraform read the replication factor from the length of Metadata's list of replicas, and
+ * would take any other length for a drift that they must undo.
+ */
+public final class ReplicationFactor {
+  private static final int DEFAULT = 3;
+
+  private ReplicationFactor() {}
+
+  /** {@code asked} is below 1 for a topic that left the factor to Baton. */
+  public static int shown(int asked, int nodes) {
+    return Math.min(asked < 1 ? DEFAULT : asked, nodes);
+  }
+
+  /** How many copies there are, without stand-ins. */
+  public static int kept(int asked, int nodes) {
+    return Math.min(Math.max(asked, DEFAULT), nodes);
+  }
+
+  /** In the leg's order. The leader is the last to be left out, after the members that serve. */
+  public static List<Integer> shownReplicas(int asked, Leg leg, int leader, IntPredicate serves) {
+    List<Integer> members = Routes.nodes(leg);
+    int count = shown(asked, members.size());
+    if (count == members.size()) {
+      return members;
+    }
+    List<Integer> chosen =
+        members.stream()
+            .sorted(
+                comparing((Integer node) -> node != leader).thenComparing(it -> !serves.test(it)))
+            .limit(count)
+            .toList();
+    return members.stream().filter(chosen::contains).toList();
+  }
+}
