@@ -1,18 +1,20 @@
 # How to run Baton. kafka.sh has the same functions, down to `admin`.
 
 move_options=(--planned)
+up_options=()
+node_preload=
 
 baton_local() {
-  BATON_JAVA_OPTS="${BATON_JAVA_OPTS:-} $NODE_JAVA_OPTS" \
+  BATON_JAVA_OPTS="${BATON_JAVA_OPTS:-} $NODE_JAVA_OPTS" LD_PRELOAD="${LD_PRELOAD:-} $node_preload" \
     taskset -c "$SERVER_CORES" "$baton" local "$@" >/dev/null
 }
 
 # servers_up [spare]: starts the old nodes, and with `spare` the new ones too. Sets `bootstrap`.
 servers_up() {
-  baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster old --nodes "$OLD_NODES" --store segments ${SECURE:+--secure}
+  baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster old --nodes "$OLD_NODES" --store segments "${up_options[@]}" ${SECURE:+--secure}
   bootstrap=$(sed -n 's/^kafka.listen=//p' "$work"/realm/old/*/node.properties | paste -sd,)
   [[ ${1:-} == spare ]] || return 0
-  baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster new --nodes "$NEW_NODES" --store packs --link old
+  baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster new --nodes "$NEW_NODES" --store packs "${up_options[@]}" --link old
 }
 
 servers_down() { "$baton" local down "$work/realm" &>/dev/null || true; }

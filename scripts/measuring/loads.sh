@@ -11,10 +11,30 @@ calc() { jq -n "$@"; }
 
 seconds_since() { calc "($EPOCHREALTIME - $1) * 10 | round / 10"; }
 
+# sleep_until SECONDS: counted from `begin`.
+sleep_until() { sleep "$(calc "[$began + $1 - $EPOCHREALTIME, 0] | max * 1000 | round / 1000")"; }
+
+kill_tree() {
+  local child
+  kill -STOP "$1" 2>/dev/null || return 0
+  for child in $(pgrep -P "$1"); do kill_tree "$child"; done
+  disown "$1" 2>/dev/null || true # Or bash would announce its death.
+  kill -KILL "$1"
+}
+
+# await_exit PID SECONDS: kills it and fails if it takes longer.
+await_exit() {
+  local deadline=$((SECONDS + $2))
+  while kill -0 "$1" 2>/dev/null; do
+    ((SECONDS < deadline)) || { kill_tree "$1" && return 1; }
+    sleep 0.1
+  done
+}
+
 # start_load NAME BENCH_OPTION...: returns once it is warm.
 # Kafka rewinds asynchronous commits when it is busy, so both systems get synchronous ones.
 start_load() {
-  local files=$work/$1
+  local files=$work/$1 deadline=$((SECONDS + WARM_SECONDS))
   rm -f "$files".*
   BATON_JAVA_OPTS="${BATON_JAVA_OPTS:-} -Xlog:gc:file=$files.gc:timemillis" \
     taskset -c "$CLIENT_CORES" "$load_baton" bench --bootstrap "$bootstrap" --commit sync --json \
@@ -24,6 +44,7 @@ start_load() {
   load_pids[$1]=$!
   until [[ -e $files.ready ]]; do
     kill -0 "${load_pids[$1]}" 2>/dev/null || fail "$1 did not start: $(tail -n 4 "$files.log")"
+    ((SECONDS < deadline)) || fail "$1 was not warm after $WARM_SECONDS s: $(tail -n 2 "$files.log")"
     sleep 0.2
   done
 }
@@ -36,14 +57,15 @@ begin() {
 }
 
 # finish NAME...: stops these loads, and waits for their reports. Sets `cores`, the servers' use,
-# and `stolen`, the cores that a virtual machine's host gave to others.
+# and `stolen`, the cores that a virtual machine's host gave to others. `finish_within` limits the wait.
 finish() {
   local name
   cores=$(cores_for "$(server_cpu_s) - $began_cpu_s")
   stolen=$(cores_for "$(stolen_s) - $began_stolen_s")
   for name; do touch "$work/$name.stop"; done
   for name; do
-    wait "${load_pids[$name]}" || status=1
+    { [[ ! ${finish_within:-} ]] || await_exit "${load_pids[$name]}" "$finish_within"; } &&
+      wait "${load_pids[$name]}" || status=1
     [[ -s $work/$name.json ]] || fail "$name gave no report: $(tail -n 4 "$work/$name.log")"
   done
 }

@@ -39,3 +39,32 @@ def counts: "  " + (.counts | to_entries | map("\(.key) \(.value)") | join(", ")
 def keeps($limit_ms):
   .passed and .latency.ack.p99Ms < $limit_ms
     and .traffic.achievedPerSecond > 0.97 * .traffic.intendedPerSecond;
+
+# The load's part of a job's last line. Waits that had not ended are not in an unfinished report.
+def outcome:
+  any(.violations[]; .check == "Unchecked") as $unchecked
+  | "worst wait \(if $unchecked then "at least " else "" end)\(.worstWait.maxMs | ms) ms (writes \(.ackWait.maxMs | ms)); \(.clientErrors) errors, \(.rebalances) rebalances, \([.violations[] | select(.check != "Unchecked") | .count] | add // 0) violations\(if $unchecked then ", NOT CHECKED TO THE END" else "" end); \(.counts.hangUps // 0) hang-ups, \(.counts.reconnects // 0) reconnects";
+
+# How a run came back from an overload of $lasted seconds, that followed $calm quiet ones.
+# The backlog could have been served by $servable, if the realm carried $fits messages a second.
+# Waits are as before from the first of ten seconds in a row within $usual. A second with no
+# answered message has no wait, and does not count.
+def recovery($calm; $lasted; $surge; $fits):
+  ($calm + $lasted) as $over | .traffic.intendedPerSecond as $rate
+  | [.timeline[] | if .ackMs == 0 then infinite else [.ackMs, .deliveryMs] | map(if type == "string" then infinite else . end) | max end] as $waits
+  | ($waits[:$calm - 1] | sort | (.[length / 2 | floor] // infinite) * 2 + 50) as $usual
+  | ([$rate * ($calm + $lasted * $surge) - ([.timeline[:$over][].acknowledged] | add // 0), 0] | max) as $backlog
+  | ($backlog / ($fits - $rate)) as $servable
+  | ([range($over; ($waits | length) - 10) | select(($waits[.:. + 10] | max) <= $usual)] | first) as $back
+  | {
+      $usual, $backlog, $servable,
+      overloaded: ($waits[$calm:$over] | map(select(. > $usual)) | length >= $lasted / 2),
+      backSeconds: (if $back then $back - $over else null end),
+      lateSeconds: (if $back and $usual < 3000 then [$back - $over - $servable, 0] | max else null end)
+    };
+
+def recovery_text:
+  if .usual >= 3000 then "waits were long before the overload, so lower the load"
+  elif .overloaded | not then "waits stayed under \(.usual | ms) ms, so this was no overload: raise the load or lower RATION_PERCENT"
+  elif .backSeconds == null then "waits NEVER came back under \(.usual | ms) ms, with a backlog of \(.backlog | round)"
+  else "recovered \(.lateSeconds | round) s late (waits under \(.usual | ms) ms after \(.backSeconds) s, where a backlog of \(.backlog | round) needs \(.servable | round) s)" end;

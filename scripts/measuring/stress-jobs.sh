@@ -1,32 +1,22 @@
 # The jobs that only Baton can run. Each takes further options for its load.
 
-job_stress() { stress_move : "$@"; }
+job_stress() { stress_move storm_in_move "$@"; }
 
-job_stress_kill() { stress_move kill_until_released "$@"; }
+job_stress_kill() { stress_move kills_in_move "$@"; }
 
-# stress_move DURING_THE_MOVE BENCH_OPTION...
+kills_in_move() { storm_in_move kill_until_released; }
+
+# stress_move STEPS BENCH_OPTION...
 stress_move() {
-  servers_up spare
-  start_load load --load counts --commit mixed --churning-groups 200 --rewinding-groups 20 \
-    --scheduled-percent 5 --distant-percent 1 --backlog "${BACKLOG_MB}MB" \
-    --storm-file "$work/storm" --storm-every 60s "${@:2}"
-  begin load
-  start_move old new
-  await_move >"$work/move-times" &
-  local waiting=$!
-  await_move_status '.draining + .released > 0'
-  touch "$work/storm"
-  "$1"
-  wait "$waiting"
-  cat "$work/move-times"
-  if grep -q FAILED "$work/move-times"; then status=1; else switch_old_off; fi
-  finish load
-  report load 'summary, slowest, counts, timeline'
-  check_move load
+  move_under_storms "$1" --load counts --commit mixed --churning-groups 200 --rewinding-groups 20 \
+    --scheduled-percent 5 --distant-percent 1 --backlog "${BACKLOG_MB}MB" "${@:2}"
 }
 
-await_move_status() {
-  until [[ $(admin /v1/move | jq "$1") == true || -s $work/move-times ]]; do sleep 0.2; done
+# move_under_storms STEPS BENCH_OPTION...
+move_under_storms() {
+  servers_up spare
+  watched "$1" --storm-file "$work/storm" --storm-every 60s "${@:2}"
+  check_move load
 }
 
 # Takes the clusters in turn, and kills at least one node of each.

@@ -1,5 +1,7 @@
 package dev.baton.bench;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.baton.bench.load.Load;
 import dev.baton.bench.load.Share;
 import dev.baton.bench.report.Progress;
@@ -9,7 +11,6 @@ import dev.baton.bench.run.Bench;
 import dev.baton.bench.run.BenchException;
 import dev.baton.bench.run.ClientLog;
 import dev.baton.bench.run.StopSignal;
-import dev.baton.bench.run.Worker;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -18,6 +19,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -85,6 +89,13 @@ public class BenchCommand implements Callable<Integer> {
   private Duration patience = Bench.DEFAULT_PATIENCE;
 
   @Option(
+      names = "--drain-limit",
+      paramLabel = "TIME",
+      converter = Converters.Durations.class,
+      description = "Report and fail this long after the stop, even if the load is still draining.")
+  private @Nullable Duration drainLimit;
+
+  @Option(
       names = "--client-log",
       paramLabel = "FILE",
       description = "Append the Kafka clients' own log to this file.")
@@ -100,12 +111,13 @@ public class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--results",
       paramLabel = "FILE",
-      description = "Also write what `bench merge` needs to this file.")
+      description = "Keep what `bench merge` needs in this file, from the start of the run.")
   private @Nullable Path resultsFile;
 
   @Mixin private LoadOptions loadOptions = new LoadOptions();
 
   @Mixin private Storms storms = new Storms();
+  @Mixin private Surge surge = new Surge();
 
   /** The last of a repeated flag wins, so a script's user can override its choices. */
   @Spec
@@ -132,6 +144,7 @@ public class BenchCommand implements Callable<Integer> {
     try {
       Load load = loadOptions.load();
       storms.check(load);
+      surge.check(load);
       return load;
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
@@ -147,15 +160,43 @@ public class BenchCommand implements Callable<Integer> {
         load.backlog().bytes() > 0 ? "creating topics and filling the backlog" : "creating topics");
     try (Bench bench = Bench.start(load, share(), brokers, patience, startFile == null);
         StopSignal signal = new StopSignal()) {
-      run(bench, () -> signal.received() || (stopFile != null && Files.exists(stopFile)));
-      note("draining and checking");
-      Results results = bench.results(readBack);
-      if (resultsFile != null) {
-        Worker.JSON.writeValue(resultsFile.toFile(), results);
-      }
+      Results results =
+          runAndCheck(
+              bench, () -> signal.received() || (stopFile != null && Files.exists(stopFile)));
       int exitCode = verdict.pronounce(results.report(), spec.commandLine());
       signal.exitWith(exitCode);
       return exitCode;
+    }
+  }
+
+  /** However the run ends, what it has found so far is kept. */
+  private Results runAndCheck(Bench bench, BooleanSupplier stopped)
+      throws IOException, InterruptedException {
+    try (ResultsFile file = new ResultsFile(resultsFile, bench::snapshot, this::note)) {
+      Results results;
+      try {
+        run(bench, stopped);
+        note("draining and checking");
+        file.refresh();
+        results = drain(bench);
+      } catch (BenchException e) {
+        note(String.valueOf(e.getMessage()));
+        results = bench.snapshot().orElseThrow(() -> e).unchecked(String.valueOf(e.getMessage()));
+      }
+      file.finish(results);
+      return results;
+    }
+  }
+
+  private Results drain(Bench bench) throws InterruptedException {
+    FutureTask<Results> drained = new FutureTask<>(() -> bench.results(readBack));
+    Thread.ofPlatform().daemon().name("bench-drain").start(drained);
+    try {
+      return drainLimit == null ? drained.get() : drained.get(drainLimit.toMillis(), MILLISECONDS);
+    } catch (TimeoutException _) {
+      throw new BenchException("the load had not drained within --drain-limit");
+    } catch (ExecutionException e) {
+      throw BenchException.of("the load could not be checked", e);
     }
   }
 
@@ -197,6 +238,7 @@ public class BenchCommand implements Callable<Integer> {
       bench.startTiming();
     }
     long timedFromNanos = System.nanoTime();
+    surge.schedule(bench);
     note(duration == null ? "timing until stopped" : "timing");
     watch(
         bench,

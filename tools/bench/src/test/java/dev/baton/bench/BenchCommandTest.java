@@ -57,6 +57,8 @@ class BenchCommandTest {
     "--part, 3/2, the part must be from 1 to 2",
     "--scheduled-percent, 101, from 0 to 100 percent",
     "--storm-at, 5s, a storm needs light producers",
+    "--surge-at, 5s, a surge needs light producers",
+    "--surge-factor, 0.5, must be from 1 to",
     "--dormant-groups, 5, needs --light",
     "--commit, auto, only light clients",
     "--duration, soon, is not a time",

@@ -54,7 +54,7 @@ class ReportTest {
     assertThat(report.worstWait().p99Ms()).isEqualTo(199);
     assertThat(report.worstWait().maxMs()).isEqualTo(900);
     assertThat(report.timeline())
-        .containsExactly(new Report.Second(0, 200, 0, 0), new Report.Second(1, 0, 900, 0));
+        .containsExactly(new Report.Second(0, 200, 0, 0, 0), new Report.Second(1, 0, 900, 0, 0));
     assertThat(report.toText(Limits.PLANNED)).contains("900.0 ms on t-5, due at +1.5 s", "PASSED");
   }
 

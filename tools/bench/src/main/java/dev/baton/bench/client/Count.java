@@ -14,6 +14,8 @@ public enum Count {
   PRODUCE_REQUESTS("produceRequests", "produce requests while timed"),
   FETCHES("fetches", "fetches while timed"),
   CONNECTIONS("connections", "connections opened"),
+  RECONNECTS("reconnects", "of those after the warm-up, to a node that the client had lost"),
+  HANG_UPS("hangUps", "connections that a broker closed or refused after the warm-up"),
   METADATA_REQUESTS("metadataRequests", "metadata requests"),
   REQUEST_TIMEOUTS("requestTimeouts", "connections dropped for a request's timeout"),
   RETRIES("retries", "retries of batches"),

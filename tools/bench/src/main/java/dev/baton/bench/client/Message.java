@@ -153,7 +153,7 @@ public final class Message {
         stamp.partition(), dueNanos, nowNanos - dueNanos, () -> stagesUntil(nowNanos));
     recorder.acknowledged.increment();
     if (send.purpose() == Schedule.Purpose.TRAFFIC && recorder.clock.isTimed(dueNanos)) {
-      recorder.achieved.increment();
+      recorder.achievedAt(nowNanos);
     }
   }
 }

@@ -63,6 +63,7 @@ public final class Recorder {
   public final List<Topic> topics;
   public final List<PartitionLedger> partitions;
   private final Map<TopicPartition, PartitionLedger> byName = new HashMap<>();
+  private final Map<Long, LongAdder> achievedBySecond = new ConcurrentHashMap<>();
   private final Map<Count, LongAdder> counts = new ConcurrentHashMap<>();
 
   /** For brokers that share this host's clock. */
@@ -93,6 +94,25 @@ public final class Recorder {
 
   public void add(Count count, long amount) {
     counts.computeIfAbsent(count, _ -> new LongAdder()).add(amount);
+  }
+
+  /** Counts one, unless the load is still warming up. */
+  public void addIfTimed(Count count) {
+    if (clock.isTimed(clock.nowNanos())) {
+      add(count, 1);
+    }
+  }
+
+  void achievedAt(long nanos) {
+    achieved.increment();
+    long second = TimeUnit.NANOSECONDS.toSeconds(clock.timedNanosAt(nanos));
+    achievedBySecond.computeIfAbsent(second, _ -> new LongAdder()).increment();
+  }
+
+  /** How much of {@link #achieved} came in a given second after the warm-up. */
+  public long achievedIn(long second) {
+    LongAdder sum = achievedBySecond.get(second);
+    return sum == null ? 0 : sum.sum();
   }
 
   /** By {@link Count#key}. */

@@ -174,6 +174,9 @@ final class Connection implements Socket.Owner {
           }
         });
     ready = true;
+    if (failures > 0) {
+      loop.recorder.addIfTimed(Count.RECONNECTS);
+    }
     failures = 0;
     loop.recorder.add(Count.CONNECTIONS, 1);
     listener.changed();
@@ -228,6 +231,7 @@ final class Connection implements Socket.Owner {
 
   @Override
   public void lost() {
+    loop.recorder.addIfTimed(Count.HANG_UPS);
     drop();
   }
 }

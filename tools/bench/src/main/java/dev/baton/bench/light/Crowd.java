@@ -42,6 +42,11 @@ public final class Crowd implements AutoCloseable {
     loop.execute(producers::storm);
   }
 
+  /** Multiplies the rate of the traffic that is due between two moments. */
+  public void surge(long fromNanos, long untilNanos, double factor) {
+    loop.execute(() -> producers.surge(fromNanos, untilNanos, factor));
+  }
+
   /** Sends nothing that is due after that moment. */
   public void stopSendingAt(long nanos) {
     loop.execute(() -> producers.stopAt(nanos));

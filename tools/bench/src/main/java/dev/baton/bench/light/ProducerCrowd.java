@@ -35,6 +35,9 @@ final class ProducerCrowd {
   private long probeDueNanos = Long.MAX_VALUE;
   private long newcomerDueNanos = Long.MAX_VALUE;
   private long stopAtNanos = Long.MAX_VALUE;
+  private long surgeFromNanos;
+  private long surgeUntilNanos;
+  private double surgeFactor = 1;
 
   ProducerCrowd(Loop loop, CrowdPlan plan) {
     this.loop = loop;
@@ -61,6 +64,12 @@ final class ProducerCrowd {
   /** Producers that have no id yet, and past ones that have yet to come and go. */
   long unsettled() {
     return producers.stream().filter(each -> !each.hasId()).count() + visitsLeft + visitors.size();
+  }
+
+  void surge(long fromNanos, long untilNanos, double factor) {
+    surgeFromNanos = fromNanos;
+    surgeUntilNanos = untilNanos;
+    surgeFactor = factor;
   }
 
   void stopAt(long nanos) {
@@ -119,7 +128,8 @@ final class ProducerCrowd {
     while (trafficDueNanos < untilNanos && pool.bufferedBytes < MAX_BUFFERED_BYTES) {
       LightProducer producer = producers.get(loop.random.nextInt(producers.size()));
       offer(producer, trafficDueNanos);
-      trafficDueNanos += plan.traffic().nextGapNanos();
+      boolean surging = trafficDueNanos >= surgeFromNanos && trafficDueNanos < surgeUntilNanos;
+      trafficDueNanos += Math.round(plan.traffic().nextGapNanos() / (surging ? surgeFactor : 1));
     }
     while (probeDueNanos < untilNanos && pool.bufferedBytes < MAX_BUFFERED_BYTES) {
       Schedule.Send probe = plan.probes().nextSend();

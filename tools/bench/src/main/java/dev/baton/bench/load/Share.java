@@ -33,6 +33,11 @@ public record Share(int index, int count) {
     requireRange("the part", index + 1, 1, count);
   }
 
+  @Override
+  public String toString() {
+    return "process %d of %d".formatted(index + 1, count);
+  }
+
   /** Splits this share among as many processes as it needs. */
   public List<Share> amongProcesses(Load load) {
     Light light = load.light();

@@ -100,8 +100,13 @@ public record Report(
       Summary lateness,
       Summary newcomer) {}
 
-  /** The longest waits of the messages that were due in one second after the warm-up. */
-  public record Second(long second, double ackMs, double deliveryMs, double newcomerMs) {}
+  /**
+   * The longest waits of the messages that were due in one second after the warm-up.
+   *
+   * @param acknowledged the messages whose acknowledgements came in that second, probes apart
+   */
+  public record Second(
+      long second, double ackMs, double deliveryMs, double newcomerMs, long acknowledged) {}
 
   /** One line for each reason why the run fails under these limits; empty if it passes. */
   public List<String> failures(Limits limits) {

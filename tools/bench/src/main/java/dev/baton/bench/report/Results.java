@@ -4,6 +4,7 @@ import static dev.baton.bench.load.Load.require;
 
 import dev.baton.bench.check.Violations;
 import dev.baton.bench.check.Violations.Violation;
+import dev.baton.bench.client.Recorder;
 import dev.baton.bench.load.Share;
 import dev.baton.bench.report.Report.Second;
 import dev.baton.bench.report.Report.Traffic;
@@ -92,6 +93,26 @@ public record Results(
         mergeTimelines(all, fromEpochMs));
   }
 
+  /** The same, but failing the run, as something could not be checked. */
+  public Results unchecked(String reason) {
+    Violations all = new Violations();
+    all.add(Recorder.UNCHECKED, reason);
+    return new Results(
+        run,
+        shares,
+        timedFromEpochMs,
+        timedMs,
+        traffic,
+        counts,
+        partitions,
+        latencies,
+        errors,
+        rebalances,
+        Violations.merge(Stream.concat(violations.stream(), all.list().stream()).toList()),
+        hosts,
+        timeline);
+  }
+
   /** A report that lacked a share, or had one twice, would pass for the whole load. */
   public void requireWhole() {
     int count = shares.getFirst().count();
@@ -142,7 +163,7 @@ public record Results(
       for (Second second : each.timeline) {
         int at = Math.toIntExact(second.second() + shift);
         while (merged.size() <= at) {
-          merged.add(new Second(merged.size(), 0, 0, 0));
+          merged.add(new Second(merged.size(), 0, 0, 0, 0));
         }
         merged.set(
             at,
@@ -150,7 +171,8 @@ public record Results(
                 at,
                 Math.max(merged.get(at).ackMs(), second.ackMs()),
                 Math.max(merged.get(at).deliveryMs(), second.deliveryMs()),
-                Math.max(merged.get(at).newcomerMs(), second.newcomerMs())));
+                Math.max(merged.get(at).newcomerMs(), second.newcomerMs()),
+                merged.get(at).acknowledged() + second.acknowledged()));
       }
     }
     return merged;

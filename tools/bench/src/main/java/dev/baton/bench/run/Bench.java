@@ -9,6 +9,7 @@ import dev.baton.bench.report.Results;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class Bench implements AutoCloseable {
   /** Twice a stock client's request timeout, which it must wait out on a silent node. */
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
+
+  /** Light producers send at so many times their rate, from some time after the warm-up. */
+  public record Surge(Duration start, Duration length, double factor) {}
 
   private interface Step {
     void run(Part part) throws InterruptedException;
@@ -114,6 +118,23 @@ public final class Bench implements AutoCloseable {
       throw new BenchException("only light producers can make a storm");
     }
     inEveryPart(Part::storm);
+  }
+
+  /** Sets the run's one surge. */
+  public void surge(Surge surge) throws InterruptedException {
+    inEveryPart(part -> part.surge(surge));
+  }
+
+  /**
+   * What has been found so far. A part that has not finished fails the run as unchecked. One whose
+   * worker has died or hangs gives what it last told, and is missing if it never told anything.
+   */
+  public Optional<Results> snapshot() {
+    List<Results> told =
+        parts.stream().map(Part::snapshot).toList().stream()
+            .flatMap(answer -> answer.join().stream())
+            .toList();
+    return told.isEmpty() ? Optional.empty() : Optional.of(Results.merge(told));
   }
 
   /** Stops producing, lets every group reach the end, closes the clients and checks the record. */

@@ -15,11 +15,13 @@ import dev.baton.bench.load.Load;
 import dev.baton.bench.load.Plan;
 import dev.baton.bench.report.HostCounters;
 import dev.baton.bench.report.Progress;
+import dev.baton.bench.report.Report;
 import dev.baton.bench.report.Results;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -58,9 +60,10 @@ final class LocalPart implements Part {
   private final Auditor auditor;
   private volatile @Nullable Thread auditing;
   private volatile boolean closed;
-  private @Nullable Long stoppedAtNanos;
+  private volatile @Nullable Long stoppedAtNanos;
+  private volatile boolean checked;
   private volatile Optional<HostCounters> hostAtTiming = Optional.empty();
-  private List<HostCounters> hostWhileTimed = List.of();
+  private volatile List<HostCounters> hostWhileTimed = List.of();
   private int readBacks;
 
   LocalPart(Job job) {
@@ -147,6 +150,23 @@ final class LocalPart implements Part {
   }
 
   @Override
+  public void surge(Bench.Surge surge) {
+    long fromNanos = recorder.clock.timedFromNanos() + surge.start().toNanos();
+    requireNonNull(crowd).surge(fromNanos, fromNanos + surge.length().toNanos(), surge.factor());
+  }
+
+  @Override
+  public CompletableFuture<Optional<Results>> snapshot() {
+    boolean whole = checked;
+    Results soFar = results();
+    Report.Traffic traffic = soFar.traffic();
+    String gap =
+        "%s was not checked to its end, with %d messages unanswered"
+            .formatted(job.share(), traffic.sent() - traffic.acknowledged() - traffic.failed());
+    return CompletableFuture.completedFuture(Optional.of(whole ? soFar : soFar.unchecked(gap)));
+  }
+
+  @Override
   public synchronized Results finish() throws InterruptedException {
     if (stoppedAtNanos == null) {
       long stopAtNanos = recorder.clock.nowNanos();
@@ -161,13 +181,14 @@ final class LocalPart implements Part {
     if (closed) {
       throw new BenchException("the bench was closed before it had checked the run");
     }
-    return new Tally(plan, recorder)
-        .results(job.run(), job.share(), stoppedAtNanos, hostWhileTimed);
+    checked = true;
+    return results();
   }
 
   @Override
   public synchronized Results readBack(String bootstrap) throws InterruptedException {
     finish();
+    checked = false;
     ClientFactory fresh = new ClientFactory(plan.load(), bootstrap);
     try (Auditor freshAuditor = auditorOn(fresh.admin())) {
       audit(freshAuditor, "on " + bootstrap);
@@ -192,6 +213,20 @@ final class LocalPart implements Part {
     if (crowd != null) {
       crowd.close();
     }
+  }
+
+  private Results results() {
+    Long stopped = stoppedAtNanos;
+    return new Tally(plan, recorder)
+        .results(
+            job.run(),
+            job.share(),
+            stopped == null ? recorder.clock.nowNanos() : stopped,
+            stopped == null ? hostSinceTiming() : hostWhileTimed);
+  }
+
+  private List<HostCounters> hostSinceTiming() {
+    return hostAtTiming.flatMap(start -> readHost().map(now -> now.since(start))).stream().toList();
   }
 
   private Auditor auditorOn(Admin client) {
@@ -230,8 +265,7 @@ final class LocalPart implements Part {
       recorder.add(Count.BACKLOG_UNREAD, backlogGroup.lag());
     }
     recorder.meters.stop(recorder::add);
-    hostWhileTimed =
-        hostAtTiming.flatMap(start -> readHost().map(now -> now.since(start))).stream().toList();
+    hostWhileTimed = hostSinceTiming();
     if (crowd != null) {
       crowd.stopSendingAt(stopAtNanos);
     }

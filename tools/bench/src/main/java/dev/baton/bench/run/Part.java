@@ -5,6 +5,8 @@ import dev.baton.bench.load.Share;
 import dev.baton.bench.report.Progress;
 import dev.baton.bench.report.Results;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** One share of a run, in this process or another. Its methods are the steps of a run, in order. */
 interface Part extends AutoCloseable {
@@ -20,6 +22,11 @@ interface Part extends AutoCloseable {
   Progress progress();
 
   void storm() throws InterruptedException;
+
+  void surge(Bench.Surge surge) throws InterruptedException;
+
+  /** See {@link Bench#snapshot}. May be called at any time after the start, from any thread. */
+  CompletableFuture<Optional<Results>> snapshot();
 
   /** Stops producing, drains and checks. It does so only once. */
   Results finish() throws InterruptedException;

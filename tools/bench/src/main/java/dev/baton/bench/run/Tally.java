@@ -108,7 +108,8 @@ public record Tally(Plan plan, Recorder recorder) {
                     second,
                     Latencies.toMs(recorder.ackWaits.worstNanosIn(second)),
                     Latencies.toMs(recorder.deliveryWaits.worstNanosIn(second)),
-                    Latencies.toMs(recorder.newcomerWaits.worstNanosIn(second))))
+                    Latencies.toMs(recorder.newcomerWaits.worstNanosIn(second)),
+                    recorder.achievedIn(second)))
         .toList();
   }
 }

@@ -26,11 +26,13 @@ public final class Worker {
     START_TIMING,
     PROGRESS,
     STORM,
+    SURGE,
+    SNAPSHOT,
     FINISH,
     READ_BACK
   }
 
-  record Call(long id, Verb verb, String argument) {}
+  record Call(long id, Verb verb, JsonNode argument) {}
 
   record Reply(long id, JsonNode result, @Nullable String error) {}
 
@@ -70,6 +72,10 @@ public final class Worker {
       case SETTLE -> part.settle();
       case START_TIMING -> part.startTiming();
       case STORM -> part.storm();
+      case SURGE -> part.surge(JSON.convertValue(call.argument(), Bench.Surge.class));
+      case SNAPSHOT -> {
+        return part.snapshot().join().orElseThrow();
+      }
       case PROGRESS -> {
         return part.progress();
       }
@@ -77,7 +83,7 @@ public final class Worker {
         return part.finish();
       }
       case READ_BACK -> {
-        return part.readBack(call.argument());
+        return part.readBack(call.argument().asText());
       }
     }
     return true;

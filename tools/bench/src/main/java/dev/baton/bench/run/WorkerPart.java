@@ -14,11 +14,14 @@ import java.io.InputStream;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A share of a run in a {@link Worker} process that this one starts. Thread-safe. */
@@ -41,12 +44,16 @@ final class WorkerPart implements Part {
 
   private static final long USUAL_BYTES = 1L << 30;
 
+  /** A worker that is frozen or out of memory must not keep the others' results from the report. */
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(10);
+
   private final String name;
   private final Process process;
   private final PrintWriter calls;
   private final AtomicLong nextId = new AtomicLong();
   private final Map<Long, CompletableFuture<Worker.Reply>> pending = new ConcurrentHashMap<>();
   private final CompletableFuture<Worker.Reply> ended = new CompletableFuture<>();
+  private volatile Optional<Results> lastSnapshot = Optional.empty();
 
   /** The job goes through standard input, because client properties may be secret. */
   WorkerPart(Job job) {
@@ -104,6 +111,19 @@ final class WorkerPart implements Part {
   }
 
   @Override
+  public void surge(Bench.Surge surge) {
+    call(Worker.Verb.SURGE, surge, Boolean.class);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Results>> snapshot() {
+    return ask(Worker.Verb.SNAPSHOT, "")
+        .thenAccept(reply -> lastSnapshot = Optional.of(resultOf(reply, Results.class)))
+        .orTimeout(SNAPSHOT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .handle((_, _) -> lastSnapshot);
+  }
+
+  @Override
   public Results finish() {
     return call(Worker.Verb.FINISH, "", Results.class);
   }
@@ -129,12 +149,20 @@ final class WorkerPart implements Part {
     }
   }
 
-  private <T> T call(Worker.Verb verb, String argument, Class<T> type) {
+  private <T> T call(Worker.Verb verb, Object argument, Class<T> type) {
+    return resultOf(ask(verb, argument).join(), type);
+  }
+
+  private CompletableFuture<Worker.Reply> ask(Worker.Verb verb, Object argument) {
     long id = nextId.getAndIncrement();
     CompletableFuture<Worker.Reply> answered = new CompletableFuture<>();
     pending.put(id, answered);
-    calls.println(Worker.JSON.<JsonNode>valueToTree(new Worker.Call(id, verb, argument)));
-    Worker.Reply reply = answered.applyToEither(ended, either -> either).join();
+    Worker.Call call = new Worker.Call(id, verb, Worker.JSON.valueToTree(argument));
+    calls.println(Worker.JSON.<JsonNode>valueToTree(call));
+    return answered.applyToEither(ended, either -> either);
+  }
+
+  private <T> T resultOf(Worker.Reply reply, Class<T> type) {
     if (reply.error() != null) {
       throw new BenchException(name + ": " + reply.error());
     }

@@ -22,6 +22,10 @@ public final class RunClock {
     timedFromNanos = nowNanos();
   }
 
+  public long timedFromNanos() {
+    return timedFromNanos;
+  }
+
   /** Whether the moment lies after the warm-up. */
   public boolean isTimed(long nanos) {
     return nanos >= timedFromNanos;

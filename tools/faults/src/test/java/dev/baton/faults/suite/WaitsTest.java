@@ -11,11 +11,11 @@ class WaitsTest {
   void aWindowIsChargedForWhatWasDueInItOrTheSecondBefore() {
     List<Second> timeline =
         List.of(
-            new Second(0, 9_000, 0, 0),
-            new Second(1, 700, 0, 0),
-            new Second(2, 20, 0, 0),
-            new Second(3, 10, 800, 0),
-            new Second(4, 9_000, 9_000, 0));
+            new Second(0, 9_000, 0, 0, 0),
+            new Second(1, 700, 0, 0, 0),
+            new Second(2, 20, 0, 0, 0),
+            new Second(3, 10, 800, 0, 0),
+            new Second(4, 9_000, 9_000, 0, 0));
     var window = new Waits.Window("kill", 52_100, 53_900, true, "");
 
     assertThat(window.worstMs(50_000, timeline, Second::ackMs)).isEqualTo(700);

@@ -1,0 +1,127 @@
+/* Preloaded into nodes, to give each a smaller machine with no need for root. While a node's folder
+ * has a file named ration-cpu or ration-disk, the node may use that many nanoseconds of CPU, or
+ * write that many bytes, in a second. A thread that goes beyond sleeps until its use is paid for.
+ * The disk has no cache: a write waits, and a sync costs nothing more. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/time.h>
+#include <sys/uio.h>
+#include <time.h>
+#include <unistd.h>
+
+enum {
+  SECOND_NS = 1000000000,
+  SAVED_NS = 100000000, /* Of idle time that counts as credit, as in a period of a cgroup's quota. */
+  LOOK_US = 100000,
+  CHARGE_CPU_US = 1000,
+  PAGE_BYTES = 4096,
+  SLICE_BYTES = 65536, /* A large write takes turns with the others. */
+};
+
+struct ration {
+  atomic_long per_second; /* 0 for no limit. */
+  atomic_long paid_until_ns;
+};
+
+static struct ration cpu, disk;
+static atomic_long charged_cpu_ns;
+
+static long read_clock(clockid_t clock) {
+  struct timespec now;
+  clock_gettime(clock, &now);
+  return now.tv_sec * SECOND_NS + now.tv_nsec;
+}
+
+static void pay(struct ration *ration, long amount) {
+  long rate = ration->per_second;
+  if (rate == 0) {
+    return;
+  }
+  long earliest = read_clock(CLOCK_MONOTONIC) - SAVED_NS;
+  long before = ration->paid_until_ns, until;
+  do {
+    until = (before > earliest ? before : earliest) + (long)((double)amount * SECOND_NS / rate);
+  } while (!atomic_compare_exchange_weak(&ration->paid_until_ns, &before, until));
+  if (until > earliest + SAVED_NS) {
+    struct timespec end = {until / SECOND_NS, until % SECOND_NS};
+    while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &end, NULL) == EINTR) {
+    }
+  }
+}
+
+/* The kernel sends SIGPROF to the thread that is running. */
+static void pay_for_cpu(int signal) {
+  (void)signal;
+  int saved = errno;
+  long used = read_clock(CLOCK_PROCESS_CPUTIME_ID);
+  pay(&cpu, used - atomic_exchange(&charged_cpu_ns, used));
+  errno = saved;
+}
+
+static void pay_for_write(int fd, long bytes) {
+  struct stat file;
+  if (disk.per_second && fd > STDERR_FILENO && fstat(fd, &file) == 0 && S_ISREG(file.st_mode)) {
+    for (long left = (bytes + PAGE_BYTES - 1) / PAGE_BYTES * PAGE_BYTES; left > 0; left -= SLICE_BYTES) {
+      pay(&disk, left < SLICE_BYTES ? left : SLICE_BYTES);
+    }
+  }
+}
+
+#define RATIONED(name, parameters, arguments)   \
+  ssize_t name parameters {                     \
+    static ssize_t(*real) parameters;           \
+    if (!real) {                                \
+      real = dlsym(RTLD_NEXT, #name);           \
+    }                                           \
+    ssize_t written = real arguments;           \
+    if (written > 0) {                          \
+      pay_for_write(fd, written);               \
+    }                                           \
+    return written;                             \
+  }
+
+RATIONED(write, (int fd, const void *bytes, size_t count), (fd, bytes, count))
+RATIONED(writev, (int fd, const struct iovec *parts, int count), (fd, parts, count))
+RATIONED(pwrite64, (int fd, const void *bytes, size_t count, off64_t at), (fd, bytes, count, at))
+
+static long read_ration(const char *name) {
+  long amount = 0;
+  FILE *file = fopen(name, "re");
+  if (file) {
+    amount = fscanf(file, "%ld", &amount) == 1 ? amount : 0;
+    fclose(file);
+  }
+  return amount;
+}
+
+static void *follow_rations(void *unused) {
+  while (1) {
+    disk.per_second = read_ration("ration-disk");
+    long cpu_ns = read_ration("ration-cpu");
+    if (cpu_ns != cpu.per_second) {
+      charged_cpu_ns = read_clock(CLOCK_PROCESS_CPUTIME_ID);
+      cpu.per_second = cpu_ns;
+      struct timeval every = {0, cpu_ns ? CHARGE_CPU_US : 0};
+      setitimer(ITIMER_PROF, &(struct itimerval){every, every}, NULL);
+    }
+    usleep(LOOK_US);
+  }
+  return unused;
+}
+
+/* The commands that start a node inherit the library too. */
+__attribute__((constructor)) static void start_in_node(void) {
+  pthread_t follower;
+  if (strcmp(program_invocation_short_name, "java") == 0 && access("node.properties", F_OK) == 0) {
+    unlink("ration-cpu"); /* A restart ends it, or the JVM would take minutes to start. */
+    sigaction(SIGPROF, &(struct sigaction){.sa_handler = pay_for_cpu, .sa_flags = SA_RESTART}, NULL);
+    pthread_create(&follower, NULL, follow_rations, NULL);
+  }
+}
