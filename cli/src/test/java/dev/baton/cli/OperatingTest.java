@@ -9,8 +9,8 @@ import dev.baton.core.api.Losses;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.RealmStatus;
-import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.api.UpgradeStatus;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.server.admin.AdminRoute;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,7 +32,7 @@ class OperatingTest {
   void startNode() throws IOException {
     node = new ScriptedNode();
     node.on(AdminRoute.AUDIT, trail());
-    node.on(AdminRoute.STATUS, oldClusterAtLevel(4));
+    node.on(AdminRoute.STATUS, oldClusterAtLevel(FeatureLevel.LATEST));
     Files.writeString(dir.resolve("secret"), "0123456789abcdef".repeat(4));
   }
 
@@ -167,32 +167,6 @@ class OperatingTest {
   }
 
   @Test
-  void retireDoesNotCallNodesOfTheFirstReleaseSignposts() {
-    node.on(AdminRoute.RETIRE, Answer.DONE);
-    assertThat(run("retire", "old").out()).contains("now pass connections on");
-
-    node.on(AdminRoute.STATUS, oldClusterAtLevel(3));
-
-    assertThat(run("retire", "old").out())
-        .contains("[7]", "CLOSED")
-        .doesNotContain("pass connections on");
-  }
-
-  @Test
-  void nodesOfTheFirstReleaseAreSentNoNewFieldAndNeedNoPlanToGoBack() {
-    List<String> limits = node.on(AdminRoute.LIMIT_MOVE, Answer.DONE);
-    List<String> backs = node.on(AdminRoute.MOVE_BACK, Answer.DONE);
-    node.on(AdminRoute.PLAN_MOVE_BACK, new Answer(404, Answer.DONE.body()));
-    node.on(AdminRoute.MOVE_STATUS, move("running", true, 9, 0, 0));
-
-    run("move", "limit", "--copy-rate", "10MB");
-
-    assertThat(limits).containsExactly("{\"copyBytesPerSecond\":10000000}");
-    assertThat(run("move", "back").exitCode()).isZero();
-    assertThat(backs).hasSize(1);
-  }
-
-  @Test
   void anUpgradeThatHaltsLetsItsRestartCommandEnd() {
     var restart = List.of(new UpgradeStatus.Restart(7, "old", "a", "host"));
     node.on(AdminRoute.START_UPGRADE, Answer.DONE);
@@ -215,19 +189,8 @@ class OperatingTest {
     assertThat(started).exists();
   }
 
-  /** It would refuse a step, and record that as a denied request. */
   @Test
-  void aNodeOfAReleasedBuildIsSentNoStepOfADecommission() {
-    List<String> requests = node.on(AdminRoute.DECOMMISSION, Answer.DONE);
-
-    assertThat(run("decommission", "7").exitCode()).isZero();
-
-    assertThat(requests).isNotEmpty().noneMatch(it -> it.contains("step"));
-  }
-
-  @Test
-  void anUpgradedOneIsSentBoth() {
-    node.takesCensus = true;
+  void aDecommissionBeginsAndFinishesInTwoRequests() {
     List<String> requests = node.on(AdminRoute.DECOMMISSION, Answer.DONE);
 
     assertThat(run("decommission", "7").exitCode()).isZero();
@@ -238,54 +201,32 @@ class OperatingTest {
   }
 
   @Test
-  void aNodeOfAReleasedBuildDoesNotOverruleOneThatHasAskedTheOthers() throws IOException {
-    List<String> oldNodeAsked = node.on(AdminRoute.RETIRE, Answer.DONE);
-    try (var upgraded = new ScriptedNode()) {
-      upgraded.takesCensus = true;
-      upgraded.on(AdminRoute.STATUS, oldClusterAtLevel(4));
-      upgraded.on(AdminRoute.RETIRE, Answer.notYet("node 7 has clients"));
-      String both = node.address() + "," + upgraded.address();
+  void aNodeWhoseBuildIsTooOldIsAskedNothing() {
+    node.takesCensus = false;
+    List<String> asked = node.on(AdminRoute.RETIRE, Answer.DONE);
 
-      Invocation.of("retire", "old", "--admin", both, "--secret-file", dir + "/secret")
-          .assertFailsWith("node 7 has clients");
-    }
-    assertThat(oldNodeAsked).isEmpty();
+    run("retire", "old").assertFailsWith("first upgrade to a build of feature level 5");
+
+    assertThat(asked).isEmpty();
   }
 
   @Test
-  void norDoesItAbandonWhileAnUpgradedOneIsListedThatDoesNotServe() throws IOException {
-    List<String> oldNodeAsked =
-        node.on(AdminRoute.ABANDON, new Answer(200, new Losses("new", true, false, List.of())));
-    try (var upgraded = new ScriptedNode()) {
-      upgraded.takesCensus = true;
-      upgraded.on(AdminRoute.READY, Answer.notYet("it is starting"));
-      upgraded.on(AdminRoute.ABANDON, Answer.notYet("start node 7 with this build"));
-      String both = node.address() + "," + upgraded.address();
+  void anUpgradeFromBelowTheOldestLevelNamesTheStep() {
+    node.on(AdminRoute.STATUS, oldClusterAtLevel(FeatureLevel.FENCES));
+    List<String> starts = node.on(AdminRoute.START_UPGRADE, Answer.DONE);
+    Stream<String> options =
+        Stream.of("upgrade", "run", "--cluster", "old", "--admin", node.address(), "--secret-file");
 
-      Invocation.of("abandon", "new", "--admin", both, "--secret-file", dir + "/secret")
-          .assertFailsWith("start node 7 with this build");
-    }
-    assertThat(oldNodeAsked).isEmpty();
-  }
+    Invocation.of(join(options, dir + "/secret", "--", "true"))
+        .assertFailsWith("baton upgrade raise-level 5");
 
-  @Test
-  void norIsAnythingGivenUpThroughReleasedBuildsAlone() {
-    List<String> abandons =
-        node.on(AdminRoute.ABANDON, new Answer(200, new Losses("new", true, false, List.of())));
-    node.on(AdminRoute.PLAN_RECOVERY, new Answer(200, new RecoveryPlan(true, false, List.of())));
-
-    run("abandon", "new", "--accept-loss").assertFailsWith("start the nodes with this build");
-    run("recover", "--accept-loss").assertFailsWith("start the nodes with this build");
-
-    assertThat(abandons).isEmpty();
+    assertThat(starts).isEmpty();
   }
 
   @Test
   void aBlankNodesReferralDoesNotHideWhatTheSurvivorSays() throws IOException {
-    node.takesCensus = true;
     node.on(AdminRoute.PLAN_RECOVERY, Answer.notYet("node 7 has no copy: ask one that has"));
     try (var survivor = new ScriptedNode()) {
-      survivor.takesCensus = true;
       survivor.on(AdminRoute.PLAN_RECOVERY, Answer.notYet("nodes [9] may hold the best copies"));
       String both = node.address() + "," + survivor.address();
 
@@ -309,7 +250,6 @@ class OperatingTest {
 
   @Test
   void aClusterThatOnlyTheSurvivorsCannotReachIsNotAbandoned() throws IOException {
-    node.takesCensus = true;
     List<String> rounds =
         node.on(
             AdminRoute.ABANDON,
@@ -326,7 +266,6 @@ class OperatingTest {
 
   @Test
   void aSurvivorAtALostNodesAddressDoesNotPassForIt() {
-    node.takesCensus = true;
     node.on(
         AdminRoute.ABANDON,
         new Answer(200, new Losses("new", false, false, List.of())),
@@ -347,7 +286,7 @@ class OperatingTest {
     var only = new RealmStatus.NodeStatus(7, "a", "", "", "serving", 0, 0, "", "", level, "");
     var old = new RealmStatus.ClusterStatus("old", "segments", false, 7, List.of(only));
     return new Answer(
-        200, new RealmStatus(7, "serving", 3, List.of(old), 0, 0, 0, 0, 0, 0, List.of()));
+        200, new RealmStatus(7, "serving", level, List.of(old), 0, 0, 0, 0, 0, 0, List.of()));
   }
 
   private static Answer trail(Audit.Action... actions) {

@@ -34,7 +34,7 @@ final class ScriptedNode implements AutoCloseable {
 
   private final Set<AdminRoute> scripted = EnumSet.noneOf(AdminRoute.class);
 
-  volatile boolean takesCensus;
+  volatile boolean takesCensus = true;
 
   ScriptedNode() throws IOException {
     server.start();

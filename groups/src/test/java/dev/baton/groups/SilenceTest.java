@@ -4,7 +4,6 @@ import static dev.baton.groups.Connection.GROUP;
 import static dev.baton.groups.Connection.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.shard.ShardLog;
 import java.util.List;
@@ -118,16 +117,6 @@ final class SilenceTest extends RealmFixture {
     }
 
     assertThat(shard.appends).isEqualTo(appends);
-  }
-
-  @Test
-  void whileAnOlderBuildMayCoordinateEachTermStartsSessionsAnew() {
-    shard.featureLevel = FeatureLevel.FENCES - 1;
-    Supplier<Errors> heartbeat = join(false);
-
-    changeCoordinators(8, 9_000);
-
-    assertThat(heartbeat.get()).isEqualTo(Errors.NONE);
   }
 
   private void changeCoordinators(int times, long everyMs) {

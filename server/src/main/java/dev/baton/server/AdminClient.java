@@ -1,7 +1,6 @@
 package dev.baton.server;
 
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
-import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_NO_CONTENT;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
@@ -51,20 +50,7 @@ public final class AdminClient {
   private static final Set<AdminRoute> FOR_CERTAIN_NODES =
       Set.of(AdminRoute.INIT, AdminRoute.PLAN_RECOVERY, AdminRoute.RECOVER, AdminRoute.ABANDON);
 
-  /** A node of a released build would give lost offsets to new records. */
-  private static final Set<AdminRoute> FOR_UPGRADED_NODES =
-      Set.of(AdminRoute.PLAN_RECOVERY, AdminRoute.RECOVER, AdminRoute.ABANDON);
-
   private static final Pattern REFERRAL = Pattern.compile("[:;] ask ");
-
-  /** A node of a released build would judge these by its own routes and links. */
-  private static final Set<AdminRoute> VERDICTS =
-      Set.of(
-          AdminRoute.CHECK_STOP,
-          AdminRoute.DECOMMISSION,
-          AdminRoute.RELEASE_MOVE,
-          AdminRoute.RETIRE,
-          AdminRoute.ADVANCE_UPGRADE);
 
   /** A little longer than a node takes to answer that it has given up. */
   private static final long MAX_ANSWER_WAIT_MS = 12_000;
@@ -207,44 +193,25 @@ public final class AdminClient {
   }
 
   Response call(AdminRoute route, byte[] body) throws AdminException {
-    return call(route, body, body);
-  }
-
-  /** A node of a released build is sent {@code earlierBody}. */
-  Response call(AdminRoute route, byte[] body, byte[] earlierBody) throws AdminException {
     var search = new NodeSearch(nodes, access.tls(), timeout.toMillis(), searchPatience.toMillis());
     AdminException failure = null;
     int opinions = 0;
-    boolean judged = false;
-    boolean needsUpgraded = FOR_UPGRADED_NODES.contains(route);
-    Address passedOver = null;
-    if (needsUpgraded || VERDICTS.contains(route)) {
-      search.preferCensus();
-    }
     while (opinions < MAX_OPINIONS || FOR_CERTAIN_NODES.contains(route)) {
       Address node = next(search).orElse(null);
       if (node == null) {
         break;
       }
-      if ((judged || needsUpgraded) && !search.takesCensus(node)) {
-        passedOver = node;
-        continue;
-      }
       Response answer;
       try {
         long waitMs = Math.min(search.remainingMs(), MAX_ANSWER_WAIT_MS);
-        byte[] sent = search.takesCensus(node) ? body : earlierBody;
-        answer = HttpCall.send(node, access.tls(), route, access.secret(), sent, waitMs);
+
+        answer = HttpCall.send(node, access.tls(), route, access.secret(), body, waitMs);
       } catch (IOException e) {
         search.failed(node, e);
         continue;
       }
       if (answer.code() == HTTP_OK || answer.code() == HTTP_NO_CONTENT) {
         return answer;
-      }
-      if (answer.code() == HTTP_NOT_FOUND && route == AdminRoute.PLAN_MOVE_BACK) {
-        search.failed(node, new IOException("its build is too old to plan the way back"));
-        continue;
       }
       AdminException latest = failure(node, answer);
       if (!isWorthAnotherNode(route, answer.code())) {
@@ -256,16 +223,6 @@ public final class AdminClient {
         failure = latest;
       }
       opinions++;
-      // An upgrade's "not yet" is no failure, and it must be able to go back from a faulty build.
-      judged |=
-          VERDICTS.contains(route) && route != AdminRoute.ADVANCE_UPGRADE && answer.takesCensus();
-    }
-    if (passedOver != null && !search.anyTakesCensus() && needsUpgraded) {
-      throw new AdminException(
-          Kind.REFUSED,
-          passedOver
-              + " runs an earlier release, which could use lost offsets again:"
-              + " start the nodes with this build, or ask one that runs it");
     }
     throw failure != null
         ? failure

@@ -43,12 +43,8 @@ public final class MaintenanceClient {
     decommission(nodes, "finish");
   }
 
-  /** An earlier build knows no steps, and takes both in one request. */
   private void decommission(List<Integer> nodes, String step) throws AdminException {
-    client.call(
-        AdminRoute.DECOMMISSION,
-        Bodies.write(new Decommission(nodes, step)),
-        Bodies.write(new Nodes(nodes)));
+    client.call(AdminRoute.DECOMMISSION, Bodies.write(new Decommission(nodes, step)));
   }
 
   public void raiseFeatureLevel(int level) throws AdminException {

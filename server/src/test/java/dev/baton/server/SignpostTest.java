@@ -61,7 +61,9 @@ class SignpostTest {
     }
   }
 
-  /** A bare close would pass for an earlier release, which is dialled with no introduction. */
+  /**
+   * A signpost of feature level 5 would take a bare close for a node that knows no introductions.
+   */
   @Test
   void butTellsAnotherSignpostSo() throws IOException {
     try (var _ = Signpost.start(List.of(old), List.of(dead));
@@ -99,25 +101,6 @@ class SignpostTest {
         .hasMessageStartingWith("cannot listen on " + live);
     assertThatThrownBy(() -> Signpost.start(List.of(old), List.of(old)))
         .hasMessageContaining("cannot point to itself");
-  }
-
-  @Test
-  void aNodeThatClosesOnAnIntroductionGetsTheClientWithNone() throws IOException {
-    try (var _ = Signpost.start(List.of(old), List.of(live));
-        Socket client = Loopback.connect(old.port())) {
-      client.getOutputStream().write("request".getBytes(UTF_8));
-      client.shutdownOutput();
-      for (int attempt = 0; attempt < 2; attempt++) {
-        try (Socket refused = node.accept()) {
-          assertThat(refused.getInputStream().readNBytes(INTRODUCTION.length))
-              .isEqualTo(INTRODUCTION);
-        }
-      }
-
-      try (Socket served = node.accept()) {
-        assertThat(served.getInputStream()).hasContent("request");
-      }
-    }
   }
 
   private Socket acceptIntroduced() throws IOException {

@@ -6,6 +6,8 @@ import dev.baton.cli.operate.Admin;
 import dev.baton.cli.operate.Polling;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
 import dev.baton.core.api.UpgradeStatus;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import dev.baton.server.MaintenanceClient;
 import java.time.Duration;
@@ -37,6 +39,12 @@ public final class UpgradeDriver {
   /** Returns once the upgrade has finished, and fails with the reason if it halts. */
   public UpgradeStatus run(Consumer<String> onProgress)
       throws AdminException, InterruptedException {
+    int level = admin.obtain(AdminClient::status).featureLevel();
+    if (level < FeatureLevel.OLDEST) {
+      throw new Failure(
+          "the realm is at feature level %d: first run 'baton upgrade raise-level %d'"
+              .formatted(level, FeatureLevel.OLDEST));
+    }
     admin.insist(_ -> realm.startUpgrade(request));
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {

@@ -6,7 +6,6 @@ import dev.baton.control.move.MoveScope;
 import dev.baton.control.move.Mover;
 import dev.baton.control.move.Standbys;
 import dev.baton.control.placement.Balancer;
-import dev.baton.control.placement.Deputy;
 import dev.baton.control.placement.LeaderOffload;
 import dev.baton.control.placement.PlacementClient;
 import dev.baton.control.placement.Placer;
@@ -67,7 +66,6 @@ public final class Controller {
   private final TemporaryMembers temporaryMembers;
   private final UpgradeWatch upgrade;
   private final Purger purger;
-  private final Deputy deputy;
   private @Nullable Round round;
   private Scheduler.@Nullable Timer nextRound;
   private boolean nextRoundIsLate;
@@ -96,13 +94,11 @@ public final class Controller {
     this.temporaryMembers = new TemporaryMembers(host, placementClient);
     this.upgrade = new UpgradeWatch(host, catalog);
     this.purger = new Purger(host, catalog, calls, this::lookAgain);
-    this.deputy = new Deputy(host, catalog, placementClient);
     host.routes().onChange(this::onRouteChanged);
   }
 
   /** Call this when the catalog, a link or the control leader has changed. */
   public void wake() {
-    deputy.reconsider();
     mover.halt();
     if (round != null) {
       round.woken = true;

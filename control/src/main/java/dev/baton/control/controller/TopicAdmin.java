@@ -7,13 +7,11 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.Sender;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Leg;
-import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
@@ -88,18 +86,6 @@ public final class TopicAdmin implements Broker.Topics {
   @Override
   public void grow(Topic topic, int partitions, Consumer<Reply> done) {
     boolean mustLeap = RecoveryJumps.predatesLeap(topic, catalog.content());
-    if (mustLeap && !allowsGaps()) {
-      done.accept(
-          Replies.refused("a topic from before a recovery can grow only from feature level 4"));
-      return;
-    }
-    if (mustLeap && hasMixedBuilds()) {
-      done.accept(
-          Replies.of(
-              Status.NOT_YET,
-              "a topic from before a recovery can grow only once all nodes run one build"));
-      return;
-    }
     var grow =
         CatalogChange.Grow.newBuilder()
             .setTopic(topic.getNumber())
@@ -136,36 +122,11 @@ public final class TopicAdmin implements Broker.Topics {
     catalog.confirm(done);
   }
 
-  /** A new topic does not wait for an upgrade to end, as its ids are new in any case. */
   private List<Leg> leapt(List<Leg> legs, boolean must) {
     Leg first = RecoveryJumps.firstLeg(catalog.content());
-    return must || (first.getNumber() > 1 && allStartAlike())
+    return must || first.getNumber() > 1
         ? legs.stream().map(leg -> leg.toBuilder().mergeFrom(first).build()).toList()
         : legs;
-  }
-
-  /** No earlier release supports level 5. */
-  private boolean allStartAlike() {
-    return catalog.content().maintenance().featureLevel() >= FeatureLevel.CLUSTER_LEASES
-        || (allowsGaps() && !hasMixedBuilds());
-  }
-
-  private boolean allowsGaps() {
-    return catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES;
-  }
-
-  /** Earlier builds would start a first leg that has leapt from another state than this one. */
-  private boolean hasMixedBuilds() {
-    return host.directory().nodes().stream()
-            .filter(
-                node ->
-                    node.getId() == host.node()
-                        || (node.getCluster().equals(home())
-                            && host.directory().isUp(node.getId())))
-            .map(NodeInfo::getBuild)
-            .distinct()
-            .count()
-        > 1;
   }
 
   private void awaitPurge(Topic topic, long deadlineMs, Consumer<Reply> done) {

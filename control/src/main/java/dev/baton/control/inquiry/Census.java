@@ -1,11 +1,8 @@
 package dev.baton.control.inquiry;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.baton.control.placement.Survey;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Slices;
@@ -92,7 +89,7 @@ public final class Census {
 
   /**
    * How long to hold back a no. Commands ask again at once, and in a large realm a census is much
-   * work, most of all for a node of a released build.
+   * work.
    */
   public long restMs() {
     return Math.min(PATIENCE_MS, 3 * (host.scheduler().nowMs() - startedAtMs));
@@ -199,15 +196,10 @@ public final class Census {
       return node == latest.getLeader()
           && latest.getOpen()
           && copy.getRoute().getVersion() == latest.getVersion()
-          && (copy.getLeading() || !tellsWhatItLeads(node))
+          && copy.getLeading()
           && latest.getLeg().getMembersList().contains(leader)
           && Quorum.isReached(latest.getLeg(), member -> reached(node, member))
           && catalogIndexes.getOrDefault(node, -1L) >= catalogIndex;
-    }
-
-    private boolean tellsWhatItLeads(int node) {
-      NodeInfo info = requireNonNullElse(host.directory().info(node), host.directory().selfInfo());
-      return info.getMaxFeatureLevel() >= FeatureLevel.FENCES;
     }
   }
 }

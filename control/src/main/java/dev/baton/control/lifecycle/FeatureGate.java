@@ -5,6 +5,7 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import java.util.List;
 
@@ -45,14 +46,39 @@ public final class FeatureGate {
     long realm = host.directory().nodeState().getRealmId();
     if (realm == 0 || realm == sender.getRealmId()) {
       require(sender.getFeatureLevel());
+      if (envelope.hasHello() && isTooOld(envelope.getHello())) {
+        refuseToJoin(envelope.getHello());
+        return false;
+      }
     }
     return isOpen();
   }
 
+  private boolean isTooOld(NodeInfo peer) {
+    return peer.getMaxFeatureLevel() < Math.min(supported, FeatureLevel.OLDEST);
+  }
+
+  /**
+   * Of two builds that cannot run together, the node that is starting gives way. One that has been
+   * admitted only ignores the other, so that an old node started by mistake stops nobody.
+   */
+  private void refuseToJoin(NodeInfo peer) {
+    NodeState own = host.directory().nodeState();
+    if (own.getStage() == NodeState.Stage.STARTING && own.getFeatureLevel() < FeatureLevel.OLDEST) {
+      shut("node " + peer.getId() + " is running, and " + FeatureLevel.BUILD_TOO_OLD);
+    }
+  }
+
   private void require(int level) {
-    if (level > supported && !shut) {
+    if (level > supported) {
+      shut(FeatureLevel.tooOld(supported, level));
+    }
+  }
+
+  private void shut(String reason) {
+    if (!shut) {
       shut = true;
-      host.observer().refused(FeatureLevel.tooOld(supported, level));
+      host.observer().refused(reason);
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.baton.core.catalog.CatalogTeachers;
 import dev.baton.core.catalog.SharedState;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -15,6 +16,7 @@ import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.ControlChange;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.MaintenanceChange;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
@@ -38,6 +40,7 @@ import java.util.function.Consumer;
  */
 public final class Lifecycle {
   private static final long RETRY_MS = 100;
+  private static final long RAISE_RETRY_MS = 5_000;
 
   /**
    * After this long, a node whose catalog is in a cluster out of reach serves from its own copy.
@@ -53,6 +56,7 @@ public final class Lifecycle {
   private final CatalogChangeLogger changeLogger;
   private Map<Integer, Duty> duties = Map.of();
   private boolean registering;
+  private boolean raising;
   private long registrationsSeen;
 
   public Lifecycle(
@@ -107,6 +111,7 @@ public final class Lifecycle {
             host.directory().nodeState().toBuilder().setFeatureLevel(maintenance.featureLevel()));
     host.directory().setCatalogNodes(catalog.content().nodes());
     changeLogger.onChanged(catalog.content());
+    raiseToOldestLevel();
     for (Cluster cluster : catalog.content().clusters()) {
       if (cluster.getRetired()) {
         host.directory().markRetired(cluster.getName());
@@ -182,6 +187,7 @@ public final class Lifecycle {
             enter(NodeState.Stage.SERVING);
             onServing.run();
             enlistIfNeeded();
+            raiseToOldestLevel();
           } else {
             host.scheduler().after(RETRY_MS, () -> checkCatalog(admittedAtMs));
           }
@@ -207,6 +213,30 @@ public final class Lifecycle {
             }
           });
     }
+  }
+
+  /** Disks of an earlier release come here once every node has been started with a later build. */
+  private void raiseToOldestLevel() {
+    MaintenanceTable table = catalog.content().maintenance();
+    if (raising
+        || stage() != NodeState.Stage.SERVING
+        || table.featureLevel() >= FeatureLevel.OLDEST
+        || table.activeNodes().stream()
+            .anyMatch(it -> it.getMaxFeatureLevel() < FeatureLevel.OLDEST)) {
+      return;
+    }
+    raising = true;
+    var raise = MaintenanceChange.newBuilder().setRaiseLevel(FeatureLevel.OLDEST);
+    catalog.change(
+        CatalogChange.newBuilder().setMaintenance(raise),
+        _ ->
+            host.scheduler()
+                .after(
+                    RAISE_RETRY_MS,
+                    () -> {
+                      raising = false;
+                      raiseToOldestLevel();
+                    }));
   }
 
   private boolean mayUseOwnCopy() {

@@ -136,10 +136,9 @@ final class StopSurvey {
         "are planned on seats that cannot spare nodes " + nodes);
   }
 
-  /** A controller of a released build may plan a seat on a drained node, and insist on it. */
+  /** A plan can predate a drain. No leader seals one that would seat a drained node. */
   private boolean isHeldBack(Route route) {
-    return directory.runsThisBuild(route.getLeader())
-        && Routes.wouldSeat(route, node -> directory.duties().of(node) != Duty.IN_SERVICE);
+    return Routes.wouldSeat(route, node -> directory.duties().of(node) != Duty.IN_SERVICE);
   }
 
   private long staying(List<Integer> seats, List<Integer> asked) {

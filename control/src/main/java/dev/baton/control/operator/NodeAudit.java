@@ -37,10 +37,8 @@ public final class NodeAudit implements Audit {
     calls.call(PartitionId.CATALOG, Requests.write(entry), done);
   }
 
-  /** Release 0.1.0 would make room for a marked action in another way, and so diverge. */
   public void saveForClient(OperatorAction action, Consumer<Reply> done) {
-    boolean marked = catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES;
-    save(action.toBuilder().setByClient(marked).build(), done);
+    save(action.toBuilder().setByClient(true).build(), done);
   }
 
   @Override

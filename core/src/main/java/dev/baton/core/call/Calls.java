@@ -4,7 +4,6 @@ import dev.baton.core.api.Sender;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.model.BrokenInvariant;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Replies;
@@ -407,16 +406,6 @@ public final class Calls {
 
   private void forward(Pending pending, Route route, int node) {
     Records batch = pending.request.getWrite().getRecords();
-    boolean ignoresTimes = (batch.hasTooFar() || batch.hasPast()) && isOfEarlierRelease(host, node);
-    if (ignoresTimes && batch.hasTooFar()) {
-      // As in that node's release, the port's clock alone decides.
-      finish(
-          pending,
-          pending.mayHaveRun
-              ? Replies.of(Status.OUTCOME_UNKNOWN)
-              : Replies.refused(batch.getTooFar().getRefusal()));
-      return;
-    }
     host.observer().on(Observer.Event.CALL_FORWARDED, pending.partition);
     Call.Builder call =
         Call.newBuilder()
@@ -424,10 +413,6 @@ public final class Calls {
             .setRouteVersion(route.getVersion())
             .setHoldMs((int) pending.holdLeftMs)
             .setRequest(pending.request);
-    if (ignoresTimes) {
-      // It would log both forms of the batch.
-      call.getRequestBuilder().getWriteBuilder().getRecordsBuilder().clearPast();
-    }
     if (Requests.isProduce(pending.request)) {
       host.observer().on(Observer.Event.WRITE_FORWARDED, pending.partition);
       // A batch that is served where it arrived gets this from its leader, which copies it anyway.
@@ -443,7 +428,7 @@ public final class Calls {
     } else {
       pending.onAnswer = reply -> finish(pending, reply);
     }
-    if (line != null && !isOfEarlierRelease(host, node)) {
+    if (line != null) {
       numbered.send(node, route.getPartition(), call, pending.onAnswer);
       return;
     }
@@ -452,12 +437,6 @@ public final class Calls {
         .send(
             node,
             PeerMessage.newBuilder().setPartition(route.getPartition()).setCall(call).build());
-  }
-
-  /** Such a node knows neither numbered calls, nor what a port notes of scheduled times. */
-  static boolean isOfEarlierRelease(Host host, int node) {
-    NodeInfo info = host.directory().info(node);
-    return info == null || info.getMaxFeatureLevel() < FeatureLevel.CLUSTER_LEASES;
   }
 
   /** Tries the next leader if this one has gone, and if a second try can do no harm. */

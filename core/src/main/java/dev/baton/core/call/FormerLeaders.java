@@ -95,12 +95,6 @@ final class FormerLeaders {
     if (!host.directory().isUp(key.node()) || !beingLifted.add(key)) {
       return;
     }
-    if (Calls.isOfEarlierRelease(host, key.node())) {
-      // Its port names no writer, so there is nothing to refuse.
-      beingLifted.remove(key);
-      fenced.remove(key);
-      return;
-    }
     ask(
         key.partition(),
         Request.Barrier.newBuilder().setBehindWritesAt(key.node()).setWriter(key.writer()).build(),

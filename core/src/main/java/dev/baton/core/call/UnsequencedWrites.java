@@ -95,7 +95,7 @@ public final class UnsequencedWrites {
   public void awaitWritesElsewhere(PartitionId partition, Request barrier, Consumer<Reply> done) {
     int node = barrier.getBarrier().getBehindWritesAt();
     Route route = host.routes().get(partition);
-    if (barrier.hasWriter() && !Calls.isOfEarlierRelease(host, node)) {
+    if (barrier.hasWriter()) {
       calls.awaitFormerLeader(partition, barrier.getBarrier(), () -> done.accept(Replies.OK));
     } else if (route == null || node == host.node() || !host.directory().isUp(node)) {
       host.scheduler().soon(() -> done.accept(Replies.of(Status.NO_LEADER)));

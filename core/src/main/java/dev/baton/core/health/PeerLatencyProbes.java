@@ -1,6 +1,5 @@
 package dev.baton.core.health;
 
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.peer.Crowding;
 import dev.baton.core.peer.Link;
 import dev.baton.core.peer.NodeDirectory;
@@ -344,10 +343,8 @@ public final class PeerLatencyProbes {
     return !peer.link.up && directory.downForMs(peer.link.node()) < SlowNodes.FLAP_MS;
   }
 
-  /** A node that is starting is busy with that, and the first release knows no probes. */
+  /** A node that is starting is busy with that. */
   private static boolean answers(Peer peer) {
-    return peer.link.up
-        && peer.link.nodeState.getStage() == NodeState.Stage.SERVING
-        && peer.link.info.getMaxFeatureLevel() >= FeatureLevel.FENCES;
+    return peer.link.up && peer.link.nodeState.getStage() == NodeState.Stage.SERVING;
   }
 }

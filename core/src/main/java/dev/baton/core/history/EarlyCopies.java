@@ -3,7 +3,6 @@ package dev.baton.core.history;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.HistoryCopied;
@@ -82,13 +81,10 @@ public final class EarlyCopies {
     }
   }
 
-  /** An earlier build would take the report for this node's own. */
   private static void passOn(Host host, PartitionId partition, HistoryCopied.Builder copied) {
     Route route = host.routes().get(partition);
     NodeInfo leader = route == null ? null : host.directory().info(route.getLeader());
-    if (leader != null
-        && leader.getId() != host.node()
-        && leader.getMaxFeatureLevel() >= FeatureLevel.CLUSTER_LEASES) {
+    if (leader != null && leader.getId() != host.node()) {
       var message = PeerMessage.newBuilder().setPartition(partition.packed());
       host.peers().send(leader.getId(), message.setHistoryCopied(copied).build());
     }

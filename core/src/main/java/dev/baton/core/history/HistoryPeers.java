@@ -7,7 +7,6 @@ import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Digests;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Routes;
@@ -273,7 +272,7 @@ public final class HistoryPeers {
     host.peers().send(node, message.setHistoryRequest(request).build());
   }
 
-  /** The link serves in its place for a node of 0.1.0, and if the transfer's connection fails. */
+  /** The link serves in its place if the transfer's connection fails. */
   private void transfer(
       int node, PartitionId key, long offset, int maxBytes, Consumer<PackedBatches> done) {
     long id = transferred.expect(node, done);
@@ -285,10 +284,6 @@ public final class HistoryPeers {
                 HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes).setUrgent(true),
                 reply -> transferred.onAnswer(node, id, PackedBatches.of(reply.getBatchesList())));
     NodeInfo info = requireNonNull(host.directory().info(node));
-    if (info.getMaxFeatureLevel() < FeatureLevel.FENCES) {
-      useLink.run();
-      return;
-    }
     TransferRequest request =
         TransferRequest.newBuilder()
             .setToIncarnation(requireNonNull(host.directory().incarnation(node)).getIncarnation())

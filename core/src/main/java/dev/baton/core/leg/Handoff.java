@@ -163,7 +163,7 @@ final class Handoff {
         lookAgainLater(missing);
       }
     }
-    if (!othersHaveTold || mayBeHandedBack(route)) {
+    if (!othersHaveTold) {
       return null;
     }
     List<Integer> running =
@@ -202,14 +202,6 @@ final class Handoff {
         planned.toBuilder().clearNodes().addAllNodes(nodes).build(),
         node ->
             !directory.isUp(node) && reached.stream().allMatch(it -> directory.reaches(it, node)));
-  }
-
-  /** The balancer of a released build ignores cuts, and would return the lead again and again. */
-  private boolean mayBeHandedBack(Route route) {
-    Route control = host.routes().get(PartitionId.control(host.cluster()));
-    return !route.hasPlanned()
-        && control != null
-        && !host.directory().runsThisBuild(control.getLeader());
   }
 
   private boolean isReachedByAMember(Route route, int node) {

@@ -12,7 +12,7 @@ public final class FeatureLevel {
   /** Producers age by the time that leaders measure, and not by their wall clocks. */
   public static final int STEADY_AGES = 3;
 
-  /** All that the release after 0.1.0 adds to replicated state. See docs/formats.md. */
+  /** Late requests and forgotten producers are fenced. See docs/formats.md. */
   public static final int FENCES = 4;
 
   /** A revocation waits for every cluster, so that each can renew its nodes' leases by itself. */
@@ -22,6 +22,15 @@ public final class FeatureLevel {
   public static final int PROOFS = 6;
 
   public static final int LATEST = PROOFS;
+
+  /** Only builds that support this level run beside this one. A realm below it raises itself. */
+  public static final int OLDEST = CLUSTER_LEASES;
+
+  /** What to do about a node whose build does not support {@link #OLDEST}. */
+  public static final String BUILD_TOO_OLD =
+      "its build is too old to run beside this one: first upgrade to a build of feature level "
+          + OLDEST
+          + ", or stop all nodes and start them with this build";
 
   private FeatureLevel() {}
 

@@ -62,7 +62,7 @@ final class LoadMeter {
     int measured = Math.clamp(cost / UNIT_COST * WINDOW_MS / elapsedMs, 1, MAX_WEIGHT);
     int weight = Routes.weight(replica.route());
     boolean changed = measured >= Math.max(2 * weight, LEAST_BUSY_WEIGHT) || 2 * measured <= weight;
-    if (changed && host.directory().nodeState().getFeatureLevel() >= FeatureLevel.WEIGHTS) {
+    if (changed) {
       weight = measured < LEAST_BUSY_WEIGHT ? 1 : measured;
       term.propose(
           Entry.newBuilder()

@@ -33,9 +33,6 @@ final class ProducerAdmission {
   private long timedAtMs;
   private long nextSearchMs = Long.MIN_VALUE;
 
-  /** Below feature level 4: entries up to this one can evict only producers that are idle. */
-  private long safeUntilIndex;
-
   ProducerAdmission(Host host, Replica replica, Leadership term, ProducerBudget budget) {
     this.host = host;
     this.replica = replica;
@@ -63,24 +60,19 @@ final class ProducerAdmission {
     if (atMost < Math.min(share, limits.perPartition()) || !table.isNewcomer(id, epoch)) {
       return null;
     }
-    if (canForget()) {
-      forgetIdle();
-    } else if (atMost < share && evictsOnlyIdle()) {
-      return null;
-    }
+    forgetIdle();
     host.observer().on(Observer.Event.PRODUCER_REFUSED, replica.id());
     return Replies.of(
         Status.OVERLOADED,
         "the partition has no room for a new idempotent producer until one of its "
             + table.size()
-            + " has been idle for an hour"
-            + (canForget() ? "" : ", or the realm is at feature level " + FeatureLevel.FENCES));
+            + " has been idle for an hour");
   }
 
   /** Gives back what is over the share, as other partitions of those nodes may need it. */
   void review() {
     share = budget.shareOf(replica.route());
-    if (table().size() > share && canForget()) {
+    if (table().size() > share) {
       forgetIdle();
     }
   }
@@ -108,24 +100,8 @@ final class ProducerAdmission {
         });
   }
 
-  private boolean evictsOnlyIdle() {
-    long nowMs = host.scheduler().nowMs();
-    if (term.lastIndex() >= safeUntilIndex && nowMs >= nextSearchMs) {
-      int safe = table().batchesBeforeUnsafeEviction(nowMs - timedAtMs, limits.keptMs());
-      safeUntilIndex = replica.state().index() + safe;
-      if (term.lastIndex() >= safeUntilIndex) {
-        searchLater();
-      }
-    }
-    return term.lastIndex() < safeUntilIndex;
-  }
-
   private void searchLater() {
     nextSearchMs = host.scheduler().nowMs() + limits.keptMs() / SEARCHES_PER_KEPT_TIME;
-  }
-
-  private boolean canForget() {
-    return host.directory().nodeState().getFeatureLevel() >= FeatureLevel.FENCES;
   }
 
   private ProducerTable table() {

@@ -9,11 +9,11 @@ import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.ReplicaListener;
 import dev.baton.core.leg.Replicas;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Answer;
 import dev.baton.core.proto.Call;
 import dev.baton.core.proto.ControlState;
@@ -111,7 +111,7 @@ class CallsTest {
     realm.settle();
     call(idempotent(4));
     routeTo(3, 2);
-    realm.scheduler.runFor(10);
+    realm.scheduler.runFor(NodeDirectory.STALL_MS + 1_000);
 
     assertThat(answers).containsExactly(Status.OUTCOME_UNKNOWN);
     assertThat(sequencesAt(three)).containsExactly(1, 3, 4);
@@ -176,27 +176,6 @@ class CallsTest {
 
     assertThat(answers).containsExactly(Status.OK);
     assertThat(sequencesAt(two)).containsExactly(2, 3);
-  }
-
-  @Test
-  void aTimeThatIsTooFarAheadGoesOnlyToABuildThatWouldRefuseIt() {
-    TestNode upgraded = realm.start(Samples.node(4, "d").setMaxFeatureLevel(FeatureLevel.LATEST));
-    TestNode earlier = realm.start(Samples.node(5, "e").setMaxFeatureLevel(FeatureLevel.FENCES));
-    realm.settle();
-    var tooFar = Records.TooFar.newBuilder().setUntilMs(Long.MAX_VALUE);
-    routeTo(4, 1);
-    call(idempotent(1).setTooFar(tooFar));
-    routeTo(5, 2);
-    call(idempotent(2).setTooFar(tooFar));
-    call(idempotent(3).setPast(Records.Past.newBuilder().setDueMs(1)));
-    realm.scheduler.runFor(10);
-
-    assertThat(answers).containsExactly(Status.REFUSED);
-    assertThat(sequencesAt(upgraded)).containsExactly(1);
-    assertThat(sequencesAt(earlier)).containsExactly(3);
-    assertThat(earlier.received.getLast().getCall().getRequest().getWrite().getRecords().hasPast())
-        .as("which it would log beside the payload")
-        .isFalse();
   }
 
   @Test

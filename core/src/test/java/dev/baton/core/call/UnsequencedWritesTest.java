@@ -92,9 +92,14 @@ class UnsequencedWritesTest {
   }
 
   private void answer(int call) {
-    long id = oldLeader.received.get(call).getCall().getId();
+    Call asked = oldLeader.received.get(call).getCall();
     bridge.calls.onAnswer(
-        oldLeader.host.self(), Answer.newBuilder().setId(id).setReply(Replies.OK).build());
+        oldLeader.host.self(),
+        Answer.newBuilder()
+            .setId(asked.getId())
+            .setNumber(asked.getNumber())
+            .setReply(Replies.OK)
+            .build());
     realm.scheduler.runFor(5);
   }
 }

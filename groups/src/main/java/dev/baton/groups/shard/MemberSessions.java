@@ -2,7 +2,6 @@ package dev.baton.groups.shard;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.GroupShard;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.groups.proto.ServedTime;
@@ -100,7 +99,7 @@ final class MemberSessions {
           tasks.hasten(session, leftMs -> withGrace(leftMs, leftMs - (servedBeforeMs - heardMs)));
         });
     tasks.onStart(this::onHeard);
-    if (tasks.size() > 0 && shard.featureLevel() >= FeatureLevel.FENCES) {
+    if (tasks.size() > 0) {
       boolean wasShort = Math.abs(termBeganMs - before.getTermBeganMs()) < SHORT_TERM_MS;
       shortTerms = wasShort ? before.getShortTerms() + 1 : 0;
       log.append(addServedTime(KeyedWrite.newBuilder()), () -> {});
@@ -151,16 +150,13 @@ final class MemberSessions {
 
   private void sweep() {
     sweeper = null;
-    // A coordinator of 0.1.0 would hear a member and leave its mark.
-    if (shard.featureLevel() >= FeatureLevel.FENCES) {
-      var write = KeyedWrite.newBuilder();
-      if (markOverdue(write)) {
-        addServedTime(write);
-      }
-      dropMarksOfEndedSessions(write);
-      if (write.getPairsCount() > 0) {
-        log.append(write, () -> {});
-      }
+    var write = KeyedWrite.newBuilder();
+    if (markOverdue(write)) {
+      addServedTime(write);
+    }
+    dropMarksOfEndedSessions(write);
+    if (write.getPairsCount() > 0) {
+      log.append(write, () -> {});
     }
     if (!marks.isEmpty() || tasks.size() > 0) {
       sweepLater();

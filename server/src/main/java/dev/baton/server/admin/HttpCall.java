@@ -20,7 +20,7 @@ public final class HttpCall {
   @SuppressWarnings("ArrayRecordComponent")
   public record Response(int code, byte[] body, boolean takesCensus) {}
 
-  /** Marks a node that asks the others before it calls anything safe, as no released build does. */
+  /** Sent by every build that supports feature level 5, and so can run beside this one. */
   public static final String CENSUS_HEADER = "Baton-Census";
 
   private static final int MAX_ANSWER_BYTES = 64 << 20;

@@ -4,6 +4,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.server.net.Address;
 import dev.baton.server.security.Tls;
 import java.io.IOException;
@@ -11,13 +12,11 @@ import java.net.ConnectException;
 import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
@@ -36,19 +35,17 @@ public final class NodeSearch {
 
   private static final int MAX_FAILURES_NAMED = 3;
 
-  private record ClientLivenessCheck(
-      Address node, boolean serving, boolean takesCensus, @Nullable String failure) {}
+  private record Probe(Address node, boolean serving, @Nullable String failure) {}
 
   private final Queue<Address> unprobed;
   private final @Nullable SSLSocketFactory tls;
   private final long deadlineNanos;
   private final long patienceMs;
-  private final BlockingQueue<ClientLivenessCheck> finished = new LinkedBlockingQueue<>();
-  private final Queue<Address> secondBest = new ArrayDeque<>();
+  private final BlockingQueue<Probe> finished = new LinkedBlockingQueue<>();
+
   private final Queue<Address> notServing = new ArrayDeque<>();
   private final Map<Address, String> failures = new LinkedHashMap<>();
-  private final Set<Address> censusTakers = new HashSet<>();
-  private boolean prefersCensus;
+
   private int running;
   private boolean anyAnswered;
 
@@ -60,20 +57,6 @@ public final class NodeSearch {
     unprobed = new ArrayDeque<>(nodes);
     deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMs);
     nodes.forEach(node -> failures.put(node, "no answer in time"));
-  }
-
-  /** From now on, nodes of a released build come after the others that serve. */
-  public void preferCensus() {
-    prefersCensus = true;
-  }
-
-  /** Whether the node said so in its answer to a probe. */
-  public boolean takesCensus(Address node) {
-    return censusTakers.contains(node);
-  }
-
-  public boolean anyTakesCensus() {
-    return !censusTakers.isEmpty();
   }
 
   public long remainingMs() {
@@ -88,7 +71,7 @@ public final class NodeSearch {
       }
       long waitMs = !unprobed.isEmpty() ? HEAD_START_MS : anyAnswered ? patienceMs : remainingMs();
       // Half of the time is kept for asking a node that has answered.
-      ClientLivenessCheck probe =
+      Probe probe =
           finished.poll(Math.min(waitMs, remainingMs() / (anyAnswered ? 2 : 1)), MILLISECONDS);
       if (probe == null) {
         if (unprobed.isEmpty()) {
@@ -102,16 +85,13 @@ public final class NodeSearch {
         continue;
       }
       anyAnswered = true;
-      if (probe.takesCensus()) {
-        censusTakers.add(probe.node());
-      }
-      if (probe.serving() && (probe.takesCensus() || !prefersCensus)) {
+      if (probe.serving()) {
         return Optional.of(probe.node());
       }
-      (probe.serving() ? secondBest : notServing).add(probe.node());
+      notServing.add(probe.node());
     }
-    Queue<Address> rest = secondBest.isEmpty() ? notServing : secondBest;
-    return remainingMs() > 0 ? Optional.ofNullable(rest.poll()) : Optional.empty();
+
+    return remainingMs() > 0 ? Optional.ofNullable(notServing.poll()) : Optional.empty();
   }
 
   /** Notes that a node failed after its probe. */
@@ -133,16 +113,18 @@ public final class NodeSearch {
     Thread.ofPlatform().daemon().name("admin-probe").start(() -> finished.add(probe(node)));
   }
 
-  private ClientLivenessCheck probe(Address node) {
+  private Probe probe(Address node) {
     try {
       HttpCall.Response answer =
           HttpCall.send(node, tls, AdminRoute.READY, null, new byte[0], remainingMs());
       int code = answer.code();
-      boolean isNode = code == HTTP_OK || code == HTTP_UNAVAILABLE;
-      return new ClientLivenessCheck(
-          node, code == HTTP_OK, answer.takesCensus(), isNode ? null : "not a Baton admin port");
+      if (code != HTTP_OK && code != HTTP_UNAVAILABLE) {
+        return new Probe(node, false, "not a Baton admin port");
+      }
+      return new Probe(
+          node, code == HTTP_OK, answer.takesCensus() ? null : FeatureLevel.BUILD_TOO_OLD);
     } catch (IOException e) {
-      return new ClientLivenessCheck(node, false, false, describe(e));
+      return new Probe(node, false, describe(e));
     }
   }
 

@@ -145,7 +145,7 @@ public final class Signpost implements AutoCloseable {
   }
 
   /**
-   * Another signpost would take a bare close for an earlier release, and name its client no more.
+   * After a bare close, a signpost of feature level 5 would dial again without naming its client.
    */
   private void refuse(Socket client, byte[] hello) throws IOException {
     client.setSoTimeout(HELLO_TIMEOUT_MS);

@@ -7,7 +7,6 @@ import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.baton.core.api.Broker;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.AbandonRequest;
@@ -38,8 +37,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A whole cluster is lost in mid-move, and an operator carries on without it. */
@@ -307,45 +304,6 @@ class AbandonStoriesTest extends Stories {
     writeUnchecked("new", 10);
 
     assertThat(readUnchecked(position)).hasSize(10);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theLevelIsRaisedForAGapIfEverySurvivorSupportsIt(boolean lostNodesDoToo) {
-    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.STEADY_AGES));
-    for (Machine machine : lostNodesDoToo ? realm.machines() : realm.cluster(OLD)) {
-      machine.kill();
-      machine.install("v2", FeatureLevel.LATEST);
-    }
-    scenario.recover();
-    scenario.write(partition, 10);
-    wires.drop((_, _, message) -> message.hasHistoryHeld());
-    scenario.startMove(OLD, NEW);
-    scenario.runFor(5_000);
-
-    demandThatNoNewRecordIsSkipped();
-
-    assertThat(leader().process().status().featureLevel()).isEqualTo(FeatureLevel.FENCES);
-  }
-
-  @Test
-  void belowLevel4ATopicDoesNotGrowOnceTheCatalogMayHaveForgottenItsPartitions() {
-    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.STEADY_AGES));
-    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
-    var onlyOrders = new MoveRequest(OLD, NEW, List.of("orders"), 0, 0);
-    scenario.order("start move", (operator, done) -> operator.startMove(onlyOrders, done));
-    awaitOpenOn(NEW);
-    awaitRelease();
-    loseAndAbandon(OLD, NEW);
-    Broker broker = leader().process().broker();
-    var replies = new ArrayList<Reply>();
-
-    leader()
-        .process()
-        .run(() -> broker.topics().grow(broker.catalog().topic("orders"), 2, replies::add));
-    scenario.runFor(1_000);
-
-    assertThat(replies).singleElement().matches(it -> it.getReason().contains("feature level 4"));
   }
 
   @Test

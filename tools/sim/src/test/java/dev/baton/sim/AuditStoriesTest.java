@@ -8,19 +8,16 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
-import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Wires;
 import dev.baton.sim.world.Witness;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class AuditStoriesTest extends Stories {
-  @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.STEADY_AGES, FeatureLevel.FENCES})
-  void aClientsActionIsMarkedOnlyOnceEveryNodeFoldsTheMark(int level) {
-    start(Layout.of(3, 0), 1, it -> it.foundAt(level));
+  @Test
+  void aClientsActionIsMarked() {
+    start(3, 0);
     List<Entry> entries = new ArrayList<>();
     realm.addWitness(
         new Witness() {
@@ -38,11 +35,10 @@ class AuditStoriesTest extends Stories {
             via.ask("audit", (server, done) -> server.broker().audit(action, done), _ -> {}, next),
         Replies::isOk);
 
-    boolean marked = level == FeatureLevel.FENCES;
     assertThat(entries)
         .filteredOn(entry -> entry.getCatalogChange().hasAction())
         .isNotEmpty()
-        .allMatch(entry -> entry.getCatalogChange().getAction().getByClient() == marked)
-        .allMatch(entry -> entry.getFeatureLevel() == (marked ? level : 0));
+        .allMatch(entry -> entry.getCatalogChange().getAction().getByClient())
+        .allMatch(entry -> entry.getFeatureLevel() == FeatureLevel.FENCES);
   }
 }

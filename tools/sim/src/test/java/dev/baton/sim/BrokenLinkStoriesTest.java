@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RealmStatus;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
@@ -75,28 +74,6 @@ class BrokenLinkStoriesTest extends OperatorStories {
 
     assertThat(scenario.clients().partitions()).map(scenario::leader).containsOnly(controller);
     assertThat(count(Event.SEALED) + count(Event.RENEWED)).isEqualTo(handoffs);
-  }
-
-  /** A released controller would hand each lead back, again and again. */
-  @Test
-  void itDoesNotGiveWayUnderAControllerOfAnotherBuild() {
-    start(4, 0, 30);
-    Machine controller = scenario.leader(PartitionId.control(OLD));
-    List<Machine> upgraded = realm.allBut(List.of(controller));
-    for (Machine machine : upgraded) {
-      machine.kill();
-      machine.install("v2", FeatureLevel.LATEST);
-      machine.start();
-      scenario.runFor(20_000);
-    }
-    assertThat(scenario.leader(PartitionId.control(OLD))).isEqualTo(controller);
-    long renewals = count(Event.RENEWED);
-
-    cut(upgraded.get(0), upgraded.get(1));
-    scenario.runFor(10_000);
-
-    assertThat(count(Event.RENEWED)).isEqualTo(renewals);
-    scenario.write(partition, 1);
   }
 
   @Test

@@ -160,7 +160,7 @@ class JoiningStoriesTest extends OperatorStories {
 
   @Test
   void oneThatHasGoneBackToALowerLevelWaitsForTheCatalog() {
-    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.FENCES));
+    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.OLDEST));
     Machine older = realm.cluster(NEW).getLast();
     older.kill();
     older.install("next", FeatureLevel.LATEST);
@@ -168,7 +168,7 @@ class JoiningStoriesTest extends OperatorStories {
     scenario.runUntil("it serves", () -> older.process().isServing());
     wires.cut(realm.cluster(OLD), realm.cluster(NEW));
     older.kill();
-    older.install("earlier", FeatureLevel.FENCES);
+    older.install("earlier", FeatureLevel.OLDEST);
     older.start();
 
     scenario.runFor(30_000);

@@ -5,7 +5,6 @@ import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Broker;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
@@ -282,25 +281,6 @@ class ProducerStoriesTest extends Stories {
     fourth.send(0, leader());
     scenario.runFor(100);
     assertThat(fourth.store(0)).isEqualTo(3);
-  }
-
-  @Test
-  void belowLevelFourAFullPartitionRefusesNewcomersToo() {
-    start(
-        Layout.of(3, 0),
-        1,
-        it -> {
-          it.limitProducers(new ProducerLimits(1, 100, KEPT_MS));
-          it.foundAt(FeatureLevel.STEADY_AGES);
-        });
-    BooleanSupplier tooNew =
-        sent(appending(entry -> entry.getFeatureLevel() > FeatureLevel.STEADY_AGES));
-    var first = new ScriptedProducer(scenario, partition);
-    first.store(0);
-
-    assertThat(statusOf(new ScriptedProducer(scenario, partition), 0)).isEqualTo(Status.OVERLOADED);
-    assertThat(first.store(0)).isZero();
-    assertThat(tooNew.getAsBoolean()).isFalse();
   }
 
   @Test

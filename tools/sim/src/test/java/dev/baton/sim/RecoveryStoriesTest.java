@@ -645,7 +645,9 @@ class RecoveryStoriesTest extends Stories {
         .matches(RecoveryPlan::raisesFeatureLevel);
     scenario.recoverLostDisks();
 
-    assertThat(survivor.process().status().featureLevel()).isEqualTo(FeatureLevel.FENCES);
+    scenario.runUntil(
+        "the level has risen",
+        () -> survivor.process().status().featureLevel() == FeatureLevel.OLDEST);
     demandThatAllIsWhole();
   }
 
@@ -1138,13 +1140,7 @@ class RecoveryStoriesTest extends Stories {
 
   @Test
   void soDoesOneThatIsCreatedAgainWhileBuildsAreMixed() {
-    demandAGapInMidUpgrade(FeatureLevel.LATEST);
-  }
-
-  @Test
-  @ExpectedToFail("An earlier release would start its replica from another state")
-  void evenBelowLevel5() {
-    demandAGapInMidUpgrade(FeatureLevel.FENCES);
+    demandAGapInMidUpgrade(FeatureLevel.OLDEST);
   }
 
   private void demandAGapInMidUpgrade(int level) {

@@ -5,7 +5,6 @@ import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Operator.MoveRequest;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
@@ -205,36 +204,6 @@ class SafetyStoriesTest extends MaintenanceStories {
 
     scenario.clients().partitions().forEach(each -> scenario.write(each, 1));
     assertThat(members()).doesNotContain(node);
-  }
-
-  @Test
-  void underAControllerOfAnotherBuildANodeOfThisOneGivesThemAway() {
-    start(6, 0, 6);
-    requireInSync(3);
-    Machine upgraded = realm.machine(6);
-    upgraded.kill();
-    upgraded.install("v2", FeatureLevel.LATEST);
-    upgraded.start();
-    scenario.runFor(30_000);
-    Machine controller = scenario.leader(PartitionId.control(OLD));
-    List<Machine> others = realm.allBut(List.of(controller, upgraded));
-    partition =
-        scenario.clients().partitions().stream()
-            .filter(it -> others.contains(scenario.leader(it)))
-            .findFirst()
-            .orElseThrow();
-    Machine node =
-        scenario.followers(partition).stream().filter(others::contains).findFirst().orElseThrow();
-    // A controller of a released build would send no such plan.
-    wires.drop(
-        (from, _, message) ->
-            from != upgraded.id()
-                && isOurs(message)
-                && message.getCall().getRequest().getWrite().hasPlan());
-
-    drain(node);
-
-    scenario.runUntil("the seat has gone", () -> !members().contains(node));
   }
 
   @Test

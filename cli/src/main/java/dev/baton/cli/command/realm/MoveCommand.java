@@ -239,15 +239,7 @@ public final class MoveCommand {
     /** A blocked plan is asked for all the same, so that the refusal is on record. */
     @Override
     void apply(Admin admin) throws AdminException, InterruptedException {
-      try {
-        output.commentary().println(MoveText.of(plan(admin)) + "\n");
-      } catch (AdminException failure) {
-        // Nodes of 0.1.0 can go back, but not plan it.
-        if (failure.kind() != AdminException.Kind.UNREACHABLE) {
-          throw failure;
-        }
-        output.commentary().println("There is no plan: " + Failure.describe(failure) + "\n");
-      }
+      output.commentary().println(MoveText.of(plan(admin)) + "\n");
       admin.insist(client -> client.moveBack(accept.get()));
     }
 
