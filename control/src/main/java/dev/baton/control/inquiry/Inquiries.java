@@ -1,11 +1,13 @@
 package dev.baton.control.inquiry;
 
+import dev.baton.control.placement.DiskReports;
 import dev.baton.control.salvage.Salvager;
 import dev.baton.core.history.ReplicaInspector;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.peer.PendingReplies;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.DiskReport;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Member;
@@ -26,12 +28,14 @@ public final class Inquiries {
   private static final Finding NOTHING = Finding.getDefaultInstance();
   private static final long STATS_PATIENCE_MS = 1_000;
   private static final long GATE_PATIENCE_MS = 1_000;
+  private static final long DISK_PATIENCE_MS = 1_000;
 
   /** Longer than the pauses of a command that waits, or of an operator who tries again. */
   private static final long RETIRING_MS = 30_000;
 
   private final Host host;
   private final NodeCounter counter;
+  private final DiskReporter disk;
   private final ReplicaInspector inspector;
   private final StatsCollector stats;
   private final Salvager salvager;
@@ -42,6 +46,7 @@ public final class Inquiries {
   public Inquiries(
       Host host,
       NodeCounter counter,
+      DiskReporter disk,
       ReplicaInspector inspector,
       StatsCollector stats,
       Salvager salvager,
@@ -51,6 +56,7 @@ public final class Inquiries {
     this.stats = stats;
     this.host = host;
     this.counter = counter;
+    this.disk = disk;
     this.inspector = inspector;
   }
 
@@ -85,6 +91,23 @@ public final class Inquiries {
           } else {
             count(move, false, 10 * GATE_PATIENCE_MS, done);
           }
+        });
+  }
+
+  public void askForDisk(int node, Consumer<Finding> done) {
+    ask(node, PartitionId.CATALOG, Inquiry.newBuilder().setDisk(true), done);
+  }
+
+  /** Gives the reports of those of the nodes that answer in time. */
+  public void disks(List<Integer> nodes, Consumer<DiskReports> done) {
+    poll(
+        nodes,
+        Inquiry.newBuilder().setDisk(true),
+        DISK_PATIENCE_MS,
+        findings -> {
+          var reports = new TreeMap<Integer, DiskReport>();
+          findings.forEach((node, finding) -> reports.put(node, finding.getDisk()));
+          DiskReports.of(host, reports, done);
         });
   }
 
@@ -186,6 +209,7 @@ public final class Inquiries {
       case COUNT ->
           counter.count(
               inquiry.getCount(), count -> done.accept(Finding.newBuilder().setCount(count)));
+      case DISK -> disk.report(report -> done.accept(Finding.newBuilder().setDisk(report)));
       case EXAMINE -> inspector.examine(partition, inquiry.getExamine(), done);
       case STATS -> {
         if (inquiry.getStats().getToRetire()) {

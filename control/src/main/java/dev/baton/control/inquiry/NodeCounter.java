@@ -75,7 +75,7 @@ public final class NodeCounter {
   }
 
   /** A member of a released leg has everything, which saves asking the store about each chunk. */
-  private long heldBytes(Replica replica) {
+  long heldBytes(Replica replica) {
     Route route = replica.route();
     boolean whole = !route.getUnreleased() && Routes.member(route.getLeg(), host.node()) != null;
     return bytes(replica) - (whole ? 0 : missingBytes(host, replica));

@@ -5,6 +5,7 @@ import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Drainer;
+import dev.baton.control.placement.PlacementTrial;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Sender;
@@ -19,10 +20,12 @@ import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.MaintenanceChange;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.CatalogContent;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -30,6 +33,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** One node's {@link Maintenance}. */
 public final class NodeMaintenance implements Maintenance {
@@ -192,8 +196,42 @@ public final class NodeMaintenance implements Maintenance {
     return nodes.stream().allMatch(host.directory().duties()::isLeaving);
   }
 
-  /** The catalog does not know where topics are. The version shuts out a new topic or move. */
   private void beginToLeave(List<Integer> nodes, Consumer<Reply> done) {
+    List<String> clusters =
+        nodes.stream()
+            .flatMap(node -> Stream.ofNullable(host.directory().info(node)))
+            .map(NodeInfo::getCluster)
+            .distinct()
+            .toList();
+    ifSeatsFit(nodes, clusters.iterator(), () -> markAsLeaving(nodes, done), done);
+  }
+
+  /** Refuses unless the nodes that stay in each cluster have room for the seats of the others. */
+  private void ifSeatsFit(
+      List<Integer> leaving, Iterator<String> clusters, Runnable next, Consumer<Reply> refused) {
+    if (!clusters.hasNext()) {
+      next.run();
+      return;
+    }
+    String cluster = clusters.next();
+    Consumer<Optional<String>> conclude =
+        misfit ->
+            misfit.ifPresentOrElse(
+                reason ->
+                    refused.accept(
+                        Replies.refused(
+                            "without nodes %s, %s; add a node, or shorten retention"
+                                .formatted(leaving, reason))),
+                () -> ifSeatsFit(leaving, clusters, next, refused));
+    inquiries.disks(
+        host.directory().nodesOf(cluster).stream().map(NodeInfo::getId).toList(),
+        reports ->
+            new PlacementTrial(host, catalog.content(), cluster, reports, leaving)
+                .decommission(conclude));
+  }
+
+  /** The catalog does not know where topics are. The version shuts out a new topic or move. */
+  private void markAsLeaving(List<Integer> nodes, Consumer<Reply> done) {
     MaintenanceChange.Builder change = assign(nodes, Duty.LEAVING);
     CatalogContent content = catalog.content();
     if (content.maintenance().featureLevel() < FeatureLevel.CLUSTER_LEASES) {

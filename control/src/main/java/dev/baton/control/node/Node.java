@@ -4,6 +4,7 @@ import dev.baton.control.controller.Controller;
 import dev.baton.control.controller.TopicAdmin;
 import dev.baton.control.controller.UpgradeWatch;
 import dev.baton.control.inquiry.CensusAnswer;
+import dev.baton.control.inquiry.DiskReporter;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.NodeCounter;
 import dev.baton.control.inquiry.StatsCollector;
@@ -194,6 +195,7 @@ public final class Node {
         new Inquiries(
             host,
             counter,
+            new DiskReporter(host, replicas, catalog, counter),
             new ReplicaInspector(host, replicas, historyRepair),
             new StatsCollector(host, replicas, calls, usage, counter),
             new Salvager(host, replicas, checkpointer, ports.folder()),

@@ -1,11 +1,16 @@
 package dev.baton.control.operator;
 
+import dev.baton.control.placement.HealthGate;
 import dev.baton.core.api.RealmStatus.Problem;
+import dev.baton.core.leg.Host;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Unplaced.Purpose;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 
 /** What status says of the nodes that are running out of disk, or may. */
 final class DiskProblems {
@@ -20,6 +25,23 @@ final class DiskProblems {
 
   static List<Problem> warnings(NodeDirectory directory) {
     return find(directory, false);
+  }
+
+  /** The seats that stay where they are, or empty, since no other disk has room for them. */
+  static List<Problem> unplaced(Host host, Collection<String> clusters) {
+    var problems = new ArrayList<Problem>();
+    for (String cluster : clusters) {
+      for (Purpose purpose : List.of(Purpose.REPAIR, Purpose.DECOMMISSION, Purpose.MOVE)) {
+        String effect =
+            purpose == Purpose.REPAIR
+                ? "some members that are down cannot be replaced: "
+                : "the " + purpose.name().toLowerCase(Locale.ROOT) + " waits: ";
+        HealthGate.lackOfRoom(host, cluster, purpose)
+            .map(why -> new Problem("cluster " + cluster, effect + why.cause(), why.remedy()))
+            .ifPresent(problems::add);
+      }
+    }
+    return problems;
   }
 
   private static List<Problem> find(NodeDirectory directory, boolean full) {

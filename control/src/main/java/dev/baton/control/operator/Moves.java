@@ -2,6 +2,7 @@ package dev.baton.control.operator;
 
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.move.MoveScope;
+import dev.baton.control.placement.PlacementTrial;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.Operator.MoveLimits;
@@ -270,16 +271,28 @@ final class Moves {
         move,
         true,
         COUNT_PATIENCE_MS,
-        counts -> {
-          var preflight = new Preflight(host, move, accept, counts);
-          Consumer<RealmStatus> plan =
-              status -> done.accept(preflight.plan(conflict(current, move), status));
-          Slices.run(
-              host.scheduler(),
-              Survey.lazily(catalog.content(), host.routes()),
-              preflight::add,
-              () -> new StatusReport(host, catalog).build(plan));
-        });
+        counts ->
+            tryPlacement(
+                move,
+                List.copyOf(counts.keySet()),
+                misfit -> {
+                  var preflight = new Preflight(host, move, accept, counts, misfit);
+                  Consumer<RealmStatus> plan =
+                      status -> done.accept(preflight.plan(conflict(current, move), status));
+                  Slices.run(
+                      host.scheduler(),
+                      Survey.lazily(catalog.content(), host.routes()),
+                      preflight::add,
+                      () -> new StatusReport(host, catalog).build(plan));
+                }));
+  }
+
+  private void tryPlacement(Move move, List<Integer> nodes, Consumer<Optional<String>> misfit) {
+    inquiries.disks(
+        nodes,
+        reports ->
+            new PlacementTrial(host, catalog.content(), move.getTo(), reports, List.of())
+                .move(new MoveScope(move)::isToTake, misfit));
   }
 
   /** The same move again resumes it, and changes its terms. Any other starts afresh. */

@@ -13,6 +13,7 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Unplaced;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what holds a move's partitions up, and groups them by it. */
@@ -51,6 +53,7 @@ final class Obstacles {
   /** By topic, whether the target has nodes for its partitions. */
   private final Map<Integer, Boolean> seatable = new HashMap<>();
 
+  private final Optional<HealthGate.Closure> noRoom;
   private int named;
 
   Obstacles(Host host, MoveScope scope) {
@@ -59,6 +62,7 @@ final class Obstacles {
     this.scope = scope;
     this.move = scope.move();
     this.target = new Placer(move.getTo(), directory);
+    this.noRoom = HealthGate.lackOfRoom(host, move.getTo(), Unplaced.Purpose.MOVE);
   }
 
   /** {@code stillMs} is the time for which the partition's route has not changed in this move. */
@@ -164,10 +168,15 @@ final class Obstacles {
 
   private @Nullable Block ifUnseated(Survey.Item item, long stillMs) {
     int replicas = target.replicas(item.id(), item.topic().getReplicas());
-    if (move.getState() != Move.State.RUNNING
-        || seatable.computeIfAbsent(
-            item.topic().getNumber(), _ -> !target.chooseForMove(item).isEmpty())) {
+    if (move.getState() != Move.State.RUNNING) {
       return null;
+    }
+    if (seatable.computeIfAbsent(
+        item.topic().getNumber(), _ -> !target.chooseForMove(item).isEmpty())) {
+      return noRoom
+          .filter(_ -> item.id().isData())
+          .map(why -> new Block(why.cause(), why.remedy(), stillMs))
+          .orElse(null);
     }
     HealthGate.Closure why = HealthGate.unseated(directory, move.getTo(), replicas);
     return new Block(why.cause(), why.remedy(), stillMs);

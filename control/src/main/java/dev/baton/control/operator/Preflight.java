@@ -46,6 +46,7 @@ final class Preflight {
   private final Map<Integer, NodeCount> counts;
   private final List<NodeInfo> targets;
   private final TargetRoom room;
+  private final Optional<String> misfit;
   private final Placer placer;
 
   // What the survey has found so far.
@@ -57,7 +58,14 @@ final class Preflight {
   private int moving;
   private long cost;
 
-  Preflight(Host host, Move move, List<Risk> accepted, Map<Integer, NodeCount> counts) {
+  /** {@code misfit} says why a trial of the placement has failed, if it has. */
+  Preflight(
+      Host host,
+      Move move,
+      List<Risk> accepted,
+      Map<Integer, NodeCount> counts,
+      Optional<String> misfit) {
+    this.misfit = misfit;
     this.host = host;
     this.move = move;
     this.accepted = accepted;
@@ -233,7 +241,9 @@ final class Preflight {
 
   private Check disk() {
     Check found = room.check();
-    return found.result() == Result.BLOCKED ? risk(Risk.DISK, found.detail()) : found;
+    return found.result() == Result.BLOCKED
+        ? risk(Risk.DISK, found.detail())
+        : misfit.map(reason -> risk(Risk.DISK, reason)).orElse(found);
   }
 
   private Check heap() {

@@ -116,6 +116,7 @@ public final class StatusReport {
         Stream.of(
                 DiskProblems.full(host.directory()),
                 unavailable,
+                DiskProblems.unplaced(host, stores.keySet()),
                 lacking,
                 degraded,
                 tooFew,

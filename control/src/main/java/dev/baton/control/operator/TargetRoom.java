@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** How a move's bytes would fall on its target's nodes, and whether they have room. */
+/**
+ * Whether a move's bytes would fit its target, if they could be divided at will. It needs no sizes
+ * of partitions, which the last release does not give.
+ */
 final class TargetRoom {
   private final String cluster;
   private final List<NodeInfo> targets;
@@ -23,7 +26,14 @@ final class TargetRoom {
     this.cluster = cluster;
     this.targets = targets;
     this.counts = counts;
-    shares = new TargetShares(targets);
+    long meanRoom =
+        (long)
+            targets.stream()
+                .flatMap(it -> roomOn(it).stream())
+                .mapToDouble(it -> it)
+                .average()
+                .orElse(0);
+    shares = new TargetShares(targets, node -> Math.max(1, roomOn(node).orElse(meanRoom)));
     replicaBytes = counts.values().stream().mapToLong(NodeCount::getUnsentReplicaBytes).sum();
   }
 

@@ -88,7 +88,7 @@ public final class Balancer {
     shares = null;
     pass = 0;
     putOff = false;
-    lightestNodes = placer.lightestOfEachZone(this::mayTakeSeats);
+    lightestNodes = placer.leastOfEachZone(this::mayTakeSeats, placer::seats);
     copies = copiesUnderWay;
     stepsLeft =
         Math.max(

@@ -8,6 +8,7 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Unplaced;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -33,7 +34,11 @@ public final class HealthGate {
     List<Integer> down = nodes.stream().filter(node -> !isUp.test(node)).toList();
     List<Integer> full = nodes.stream().filter(node -> isDiskLow(directory, node)).toList();
     int replicas = Math.min(Placer.DEFAULT_REPLICAS, nodes.size());
-    if (!full.isEmpty()) {
+    var placer = new Placer(target, directory);
+    // Placement goes round a few full disks.
+    if (!full.isEmpty()
+        && placer.choose(replicas, List.of(), List.of(), it -> !full.contains(it)).size()
+            < replicas) {
       return closed(
           "nodes %s of %s are nearly out of disk".formatted(full, target),
           "make room on their disks, shorten retention, or move back");
@@ -44,7 +49,6 @@ public final class HealthGate {
           "start its nodes, or mend the link between the clusters");
     }
     IntPredicate fit = node -> Placer.takesSeats(directory, node, PartitionId.CATALOG);
-    var placer = new Placer(target, directory);
     if (!nodes.stream().allMatch(fit::test)
         && placer.choose(replicas, List.of(), List.of(), fit).size() < replicas) {
       return Optional.of(unseated(directory, target, replicas));
@@ -100,6 +104,21 @@ public final class HealthGate {
       }
     }
     return worst;
+  }
+
+  /** What the cluster's controller has last found no room for, for that purpose. */
+  public static Optional<Closure> lackOfRoom(Host host, String cluster, Unplaced.Purpose purpose) {
+    Route control = host.routes().get(PartitionId.control(cluster));
+    NodeState controller = control == null ? null : host.directory().nodeState(control.getLeader());
+    List<Unplaced> unplaced = controller == null ? List.of() : controller.getUnplacedList();
+    return unplaced.stream()
+        .filter(it -> it.getPurpose() == purpose)
+        .findFirst()
+        .map(
+            it ->
+                new Closure(
+                    PlacementTrial.describe(it, cluster),
+                    "add nodes to " + cluster + ", enlarge its disks, or shorten retention"));
   }
 
   public static boolean isDiskLow(NodeDirectory directory, int node) {

@@ -11,43 +11,52 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
+import dev.baton.core.proto.Unplaced;
+import dev.baton.core.proto.Unplaced.Purpose;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
-import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
-import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntHashSet;
-import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses nodes of one cluster for partitions: spread over zones and hosts, then by load.
  *
- * <p>The nodes stand in a ring in which the zones take turns, and a leg's members are neighbours in
- * it. So a node replicates to a handful of peers however large the cluster is, and one send carries
- * many partitions. Among equals it takes those that share least so far. Fixed sets of three would
- * leave all of a failed node's work to two others.
+ * <p>A node's load is its seats and its disk's share of the bytes ({@link Loads}). Neighbours in
+ * the {@link Ring} come first while they have little more than the others. Among equals it takes
+ * those that share least so far. Fixed sets of three would leave all of a failed node's work to two
+ * others.
+ *
+ * <p>A seat that needs a copy goes only where that fits ({@link DiskLedger}), and else stays empty.
  */
 public final class Placer {
   public static final int DEFAULT_REPLICAS = 3;
   private static final int CONTROL_REPLICAS = 5;
 
-  /** Where zones differ in size, the next node of another zone may be this far away. */
-  private static final int REACH_IN_AN_UNEVEN_RING = 4;
-
   /** A node with so many more seats than a chosen one is as good, which leaves a choice. */
   private static final int SPARE_SEATS = 2;
 
-  // What speaks against a node, beyond its seats. Each outweighs all that are below it.
+  /** A stranger gets a seat once the neighbours have this many more, and this part of the mean. */
+  private static final int STRANGERS_SEATS = 4;
+
+  private static final double STRANGERS_PART = 0.03;
+
+  private static final int COST_OF_A_SEAT = 16;
+  private static final long MAX_COST_OF_LOAD = 1L << 31;
+
+  // What speaks against a node, beyond its load. Each outweighs all that are below it.
   private static final long COST_OF_BEING_DRAINED = 1L << 58;
   private static final long COST_OF_SHARED_ZONE = 1L << 48;
   private static final long COST_OF_SHARED_HOST = 1L << 36;
@@ -55,38 +64,40 @@ public final class Placer {
   private static final long COST_OF_BEING_DOWN = 1L << 34;
   private static final long COST_OF_BEING_SLOW = 1L << 33;
   private static final long COST_OF_COPYING = 1L << 32;
-  private static final long COST_OF_DISTANCE = 1L << 31;
 
   private final String cluster;
   private final NodeDirectory directory;
   private final List<NodeInfo> nodes;
   private final Spread spread;
-  private final Int2IntHashMap ringPlaces = new Int2IntHashMap(-1);
-  private final Int2IntCounterMap seats = new Int2IntCounterMap(0);
+  private final Ring ring;
+  private final DiskReports reports;
+  private final DiskLedger disks;
+  private final Loads loads;
   private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
-
   private final IntHashSet spared = new IntHashSet();
+  private final Map<Purpose, Unplaced> unplaced = new EnumMap<>(Purpose.class);
 
-  /** How many partitions each two nodes share. */
-  private final Long2LongCounterMap shared = new Long2LongCounterMap(0);
+  /** How often a node has been passed over for want of a report, and for want of room. */
+  private int unreported;
 
-  /** What a partition that is seated here adds to a node's counts. */
-  private int step = 1;
+  private int tooSmall;
 
+  /** One that knows no sizes, and so goes by seats alone. */
   public Placer(String cluster, NodeDirectory directory) {
+    this(cluster, directory, DiskReports.NONE, List.of());
+  }
+
+  /** The nodes that it leaves out get no seats, like those that are being decommissioned. */
+  public Placer(
+      String cluster, NodeDirectory directory, DiskReports reports, List<Integer> leftOut) {
     this.cluster = cluster;
     this.directory = directory;
-    this.nodes = staying();
+    this.reports = reports;
+    this.nodes = staying().stream().filter(node -> !leftOut.contains(node.getId())).toList();
     spread = new Spread(cluster, directory, nodes);
-    var seenInZone = new HashMap<String, Integer>();
-    var placeInZone = new HashMap<NodeInfo, Integer>();
-    nodes.forEach(node -> placeInZone.put(node, seenInZone.merge(node.getZone(), 1, Integer::sum)));
-    Comparator<NodeInfo> aroundRing =
-        Comparator.comparingDouble(
-            node -> (placeInZone.getOrDefault(node, 0) - 0.5) / spread.zoneSize(node.getZone()));
-    nodes.stream()
-        .sorted(aroundRing)
-        .forEach(node -> ringPlaces.put(node.getId(), ringPlaces.size()));
+    ring = new Ring(nodes, spread);
+    disks = new DiskLedger(cluster, nodes, reports);
+    loads = new Loads(nodes, disks);
   }
 
   /** A drained node takes none, since its operator may have been told that it is safe to stop. */
@@ -107,6 +118,7 @@ public final class Placer {
 
   /** Counts a partition where it is, or where it is planned to be. */
   public void count(Route route) {
+    disks.count(route, 1);
     if (Routes.isPlannedOn(route, cluster)) {
       count(
           route.getPlanned().getNodesList(),
@@ -124,9 +136,23 @@ public final class Placer {
    * nodes, those would end as the heaviest by far.
    */
   public void dealEvenly() {
-    replaceByRanks(seats);
-    replaceByRanks(leads);
-    step = nodes.size();
+    loads.dealEvenly();
+    Loads.replaceByRanks(nodes, leads);
+  }
+
+  /** Notes a partition that a move has yet to bring here. */
+  public void expect(Survey.Item item) {
+    loads.expect(replicas(item.id(), item.topic().getReplicas()), bytes(item));
+  }
+
+  /** Whether some partition was left as it is because a size or a disk is not known yet. */
+  public boolean awaitsReports() {
+    return unreported > 0;
+  }
+
+  /** For each purpose, the largest partition that found no room. */
+  public List<Unplaced> unplaced() {
+    return List.copyOf(unplaced.values());
   }
 
   public String cluster() {
@@ -159,7 +185,63 @@ public final class Placer {
    */
   public List<Integer> choose(
       int count, List<Integer> kept, Collection<Integer> preferred, IntPredicate fit) {
-    return choose(count, spread.membersPerZone(count), kept, preferred, fit);
+    return choose(count, spread.membersPerZone(count), kept, preferred, fit, 0);
+  }
+
+  /** The same among the nodes that have room for the partition. It notes if too few have. */
+  List<Integer> chooseWithRoom(
+      Survey.Item item,
+      Purpose purpose,
+      int count,
+      List<Integer> kept,
+      Collection<Integer> preferred,
+      IntPredicate fit) {
+    int unreportedBefore = unreported;
+    int tooSmallBefore = tooSmall;
+    List<Integer> chosen =
+        choose(
+            count,
+            spread.membersPerZone(count),
+            kept,
+            preferred,
+            fit.and(node -> hasRoom(node, item)),
+            bytes(item));
+    if (chosen.size() < count
+        && unreported == unreportedBefore
+        && tooSmall > tooSmallBefore
+        && choose(count, kept, preferred, fit).size() > chosen.size()) {
+      unplaced.merge(
+          purpose,
+          Unplaced.newBuilder()
+              .setPurpose(purpose)
+              .setPartition(item.name())
+              .setBytes(reports.size(item.id()).withGrowth())
+              .build(),
+          BinaryOperator.maxBy(Comparator.comparingLong(Unplaced::getBytes)));
+    }
+    return chosen;
+  }
+
+  /** Whether the node can keep all of the partition. Internal ones live in a disk's reserve. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean hasRoom(int node, Survey.Item item) {
+    Route route = item.route();
+    if (!item.id().isData()
+        || reports == DiskReports.NONE
+        || Routes.member(route.getLeg(), node) != null) {
+      return true;
+    }
+    if (reports.awaitsDiskOf(directory, node)
+        || reports.awaitsSizeOf(directory, item.id(), route.getLeader())) {
+      unreported++;
+      return false;
+    }
+    boolean isCounted = Routes.names(route, node);
+    boolean hasRoom =
+        !HealthGate.isDiskLow(directory, node)
+            && (isCounted ? disks.holdsAll(node) : disks.fits(node, reports.size(item.id())));
+    tooSmall += hasRoom ? 0 : 1;
+    return hasRoom;
   }
 
   /**
@@ -182,7 +264,7 @@ public final class Placer {
               .filter(node -> route.getStandbys().getCluster().equals(cluster) && fit.test(node))
               .limit(count)
               .toList();
-      List<Integer> chosen = choose(count, standbys, holders, fit);
+      List<Integer> chosen = chooseWithRoom(item, Purpose.MOVE, count, standbys, holders, fit);
       if (chosen.size() == count) {
         return chosen;
       }
@@ -190,29 +272,34 @@ public final class Placer {
     return List.of();
   }
 
-  /** As {@link #choose}, but it would rather crowd a zone than leave a seat empty. */
-  List<Integer> chooseInAnyZone(
-      int count, List<Integer> kept, Collection<Integer> preferred, IntPredicate fit) {
-    return choose(count, count, kept, preferred, fit);
+  /**
+   * As {@link #choose}, for seats without which writes would stop. It would rather crowd a zone, or
+   * take a node that cannot copy all the history, than leave one empty.
+   */
+  List<Integer> chooseAtAnyPrice(
+      Survey.Item item, int count, List<Integer> kept, IntPredicate fit) {
+    List<Integer> holders = Routes.formerNodes(item.route());
+    IntPredicate roomy = fit.and(node -> hasRoom(node, item));
+    List<Integer> chosen = choose(count, count, kept, holders, roomy, bytes(item));
+    return choose(count, count, chosen, holders, fit, bytes(item));
   }
 
   private List<Integer> choose(
-      int count, int perZone, List<Integer> kept, Collection<Integer> preferred, IntPredicate fit) {
-    var chosen =
-        new ArrayList<>(nodes.stream().filter(node -> kept.contains(node.getId())).toList());
-    var ids = new ArrayList<>(kept);
-    // Neighbours in a row give a node the fewest peers that can share its work: four, with three
-    // replicas. Each further peer would cost it a send in every turn of its loop.
-    int reach = Math.max(count - 1, spread.areZonesEven() ? 0 : REACH_IN_AN_UNEVEN_RING);
-    while (ids.size() < count) {
-      NodeInfo best = best(chosen, ids, reach, perZone, preferred, fit);
+      int count,
+      int perZone,
+      List<Integer> kept,
+      Collection<Integer> preferred,
+      IntPredicate fit,
+      long bytes) {
+    var choice = new Choice(count, perZone, kept, preferred, fit, bytes);
+    while (choice.ids.size() < count) {
+      NodeInfo best = choice.best();
       if (best == null) {
         break;
       }
-      chosen.add(best);
-      ids.add(best.getId());
+      choice.add(best);
     }
-    return ids;
+    return choice.ids;
   }
 
   /** Puts first the node that leads least, and counts the partition on all of them. */
@@ -232,7 +319,7 @@ public final class Placer {
   public Seats seat(List<Integer> chosen, int leader) {
     var ordered = new LinkedHashSet<>(chosen);
     ordered.addFirst(leader);
-    count(ordered, leader, step, 1);
+    count(ordered, leader, loads.step(), 1);
     return Seats.newBuilder().setCluster(cluster).addAllNodes(ordered).build();
   }
 
@@ -266,7 +353,14 @@ public final class Placer {
   public Seats seatNewcomer(Route route, List<Integer> chosen) {
     Seats seated = seat(chosen);
     burden(seated.getNodes(0), Routes.weight(route) - 1);
-    return seated;
+    return withBytes(route, seated);
+  }
+
+  /** Keeps room for a partition that a move will bring later, or with -1 gives it back. */
+  void reserve(Survey.Item item, List<Integer> chosen, int change) {
+    loads.count(chosen, change);
+    ring.count(chosen, change);
+    disks.count(chosen, reports.size(item.id()), change);
   }
 
   /** The node is to lead a partition that is seated here only if no other member can. */
@@ -283,15 +377,31 @@ public final class Placer {
   Seats reassign(Route route, List<Integer> chosen, int leader) {
     count(Routes.nodes(route.getLeg()), route.getLeader(), -1, Routes.weight(route));
     burden(leader, Routes.weight(route) - 1);
-    return seat(chosen, leader);
+    return withBytes(route, seat(chosen, leader));
   }
 
   Spread spread() {
     return spread;
   }
 
+  DiskReports reports() {
+    return reports;
+  }
+
+  DiskLedger disks() {
+    return disks;
+  }
+
+  Loads loads() {
+    return loads;
+  }
+
+  long bytes(Survey.Item item) {
+    return reports.size(item.id()).bytes();
+  }
+
   int seats(int node) {
-    return seats.get(node);
+    return loads.seats(node);
   }
 
   /** The weight of all that the node leads. */
@@ -299,109 +409,115 @@ public final class Placer {
     return leads.get(node);
   }
 
-  List<Integer> lightestOfEachZone(IntPredicate fit) {
-    var lightest = new TreeMap<String, Integer>();
+  /** Of each zone's fit nodes, the one that has least by that measure. */
+  List<Integer> leastOfEachZone(IntPredicate fit, IntToDoubleFunction measure) {
+    var least = new TreeMap<String, Integer>();
+    BinaryOperator<Integer> lesser =
+        BinaryOperator.minBy(Comparator.comparingDouble(measure::applyAsDouble));
     nodes.stream()
         .filter(node -> fit.test(node.getId()))
-        .forEach(
-            node ->
-                lightest.merge(
-                    node.getZone(), node.getId(), (a, b) -> seats(a) <= seats(b) ? a : b));
-    return List.copyOf(lightest.values());
+        .forEach(node -> least.merge(node.getZone(), node.getId(), lesser));
+    return List.copyOf(least.values());
   }
 
-  /** This runs for every seat of every partition, so it rules most nodes out by load alone. */
-  private @Nullable NodeInfo best(
-      List<NodeInfo> chosen,
-      List<Integer> ids,
-      int reach,
-      int perZone,
-      Collection<Integer> preferred,
-      IntPredicate fit) {
-    int[] places = ids.stream().mapToInt(id -> ringPlaces.get((int) id)).toArray();
-    IntHashSet holders = new IntHashSet();
-    holders.addAll(preferred);
-    NodeInfo best = null;
-    long bestCost = Long.MAX_VALUE;
-    long bestTie = 0;
-    long evenUpTo =
-        ids.stream()
-            .mapToLong(id -> seats(id) / step + (spread.areZonesEven() ? SPARE_SEATS : 0))
-            .min()
-            .orElse(0);
-    for (NodeInfo node : nodes) {
-      int id = node.getId();
-      long cost =
-          Math.max(seats.get(id) / step, evenUpTo)
-              + (distance(places, id) <= reach ? 0 : COST_OF_DISTANCE)
-              + (holders.contains(id) ? 0 : COST_OF_COPYING);
-      if (cost > bestCost) {
-        continue;
-      }
-      long tie = (sharedWith(ids, id) << Integer.SIZE) + seats.get(id);
-      if (cost == bestCost && tie >= bestTie) {
-        continue;
-      }
-      int inZone = Spread.sharing(chosen, node, NodeInfo::getZone);
-      cost +=
-          inZone * COST_OF_SHARED_ZONE
-              + Spread.sharing(chosen, node, NodeInfo::getHost) * COST_OF_SHARED_HOST
-              + (!holders.contains(id) && HealthGate.isDiskLow(directory, id)
-                  ? COST_OF_A_FULL_DISK
-                  : 0)
-              + (!holders.contains(id) && directory.isDraining(id) ? COST_OF_BEING_DRAINED : 0)
-              + (directory.isSlow(id) ? COST_OF_BEING_SLOW : 0)
-              + (directory.isUp(id) && !directory.isStopping(id) ? 0 : COST_OF_BEING_DOWN);
-      boolean better = cost < bestCost || (cost == bestCost && tie < bestTie);
-      if (better && inZone < perZone && !ids.contains(id) && fit.test(id)) {
-        best = node;
-        bestCost = cost;
-        bestTie = tie;
-      }
+  private Seats withBytes(Route counted, Seats planned) {
+    if (reports.size(Routes.partition(counted)).bytes() > 0) {
+      disks.count(counted, -1);
+      disks.count(counted.toBuilder().setPlanned(planned).build(), 1);
     }
-    return best;
-  }
-
-  private long sharedWith(List<Integer> others, int node) {
-    long sum = 0;
-    for (int other : others) {
-      sum += shared.get(pair(other, node));
-    }
-    return sum;
-  }
-
-  private static long pair(int a, int b) {
-    return Hashing.compoundKey(Math.min(a, b), Math.max(a, b));
-  }
-
-  /** The steps round the ring to the furthest of the places. */
-  private int distance(int[] places, int node) {
-    int furthest = 0;
-    for (int place : places) {
-      int steps = Math.abs(place - ringPlaces.get(node));
-      furthest = Math.max(furthest, Math.min(steps, nodes.size() - steps));
-    }
-    return furthest;
-  }
-
-  private void replaceByRanks(Int2IntCounterMap counts) {
-    List<Integer> ascending =
-        nodes.stream().map(NodeInfo::getId).sorted(Comparator.comparingInt(counts::get)).toList();
-    counts.clear();
-    for (int rank = 0; rank < ascending.size(); rank++) {
-      counts.addAndGet(ascending.get(rank), rank);
-    }
+    return planned;
   }
 
   private void count(Collection<Integer> members, int leader, int change, int weight) {
-    for (int node : members) {
-      seats.addAndGet(node, change);
-      for (int other : members) {
-        if (node < other) {
-          shared.addAndGet(pair(node, other), Integer.signum(change));
+    loads.count(members, change);
+    ring.count(members, Integer.signum(change));
+    leads.addAndGet(leader, change * weight);
+  }
+
+  /** One partition's members, as they are chosen one by one. */
+  private final class Choice {
+    final List<Integer> ids;
+    private final List<NodeInfo> chosen;
+    private final int count;
+    private final int perZone;
+    private final IntHashSet holders = new IntHashSet();
+    private final IntPredicate fit;
+    private final long bytes;
+    private final long costOfAStranger;
+
+    /** Nodes with up to this load count as equal. A new leg's first member sets it. */
+    private long evenUpTo;
+
+    Choice(
+        int count,
+        int perZone,
+        List<Integer> kept,
+        Collection<Integer> preferred,
+        IntPredicate fit,
+        long bytes) {
+      this.count = count;
+      this.perZone = perZone;
+      this.fit = fit;
+      this.bytes = bytes;
+      ids = new ArrayList<>(kept);
+      chosen = new ArrayList<>(nodes.stream().filter(node -> kept.contains(node.getId())).toList());
+      holders.addAll(preferred);
+      costOfAStranger = costOf(loads.margin(STRANGERS_SEATS, STRANGERS_PART, bytes));
+    }
+
+    void add(NodeInfo node) {
+      if (ids.isEmpty()) {
+        double spare = spread.areZonesEven() ? loads.margin(SPARE_SEATS, 0, bytes) : 0;
+        evenUpTo = costOf(loads.ofTaker(node.getId(), bytes) + spare);
+      }
+      chosen.add(node);
+      ids.add(node.getId());
+    }
+
+    /** This runs for every seat of every partition, so it rules most nodes out by load alone. */
+    @Nullable NodeInfo best() {
+      int[] others = ids.stream().mapToInt(id -> id).toArray();
+      NodeInfo best = null;
+      long bestCost = Long.MAX_VALUE;
+      long bestTie = 0;
+      for (NodeInfo node : nodes) {
+        int id = node.getId();
+        boolean isNear = ring.isNear(others, id, count);
+        long cost =
+            Math.max(costOf(loads.ofTaker(id, bytes)), evenUpTo)
+                + (isNear ? 0 : costOfAStranger / 2)
+                + (holders.contains(id) ? 0 : COST_OF_COPYING);
+        if (cost > bestCost) {
+          continue;
+        }
+        cost += isNear || ring.isPeerOfAll(others, id) ? 0 : costOfAStranger / 2;
+        long tie = (ring.sharedWith(others, id) << Integer.SIZE) + seats(id);
+        if (cost > bestCost || (cost == bestCost && tie >= bestTie)) {
+          continue;
+        }
+        int inZone = Spread.sharing(chosen, node, NodeInfo::getZone);
+        cost += inZone * COST_OF_SHARED_ZONE + drawbacks(node);
+        boolean better = cost < bestCost || (cost == bestCost && tie < bestTie);
+        if (better && inZone < perZone && !ids.contains(id) && fit.test(id)) {
+          best = node;
+          bestCost = cost;
+          bestTie = tie;
         }
       }
+      return best;
     }
-    leads.addAndGet(leader, change * weight);
+
+    private long drawbacks(NodeInfo node) {
+      int id = node.getId();
+      return Spread.sharing(chosen, node, NodeInfo::getHost) * COST_OF_SHARED_HOST
+          + (!holders.contains(id) && HealthGate.isDiskLow(directory, id) ? COST_OF_A_FULL_DISK : 0)
+          + (!holders.contains(id) && directory.isDraining(id) ? COST_OF_BEING_DRAINED : 0)
+          + (directory.isSlow(id) ? COST_OF_BEING_SLOW : 0)
+          + (directory.isUp(id) && !directory.isStopping(id) ? 0 : COST_OF_BEING_DOWN);
+    }
+
+    private static long costOf(double seats) {
+      return Math.min(Math.round(seats * COST_OF_A_SEAT), MAX_COST_OF_LOAD);
+    }
   }
 }

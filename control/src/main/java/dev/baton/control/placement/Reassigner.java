@@ -4,7 +4,9 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Unplaced;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Moves seats that are in the wrong place, a few at a time: those of a node that is being
@@ -65,12 +67,14 @@ public final class Reassigner {
     List<Integer> undrained = undrained(staying);
     // Drained members are spared a copy only while they are a minority.
     boolean keepsDrained = !leaving || staying.size() - undrained.size() < count - count / 2;
+    List<Integer> holders = keepsDrained ? staying : undrained;
+    IntPredicate fit = node -> staying.contains(node) || mayTakeSeat(item, node, leaving);
+    // A better spread that finds no room is nothing to tell an operator of.
     List<Integer> chosen =
-        placer.choose(
-            count,
-            List.of(),
-            keepsDrained ? staying : undrained,
-            node -> staying.contains(node) || mayTakeSeat(item, node, leaving));
+        leaving
+            ? placer.chooseWithRoom(
+                item, Unplaced.Purpose.DECOMMISSION, count, List.of(), holders, fit)
+            : placer.choose(count, List.of(), holders, fit.and(it -> placer.hasRoom(it, item)));
     if (chosen.size() < count
         || undrained(chosen).size() <= count / 2
         || !(leaving || placer.spread().isBetterSpread(chosen, members))) {
@@ -86,12 +90,11 @@ public final class Reassigner {
     return nodes.stream().filter(node -> !host.directory().isDraining(node)).toList();
   }
 
-  /** A better spread is not worth filling a disk, but a leaving node's seat must go somewhere. */
+  /** A better spread is not worth a slow member, but a leaving node's seat must go somewhere. */
   private boolean mayTakeSeat(Survey.Item item, int node, boolean ofALeavingNode) {
     return Placer.takesSeats(host.directory(), node, item.id())
         && Balancer.isSettled(host, node)
-        && (ofALeavingNode
-            || !(HealthGate.isDiskLow(host.directory(), node) || host.directory().isSlow(node)));
+        && (ofALeavingNode || !host.directory().isSlow(node));
   }
 
   private boolean isUp(Survey.Item item, int node) {

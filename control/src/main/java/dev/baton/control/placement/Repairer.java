@@ -1,17 +1,20 @@
 package dev.baton.control.placement;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Headroom;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Duty;
-import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Unplaced;
 import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
  * Keeps this cluster's partitions at full strength. A new leg needs only the state and the tail, so
- * a dead member is replaced within seconds, and the history follows.
+ * a dead member is replaced within seconds, and the history follows. If no node has room for that
+ * history, the partition stays degraded: a full disk would stop the others too.
  */
 public final class Repairer {
   /** Long enough for most restarts, which need only a renewal. */
@@ -23,11 +26,11 @@ public final class Repairer {
   /**
    * A dead node has thousands of seats, and its neighbours have just taken on its clients. Handoffs
    * that all began at once would hold writes for seconds. So each replacement uses up some of a
-   * round's time, and more if its leader is short of CPU.
+   * round's time, and more if a node that must do the work has little headroom.
    */
   private static final double REPLACEMENT_MS = 2;
 
-  private static final double REPLACEMENT_MS_PER_LAG_MS = 0.2;
+  private static final double MAX_SLOWDOWN = 10;
 
   private final Host host;
   private final PlacementClient placementClient;
@@ -78,7 +81,9 @@ public final class Repairer {
       return;
     }
     List<Integer> chosen =
-        placer.choose(
+        placer.chooseWithRoom(
+            item,
+            Unplaced.Purpose.REPAIR,
             count,
             kept,
             Routes.formerNodes(route),
@@ -87,7 +92,7 @@ public final class Repairer {
       // Dead members that nobody can replace keep their seats, for they may come back.
       var nodes = new LinkedHashSet<>(chosen);
       members.stream().takeWhile(_ -> nodes.size() < count).forEach(nodes::add);
-      budgetMs -= costMs(route);
+      budgetMs -= costMs(route, chosen);
       host.observer().on(Observer.Event.MEMBER_REPLACED, item.id());
       int leader = nodes.contains(route.getLeader()) ? route.getLeader() : nodes.getFirst();
       placementClient.plan(
@@ -98,11 +103,20 @@ public final class Repairer {
   }
 
   /** One with no quorum will be tried again and again, and must not use up the others' turns. */
-  private double costMs(Route route) {
-    NodeState leader = host.directory().nodeState(route.getLeader());
-    return leader == null || HealthGate.lacksQuorumOn(host.cluster(), route, host.directory())
-        ? 0
-        : REPLACEMENT_MS + REPLACEMENT_MS_PER_LAG_MS * leader.getLagMs();
+  private double costMs(Route route, List<Integer> chosen) {
+    NodeDirectory directory = host.directory();
+    if (!directory.isUp(route.getLeader())
+        || HealthGate.lacksQuorumOn(host.cluster(), route, directory)) {
+      return 0;
+    }
+    int free =
+        chosen.stream()
+            .filter(
+                node -> node == route.getLeader() || Routes.member(route.getLeg(), node) == null)
+            .mapToInt(node -> directory.headroom(node).least())
+            .min()
+            .orElse(0);
+    return REPLACEMENT_MS * Math.clamp(2.0 * Headroom.RESERVE / free, 1, MAX_SLOWDOWN);
   }
 
   /**

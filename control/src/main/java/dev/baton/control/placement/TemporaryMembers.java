@@ -83,8 +83,7 @@ public final class TemporaryMembers {
       return false;
     }
     List<Integer> chosen =
-        placer.chooseInAnyZone(
-            needed, staying, Routes.formerNodes(route), node -> stays(directory, route, node));
+        placer.chooseAtAnyPrice(item, needed, staying, node -> stays(directory, route, node));
     if (chosen.size() < (staying.size() < majority ? majority : needed)) {
       return false;
     }
