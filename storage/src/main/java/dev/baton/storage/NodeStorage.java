@@ -245,7 +245,9 @@ public final class NodeStorage implements AutoCloseable {
 
   private FileJournal openJournal() throws IOException {
     Disk folder = disk.folder(identity.journalFolder());
-    return new FileJournal(folder, identity.diskId(), settings, workers, stores.current()::backlog);
+    BufferedStore store = stores.current();
+    return new FileJournal(
+        folder, identity.diskId(), settings, workers, store::backlog, store::bytesWorthAFlush);
   }
 
   private static Identity startBlank(

@@ -22,6 +22,12 @@ record StoreOwner(long diskId, long realmId) {
   }
 
   void save(Disk store) throws IOException {
-    FileKind.save(store, FILE, FileKind.STORE_OWNER.header(diskId, realmId));
+    save(store, false);
+  }
+
+  /** Version 2 has the same fields. It makes a build that would overlook tail files refuse. */
+  void save(Disk store, boolean hasTailFiles) throws IOException {
+    FileKind.save(
+        store, FILE, FileKind.STORE_OWNER.headerOfVersion(hasTailFiles ? 2 : 1, diskId, realmId));
   }
 }

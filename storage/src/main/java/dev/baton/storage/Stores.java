@@ -1,5 +1,6 @@
 package dev.baton.storage;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.RecordStore;
@@ -49,7 +50,8 @@ final class Stores implements DataFolder {
   private final ScrubMark scrubMark;
   private final TurnBackMark turnBackMark;
   private volatile TurnBackMark turnBackToSave = TurnBackMark.NONE;
-  private StoreOwner owner;
+  private volatile StoreOwner owner;
+  private boolean hasTailFiles;
 
   Stores(Disk disk, long diskId, StoreFormat format, StorageSettings settings, Workers workers)
       throws IOException {
@@ -104,10 +106,16 @@ final class Stores implements DataFolder {
   @Override
   public void enterRealm(long realmId) {
     if (owner.realmId() != realmId) {
-      StoreOwner next = new StoreOwner(owner.diskId(), realmId);
-      owner = next;
-      workers.inBackground(() -> next.save(folder));
+      owner = new StoreOwner(owner.diskId(), realmId);
+      workers.inBackground(this::writeOwner);
       proved.forEach(this::proved);
+    }
+  }
+
+  @Override
+  public void enterFeatureLevel(int level) {
+    if (level >= FeatureLevel.PROOFS) {
+      current.ruleOutEarlierBuilds(this::noteTailFiles);
     }
   }
 
@@ -153,6 +161,17 @@ final class Stores implements DataFolder {
   @Override
   public void saveScrubMark(ScrubMark mark) {
     workers.inBackground(() -> write(mark));
+  }
+
+  private synchronized void noteTailFiles() throws IOException {
+    if (!hasTailFiles) {
+      hasTailFiles = true;
+      writeOwner();
+    }
+  }
+
+  private synchronized void writeOwner() throws IOException {
+    owner.save(folder, hasTailFiles);
   }
 
   private synchronized void write(ScrubMark mark) throws IOException {

@@ -4,6 +4,7 @@ import dev.baton.core.port.Journal;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.host.StorageHost;
+import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.simulated.MemoryDisk;
 import dev.baton.storage.simulated.TestSettings;
 import java.io.IOException;
@@ -23,11 +24,17 @@ final class SimulatedNode {
   Runnable onRest = () -> {};
   NodeStorage storage;
   private final StoreFormat format;
+  private final StorageSettings settings;
   private final List<Runnable> tasks = new ArrayList<>();
   private final List<Runnable> backgroundTasks = new ArrayList<>();
 
   SimulatedNode(long seed, StoreFormat format) {
+    this(seed, format, TestSettings.TINY);
+  }
+
+  SimulatedNode(long seed, StoreFormat format, StorageSettings settings) {
     this.format = format;
+    this.settings = settings;
     random = new SplittableRandom(seed);
     disk = new MemoryDisk(seed);
   }
@@ -37,7 +44,7 @@ final class SimulatedNode {
     tasks.clear();
     backgroundTasks.clear();
     failures.clear();
-    storage = NodeStorage.open(disk, 1, "old", format, TestSettings.TINY, host());
+    storage = NodeStorage.open(disk, 1, "old", format, settings, host());
   }
 
   List<JournalRecord> start() throws IOException {

@@ -2,6 +2,7 @@ package dev.baton.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import java.io.IOException;
 import java.util.List;
@@ -27,10 +28,15 @@ class StoreModelTest {
     var node = new SimulatedNode(seed, format);
     node.start();
     List<StoreModel> models =
-        IntStream.range(0, 3).mapToObj(i -> new StoreModel(node, new PartitionId(16, i))).toList();
+        IntStream.range(0, 3 + (int) (seed & 3))
+            .mapToObj(i -> new StoreModel(node, new PartitionId(16, i)))
+            .toList();
     listenForDamage(node, models, flipBits);
     for (int life = 0; life < 8; life++) {
       for (int step = node.random.nextInt(300); step > 0; step--) {
+        if (life >= seed % 8 && node.random.nextInt(20) == 0) {
+          node.storage.folder().enterFeatureLevel(FeatureLevel.PROOFS);
+        }
         models.get(node.random.nextInt(models.size())).step();
         node.run(node.random.nextInt(4));
         assertThat(node.failures).isEmpty();

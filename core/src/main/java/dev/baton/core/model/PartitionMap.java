@@ -19,6 +19,10 @@ public final class PartitionMap<V> {
     return byPackedId.get(partition.packed());
   }
 
+  public int size() {
+    return byPackedId.size();
+  }
+
   public boolean containsKey(PartitionId partition) {
     return byPackedId.containsKey(partition.packed());
   }

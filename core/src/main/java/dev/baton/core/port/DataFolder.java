@@ -40,6 +40,9 @@ public interface DataFolder {
   /** Notes, in the background, whose records the store holds. */
   void enterRealm(long realmId);
 
+  /** Lets the store use what builds below the realm's feature level could not read. */
+  void enterFeatureLevel(int level);
+
   /** The mark that earlier runs have left. */
   TurnBackMark turnBackMark();
 

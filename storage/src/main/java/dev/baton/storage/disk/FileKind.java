@@ -25,7 +25,7 @@ public enum FileKind {
   SEGMENT_INDEX("BTSI", 1),
   PACK("BTPK", 1),
   ERASURES("BTER", 1),
-  STORE_OWNER("BTOW", 1),
+  STORE_OWNER("BTOW", 2),
   SCRUB_MARK("BTSC", 1),
   ORIGIN("BTOR", 1),
   TURN_BACK("BTTB", 1);
@@ -47,14 +47,23 @@ public enum FileKind {
   }
 
   public ByteBuffer header(long... fields) {
+    return headerOfVersion(version, fields);
+  }
+
+  /** For a file that earlier builds must still be able to read. */
+  public ByteBuffer headerOfVersion(int fileVersion, long... fields) {
     var bytes = ByteBuffer.allocate(fields.length * Long.BYTES);
     bytes.asLongBuffer().put(fields);
-    return header(bytes);
+    return header(fileVersion, bytes);
   }
 
   public ByteBuffer header(ByteBuffer fields) {
+    return header(version, fields);
+  }
+
+  private ByteBuffer header(int fileVersion, ByteBuffer fields) {
     var prefix = ByteBuffer.allocate(PREFIX_BYTES);
-    prefix.putInt(magic).putInt(version).putInt(fields.remaining());
+    prefix.putInt(magic).putInt(fileVersion).putInt(fields.remaining());
     var header = ByteBuffer.allocate(headerBytes(0) + fields.remaining());
     return Checksums.seal(header.put(Checksums.seal(prefix, 0)).put(fields), 0);
   }

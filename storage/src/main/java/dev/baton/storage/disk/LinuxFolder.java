@@ -19,9 +19,6 @@ final class LinuxFolder {
   private static final Set<String> FILE_SYSTEMS = Set.of("ext4", "xfs", "btrfs");
   private static final int MIN_FILES_FOR_SYNCFS = 64;
 
-  /** Beyond this another program is writing, and {@code syncfs} would flush its data in a burst. */
-  private static final long MAX_DIRTY_KIB = 64 << 10;
-
   private static final int WINDOW_FILES = 16;
   private static final int WINDOW_BYTES = 2 << 20;
   private static final Cleaner CLEANER = Cleaner.create();
@@ -52,12 +49,13 @@ final class LinuxFolder {
     return new Window();
   }
 
+  /** Where it may hide a failure, each file still needs its fsync, which then has little to do. */
   boolean syncAllInPlaceOf(int files) throws IOException {
-    if (!trustsSyncfs || files < MIN_FILES_FOR_SYNCFS || dirtyKib() > MAX_DIRTY_KIB) {
+    if (files < MIN_FILES_FOR_SYNCFS) {
       return false;
     }
     Syscalls.syncfs(descriptor(), path);
-    return true;
+    return trustsSyncfs;
   }
 
   private synchronized int descriptor() throws IOException {
@@ -67,18 +65,6 @@ final class LinuxFolder {
       descriptor = opened;
     }
     return descriptor;
-  }
-
-  private static long dirtyKib() {
-    try (var lines = Files.lines(Path.of("/proc/meminfo"))) {
-      return lines
-          .filter(line -> line.startsWith("Dirty:"))
-          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-          .findFirst()
-          .orElse(Long.MAX_VALUE);
-    } catch (IOException hidden) {
-      return Long.MAX_VALUE;
-    }
   }
 
   private record Range(Path file, int descriptor, long from, long bytes) {}

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Turns many small reads, going forward through a file, into a few large ones. The memory is the
- * thread's, so a thread goes through one file at a time.
+ * thread's unless the caller brings its own, so a thread goes through one such file at a time.
  */
 public final class ReadAhead {
   private static final int WINDOW_BYTES = 64 << 10;
@@ -18,12 +18,18 @@ public final class ReadAhead {
 
   private static final ThreadLocal<Scratch> WINDOWS = ThreadLocal.withInitial(Scratch::new);
 
+  private final Scratch memory;
   private final DiskFile file;
   private final long endPosition;
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowPosition;
 
   public ReadAhead(DiskFile file, long endPosition) {
+    this(file, endPosition, WINDOWS.get());
+  }
+
+  public ReadAhead(DiskFile file, long endPosition, Scratch memory) {
+    this.memory = memory;
     this.file = file;
     this.endPosition = endPosition;
   }
@@ -34,7 +40,7 @@ public final class ReadAhead {
       long left = Math.max(0, endPosition - position);
       int windowBytes = window.capacity() == 0 ? FIRST_WINDOW_BYTES : WINDOW_BYTES;
       long wanted = Math.max((long) length + SPARE_BYTES, windowBytes);
-      window = file.read(position, WINDOWS.get().take((int) Math.min(left, wanted)));
+      window = file.read(position, memory.take((int) Math.min(left, wanted)));
       windowPosition = position;
     }
     int start = (int) (position - windowPosition);

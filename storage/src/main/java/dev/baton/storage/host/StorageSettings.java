@@ -13,6 +13,8 @@ import dev.baton.core.model.DiskSpace;
  * @param blockBytes the size of a checksummed block of batches, and the spacing of index entries
  * @param runBytes the size at which a segment, or a partition's run in a pack, is closed
  * @param packBytes the size at which a pack is no longer merged with others
+ * @param tailBytes how much the shared tail files of {@code segments} may hold
+ * @param minTailPartitions a write with fewer quiet partitions makes no tail file
  * @param flushGapMs the pause before a flush of some partitions, and for which removals are
  *     gathered
  */
@@ -23,13 +25,15 @@ public record StorageSettings(
     int blockBytes,
     long runBytes,
     long packBytes,
+    long tailBytes,
+    int minTailPartitions,
     long flushGapMs) {
   public StorageSettings {
     if (journalFileBytes <= 0 || unwrittenBytes <= 0 || blockBytes <= 0) {
       throw new IllegalArgumentException("journal, unwritten and block sizes must be positive");
     }
-    if (runBytes <= 0 || packBytes <= 0) {
-      throw new IllegalArgumentException("run and pack sizes must be positive");
+    if (runBytes <= 0 || packBytes <= 0 || tailBytes <= 0 || minTailPartitions <= 0) {
+      throw new IllegalArgumentException("run, pack and tail sizes must be positive");
     }
     if (cacheBytes < 0 || flushGapMs < 0) {
       throw new IllegalArgumentException("the cache size and the flush gap must not be negative");
@@ -43,13 +47,16 @@ public record StorageSettings(
    */
   public static StorageSettings fitting(DiskSpace disk, long heapBytes) {
     long reserve = disk.reserveBytes();
+    long unwrittenBytes = Math.clamp(Math.min(reserve / 8, heapBytes / 8), 1 << 20, 256 << 20);
     return new StorageSettings(
         Math.clamp(reserve / 32, 64 << 10, 32 << 20),
-        Math.clamp(Math.min(reserve / 8, heapBytes / 8), 1 << 20, 256 << 20),
+        unwrittenBytes,
         Math.clamp(heapBytes / 64, 2 << 20, 64 << 20),
         64 << 10,
         Math.clamp(reserve / 16, 1 << 20, 64 << 20),
         Math.clamp(reserve / 3, 1 << 20, 4L << 30),
+        Math.clamp(Math.min(reserve / 4, 8 * unwrittenBytes), 1 << 20, 1 << 30),
+        64,
         1_000);
   }
 

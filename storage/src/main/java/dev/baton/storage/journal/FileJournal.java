@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class FileJournal implements Journal, Closeable {
   private final JournalFolder folder;
   private final Workers workers;
   private final Supplier<Backlog> storeBacklog;
+  private final LongSupplier bytesWorthAFlush;
   private final long minLimitBytes;
   private final JournalChecks checks;
 
@@ -62,21 +64,28 @@ public final class FileJournal implements Journal, Closeable {
   private long awaitedPosition;
   private boolean turnScheduled;
   private boolean lingerScheduled;
-  private long checkpointBytes = Long.MAX_VALUE / 16;
+  private long askedCheckpointBytes = Long.MAX_VALUE / 16;
+
+  /** It falls only with a discard, since the journal may already be that long. */
+  private long storeCheckpointBytes;
+
   private Runnable onCheckpointDue = () -> {};
 
   /**
    * @param storeBacklog call {@link #resume} when it may have fallen
+   * @param bytesWorthAFlush checkpoints are at least so far apart, since each flushes the store
    */
   public FileJournal(
       Disk folder,
       long diskId,
       StorageSettings settings,
       Workers workers,
-      Supplier<Backlog> storeBacklog) {
+      Supplier<Backlog> storeBacklog,
+      LongSupplier bytesWorthAFlush) {
     this.folder = new JournalFolder(folder, diskId, settings.journalFileBytes());
     this.workers = workers;
     this.storeBacklog = storeBacklog;
+    this.bytesWorthAFlush = bytesWorthAFlush;
     checks =
         new JournalChecks(this.folder, workers, () -> durablePosition, this::leaveFilesThrough);
     minLimitBytes = (long) MIN_FILES_IN_LIMIT * settings.journalFileBytes();
@@ -163,7 +172,7 @@ public final class FileJournal implements Journal, Closeable {
 
   @Override
   public void whenLongerThan(long bytes, Runnable action) {
-    checkpointBytes = bytes;
+    askedCheckpointBytes = bytes;
     onCheckpointDue = action;
     scheduleTurn();
   }
@@ -192,8 +201,13 @@ public final class FileJournal implements Journal, Closeable {
     }
   }
 
+  private long checkpointBytes() {
+    storeCheckpointBytes = Math.max(storeCheckpointBytes, bytesWorthAFlush.getAsLong());
+    return Math.max(askedCheckpointBytes, storeCheckpointBytes);
+  }
+
   private Backlog ownBacklog() {
-    long limitBytes = Math.max(2 * checkpointBytes, minLimitBytes);
+    long limitBytes = Math.max(2 * checkpointBytes(), minLimitBytes);
     return new Backlog(
         position - startPosition, limitBytes * 5 / 8, limitBytes, limitBytes + limitBytes / 8);
   }
@@ -208,7 +222,10 @@ public final class FileJournal implements Journal, Closeable {
   }
 
   private void discarded(long newStart, Runnable done) {
-    startPosition = Math.max(startPosition, newStart);
+    if (newStart > startPosition) {
+      startPosition = newStart;
+      storeCheckpointBytes = 0;
+    }
     done.run();
     resume();
   }
@@ -247,7 +264,7 @@ public final class FileJournal implements Journal, Closeable {
 
   /** Leaves actions that are added meanwhile to a later turn, so that none can starve the loop. */
   private void runWaiters() {
-    if (position - startPosition > checkpointBytes) {
+    if (position - startPosition > checkpointBytes()) {
       onCheckpointDue.run();
     }
     int left = waiters.size();

@@ -4,6 +4,7 @@ import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.disk.DamagedFileException;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.ReadAhead;
+import dev.baton.storage.disk.Scratch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -27,6 +28,9 @@ final class Replay {
   interface Frames {
     void accept(JournalFile file, long at, Frame frame, ByteBuffer body) throws IOException;
   }
+
+  /** Apart from the store's, which may read its own files while it takes a replayed record. */
+  private static final ThreadLocal<Scratch> WINDOWS = ThreadLocal.withInitial(Scratch::new);
 
   private final JournalFolder folder;
   private final FileJournal.Reader reader;
@@ -98,7 +102,7 @@ final class Replay {
   }
 
   private long followFrames(JournalFile source, DiskFile file, long through) throws IOException {
-    var bytes = new ReadAhead(file, file.size());
+    var bytes = new ReadAhead(file, file.size(), WINDOWS.get());
     long at = JournalFile.HEADER_BYTES;
     while (position < through) {
       Frame frame = Frame.decode(bytes.read(at, Frame.HEADER_BYTES), source.salt(at));

@@ -11,8 +11,15 @@ import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The layout of a pack. Runs are sorted by partition and offset.
@@ -23,7 +30,9 @@ import java.util.List;
  *             indexEntries:4)*
  * </pre>
  */
-final class Pack {
+public final class Pack {
+  private static final Logger LOG = LoggerFactory.getLogger(Pack.class);
+
   static final String SUFFIX = ".pack";
   static final int HEADER_BYTES = FileKind.headerBytes(2);
   private static final int DIRECTORY_ENTRY_BYTES = 52;
@@ -46,7 +55,51 @@ final class Pack {
     file.write(0, FileKind.PACK.header(position, runs.size()));
   }
 
-  static List<Run> readDirectory(Disk folder, RunFile pack) throws IOException {
+  /**
+   * Gives the runs of each file whose name is a number and the suffix, lowest number first. It
+   * deletes drafts, and sets aside the files whose directories are damaged.
+   *
+   * @return a number above all of theirs
+   */
+  public static long recoverAll(
+      Disk folder, List<String> names, String suffix, Consumer<List<Run>> use) throws IOException {
+    var pattern = Pattern.compile("(\\d{1,18})" + Pattern.quote(suffix) + "(\\.damaged)?");
+    var packs = new TreeMap<Long, RunFile>();
+    long nextNumber = 0;
+    for (String name : names) {
+      var parts = pattern.matcher(name);
+      if (parts.matches()) {
+        long number = Long.parseLong(parts.group(1));
+        nextNumber = Math.max(nextNumber, number + 1);
+        if (parts.group(2) == null) {
+          packs.put(number, new RunFile(number, name, name));
+        }
+      } else if (name.endsWith(FileKind.draftOf(suffix))) {
+        folder.delete(name);
+      }
+    }
+    for (RunFile pack : packs.values()) {
+      try {
+        use.accept(readDirectory(folder, pack));
+      } catch (DamagedFileException damage) {
+        LOG.warn("Setting a file aside in {}: {}", folder, damage.getMessage());
+        folder.rename(pack.name(), pack.name() + ".damaged");
+      }
+    }
+    return nextNumber;
+  }
+
+  /** Why a start would set the file aside, if it would. */
+  public static Optional<String> findDamage(Disk folder, RunFile pack) throws IOException {
+    try {
+      readDirectory(folder, pack);
+      return Optional.empty();
+    } catch (DamagedFileException | NoSuchFileException damage) {
+      return Optional.of(String.valueOf(damage.getMessage()));
+    }
+  }
+
+  private static List<Run> readDirectory(Disk folder, RunFile pack) throws IOException {
     ByteBuffer header = FileKind.PACK.load(folder, pack.name());
     long position = header.getLong();
     int count = (int) header.getLong();

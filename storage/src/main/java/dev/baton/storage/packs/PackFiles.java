@@ -1,11 +1,10 @@
 package dev.baton.storage.packs;
 
-import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
-import dev.baton.storage.disk.DamagedFileException;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
@@ -13,19 +12,18 @@ import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
 import dev.baton.storage.run.RunReader;
+import dev.baton.storage.run.Unwritten;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,10 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class PackFiles extends RecordFiles {
   private static final Logger LOG = LoggerFactory.getLogger(PackFiles.class);
-  private static final Pattern NAME = Pattern.compile("(\\d{1,18})\\.pack(?:\\.damaged)?");
-
-  /** A smaller pack is deleted in one step. */
-  private static final long LARGE_BYTES = 8 << 20;
 
   private record Size(long bytes, int runs) {}
 
@@ -72,14 +66,9 @@ public final class PackFiles extends RecordFiles {
   }
 
   @Override
-  public void write(List<BatchCursor> batches, IntConsumer progress) throws IOException {
-    try (var writer = new PackWriter(folder, Pack.file(nextNumber.getAndIncrement()), settings)) {
-      for (BatchCursor batch : batches) {
-        for (; batch.hasBatch(); batch.next()) {
-          writer.add(batch);
-          progress.accept(batch.bytes());
-        }
-      }
+  public void write(List<Unwritten> batches, IntConsumer progress) throws IOException {
+    try (var writer = writerOf(Pack.file(nextNumber.getAndIncrement()))) {
+      writer.addAll(batches, progress);
       use(writer.commit());
     }
   }
@@ -122,13 +111,10 @@ public final class PackFiles extends RecordFiles {
   public void checkLayout() throws IOException {
     super.checkLayout();
     for (RunFile pack : sizes.keySet()) {
-      try {
-        Pack.readDirectory(folder, pack);
-      } catch (DamagedFileException | NoSuchFileException damage) {
-        // A pack that is no longer used may be on its way out.
-        if (extents.liveBytes(pack) > 0 && damaged.add(pack)) {
-          LOG.warn("Rewriting a pack in {}: {}", folder, damage.getMessage());
-        }
+      Optional<String> damage = Pack.findDamage(folder, pack);
+      // A pack that is no longer used may be on its way out.
+      if (damage.isPresent() && extents.liveBytes(pack) > 0 && damaged.add(pack)) {
+        LOG.warn("Rewriting a pack in {}: {}", folder, damage.get());
       }
     }
   }
@@ -165,52 +151,21 @@ public final class PackFiles extends RecordFiles {
   }
 
   private void delete(MergePolicy.Usage unused, Rest rest) throws IOException {
-    String name = unused.pack().name();
-    if (unused.totalBytes() >= LARGE_BYTES && becameDraft(name)) {
-      name += PackWriter.DRAFT_SUFFIX;
-      shrink(name, rest);
-    }
-    folder.delete(name);
+    deleteWithDirectory(unused.pack().name(), unused.totalBytes(), rest);
     if (damaged.contains(unused.pack())) {
       folder.syncNames(); // A start would keep it for an operator, though nothing is lost.
     }
     sizes.remove(unused.pack());
   }
 
-  /** A start deletes a draft, but would take a pack that is cut short for a damaged one. */
-  private boolean becameDraft(String name) throws IOException {
-    try {
-      folder.rename(name, name + PackWriter.DRAFT_SUFFIX);
-    } catch (NoSuchFileException deletedFromOutside) {
-      return false;
-    }
-    folder.syncNames();
-    return true;
+  private PackWriter writerOf(RunFile pack) throws IOException {
+    return new PackWriter(
+        folder, pack, settings, CompressionPolicy.ofBlocksNear(settings.blockBytes()));
   }
 
   private void recover() throws IOException {
-    var numbers = new TreeSet<Long>();
-    for (String name : folder.list()) {
-      var parts = NAME.matcher(name);
-      if (parts.matches()) {
-        long number = Long.parseLong(parts.group(1));
-        nextNumber.accumulateAndGet(number + 1, Math::max);
-        if (name.endsWith(Pack.SUFFIX)) {
-          numbers.add(number);
-        }
-      } else if (name.endsWith(Pack.SUFFIX + PackWriter.DRAFT_SUFFIX)) {
-        folder.delete(name);
-      }
-    }
-    for (long number : numbers) {
-      RunFile pack = Pack.file(number);
-      try {
-        use(Pack.readDirectory(folder, pack));
-      } catch (DamagedFileException damage) {
-        LOG.warn("Setting a pack aside in {}: {}", folder, damage.getMessage());
-        folder.rename(pack.name(), pack.name() + ".damaged");
-      }
-    }
+    nextNumber.accumulateAndGet(
+        Pack.recoverAll(folder, folder.list(), Pack.SUFFIX, this::use), Math::max);
     folder.syncNames();
   }
 
@@ -223,7 +178,7 @@ public final class PackFiles extends RecordFiles {
       return;
     }
     var unreadable = new ArrayList<Unreadable>();
-    try (var writer = new PackWriter(folder, merged, settings)) {
+    try (var writer = writerOf(merged)) {
       boolean goesOn = true;
       for (int i = 0; i < sources.size() && goesOn; i++) {
         goesOn = copy(sources.get(i), writer, pace, unreadable);

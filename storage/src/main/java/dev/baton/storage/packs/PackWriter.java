@@ -4,6 +4,7 @@ import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.FileKind;
 import dev.baton.storage.disk.Writeback;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.Block;
@@ -11,16 +12,16 @@ import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
 import dev.baton.storage.run.RunWriter;
+import dev.baton.storage.run.Unwritten;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a pack under a draft name, so that a pack is either whole and durable, or absent. */
-final class PackWriter implements Closeable {
-  static final String DRAFT_SUFFIX = ".tmp";
-
+public final class PackWriter implements Closeable {
   private final Disk folder;
   private final RunFile pack;
   private final StorageSettings settings;
@@ -34,16 +35,28 @@ final class PackWriter implements Closeable {
   private long sentPosition;
   private boolean committed;
 
-  PackWriter(Disk folder, RunFile pack, StorageSettings settings) throws IOException {
+  public PackWriter(
+      Disk folder, RunFile pack, StorageSettings settings, CompressionPolicy compression)
+      throws IOException {
     this.folder = folder;
     this.pack = pack;
     this.settings = settings;
-    compression = CompressionPolicy.ofBlocksNear(settings.blockBytes());
+    this.compression = compression;
     file = folder.openOrCreate(draftName());
     writeback = folder.startWriteback();
   }
 
-  void add(BatchCursor batch) throws IOException {
+  /** Adds batches in the order of their partitions and offsets, and tells of the bytes of each. */
+  public void addAll(List<Unwritten> batches, IntConsumer progress) throws IOException {
+    for (Unwritten unwritten : batches) {
+      for (BatchCursor batch = unwritten.batches(); batch.hasBatch(); batch.next()) {
+        add(batch);
+        progress.accept(batch.bytes());
+      }
+    }
+  }
+
+  private void add(BatchCursor batch) throws IOException {
     runAt(batch.partition(), batch.offset()).add(batch);
   }
 
@@ -67,7 +80,7 @@ final class PackWriter implements Closeable {
     return openRun == null && runs.isEmpty();
   }
 
-  List<Run> commit() throws IOException {
+  public List<Run> commit() throws IOException {
     closeRun();
     Pack.writeDirectory(file, runPosition, runs);
     file.sync();
@@ -116,6 +129,6 @@ final class PackWriter implements Closeable {
   }
 
   private String draftName() {
-    return pack.name() + DRAFT_SUFFIX;
+    return FileKind.draftOf(pack.name());
   }
 }

@@ -69,12 +69,19 @@ public final class Extents {
         .toList();
   }
 
+  /** The parts of a run that are still used. */
+  public synchronized List<Range<Run>> of(Run run) {
+    return within(run.partition(), run.firstOffset(), run.endOffset()).stream()
+        .filter(extent -> extent.value().file().equals(run.file()))
+        .toList();
+  }
+
   /** An estimate, which is zero exactly when the file is unused. */
   public synchronized long liveBytes(RunFile file) {
     return liveBytes.getOrDefault(file, 0L);
   }
 
-  synchronized List<Range<Run>> within(PartitionId partition, long from, long to) {
+  private List<Range<Run>> within(PartitionId partition, long from, long to) {
     RangeMap<Run> extents = partitions.get(partition);
     return extents == null ? List.of() : extents.within(from, to);
   }

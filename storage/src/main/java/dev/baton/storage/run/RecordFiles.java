@@ -4,6 +4,8 @@ import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.FileKind;
+import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.RangeMap.Range;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -49,13 +51,25 @@ public abstract class RecordFiles {
    *
    * @param progress told the bytes of each batch as the write gets past it
    */
-  public abstract void write(List<BatchCursor> batches, IntConsumer progress) throws IOException;
+  public abstract void write(List<Unwritten> batches, IntConsumer progress) throws IOException;
 
   /** Makes all that was held of these partitions before the call durable. */
   public abstract void sync(Predicate<PartitionId> partitions) throws IOException;
 
   /** Frees some space or merges some files, and returns whether there may be more to do. */
   public abstract boolean tidy(Rest rest) throws IOException;
+
+  /** How much should be written between syncs of this many partitions, for those to cost little. */
+  public long bytesWorthAFlush(int partitions) {
+    return 0;
+  }
+
+  /**
+   * Allows files that a build which stops at feature level 5 could not read.
+   *
+   * @param shutOut is run before each such file is written, and makes that build refuse the store
+   */
+  public void ruleOutEarlierBuilds(Workers.Task shutOut) {}
 
   /** Reads back what only a start needs, and repairs it or leaves it for {@link #tidy}. */
   public void checkLayout() throws IOException {
@@ -79,25 +93,24 @@ public abstract class RecordFiles {
 
   /** Stops using a run whose file has been taken away. */
   protected final void lose(Run run) {
-    for (Range<Run> extent : extents.within(run.partition(), run.firstOffset(), run.endOffset())) {
-      if (extent.value().file().equals(run.file())) {
-        lose(new DamagedRecordsException(run, extent.from(), extent.to()));
-      }
+    for (Range<Run> extent : extents.of(run)) {
+      lose(new DamagedRecordsException(run, extent.from(), extent.to()));
     }
   }
 
-  protected final void lose(DamagedRecordsException damage) {
-    remove(damage.partition(), damage.from(), damage.to());
+  /** The loss is queued first, so whoever finds the records missing can learn why. */
+  protected final synchronized void lose(DamagedRecordsException damage) {
     losses.add(damage);
+    remove(damage.partition(), damage.from(), damage.to());
   }
 
   /** Lasts until the next start, or for good once {@link #tidy} has freed the space. */
-  public final void remove(PartitionId partition, long from, long to) {
+  public final synchronized void remove(PartitionId partition, long from, long to) {
     extents.remove(partition, from, to);
   }
 
   /** Removes for good, and is durable on return. */
-  public final void erase(List<Erasures.Cut> cuts) throws IOException {
+  public final synchronized void erase(List<Erasures.Cut> cuts) throws IOException {
     // The number is read last, so that a merge which takes a later one cannot copy these records.
     cuts.forEach(cut -> remove(cut.partition(), cut.fromOffset(), Long.MAX_VALUE));
     erasures.add(cuts, nextNumber.get());
@@ -110,7 +123,7 @@ public abstract class RecordFiles {
     extents.put(run);
     long voidFrom = erasures.voidFrom(run);
     if (voidFrom < run.endOffset()) {
-      extents.remove(run.partition(), voidFrom, Long.MAX_VALUE);
+      extents.remove(run.partition(), Math.max(voidFrom, run.firstOffset()), run.endOffset());
     }
   }
 
@@ -172,6 +185,26 @@ public abstract class RecordFiles {
     } catch (NoSuchFileException _) {
       // It was deleted from outside.
     }
+  }
+
+  /**
+   * Deletes an unused file that ends in a directory. A large one first becomes a draft, which a
+   * start deletes, as it would take one that is cut short for a damaged one.
+   */
+  protected final void deleteWithDirectory(String name, long bytes, Rest rest) throws IOException {
+    if (bytes < 2 * SHRINK_BYTES) {
+      folder.delete(name);
+      return;
+    }
+    String draft = FileKind.draftOf(name);
+    try {
+      folder.rename(name, draft);
+    } catch (NoSuchFileException deletedFromOutside) {
+      return;
+    }
+    folder.syncNames();
+    shrink(draft, rest);
+    folder.delete(draft);
   }
 
   private static final class Scan {

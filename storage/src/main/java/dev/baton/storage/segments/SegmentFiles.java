@@ -1,48 +1,86 @@
 package dev.baton.storage.segments;
 
 import dev.baton.core.codec.BatchCursor;
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.Writeback;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.Workers;
+import dev.baton.storage.packs.Pack;
+import dev.baton.storage.packs.PackWriter;
+import dev.baton.storage.run.CompressionPolicy;
+import dev.baton.storage.run.DamagedRecordsException;
+import dev.baton.storage.run.RangeMap;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
+import dev.baton.storage.run.Unwritten;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@code segments} format. A batch goes to the segment that ends at its offset, so the live end
  * and each hole being filled have a segment of their own. No file stays open between calls.
+ *
+ * <p>Small writes wait in shared files first ({@link Tails}). At a start, a segment hides a tail
+ * file whatever their numbers. That is right, because offsets that any segment's file has, even
+ * removed ones, never go to a tail file.
  */
 public final class SegmentFiles extends RecordFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
+
+  /** A range of a segment that has been written, and not yet sent on to the device. */
+  private record Appended(String name, long from, long to) {}
+
   private final StorageSettings settings;
+  private final Tails tails;
   private final Map<PartitionId, SortedMap<Long, Segment>> byPartitionAndNumber = new HashMap<>();
   private final SortedMap<Long, Segment> unsynced = new TreeMap<>();
   private final SortedMap<Long, Segment> byNumber = new TreeMap<>();
   private final Queue<RunFile> unused;
   private boolean namesUnsynced;
 
+  /** While it is null, tail files must not outlast a start. */
+  private volatile Workers.@Nullable Task shutOutEarlierBuilds;
+
+  /** Tail files that a start would set aside. */
+  private final Set<RunFile> damaged = ConcurrentHashMap.newKeySet();
+
+  /** A sync takes segments off the list before they are durable, so another must wait for it. */
+  private final Object syncing = new Object();
+
+  private boolean lastSyncEnded = true;
+
   private SegmentFiles(Disk folder, StorageSettings settings, Queue<RunFile> unused)
       throws IOException {
     super(folder, unused::add);
     this.unused = unused;
     this.settings = settings;
+    tails = new Tails(settings);
   }
 
   public static SegmentFiles open(Disk folder, StorageSettings settings) throws IOException {
@@ -52,19 +90,208 @@ public final class SegmentFiles extends RecordFiles {
   }
 
   @Override
-  public void write(List<BatchCursor> batches, IntConsumer progress) throws IOException {
+  public void write(List<Unwritten> batches, IntConsumer progress) throws IOException {
+    Map<PartitionId, List<Unwritten>> direct =
+        batches.stream()
+            .collect(
+                Collectors.groupingBy(
+                    Unwritten::partition, LinkedHashMap::new, Collectors.toList()));
+    List<List<Unwritten>> quiet;
+    synchronized (this) {
+      quiet = direct.values().stream().filter(this::suitsATail).toList();
+      tails.overdue().forEach(partition -> direct.putIfAbsent(partition, List.of()));
+    }
+    if (quiet.size() >= settings.minTailPartitions()) {
+      quiet.forEach(it -> direct.remove(it.getFirst().partition()));
+      writeTails(quiet.stream().flatMap(List::stream).toList(), progress);
+    }
     try (Writeback writeback = folder.startWriteback()) {
-      for (BatchCursor batch : batches) {
-        while (batch.hasBatch()) {
-          appendSome(batch, progress, writeback);
+      for (var partition : direct.entrySet()) {
+        send(moveTail(partition.getKey()), writeback);
+        for (Unwritten unwritten : partition.getValue()) {
+          while (unwritten.batches().hasBatch()) {
+            send(appendSome(unwritten.batches(), progress), writeback);
+          }
         }
       }
     }
   }
 
-  /** This may take a sync for each partition, so it holds no lock meanwhile, and writes go on. */
   @Override
   public void sync(Predicate<PartitionId> partitions) throws IOException {
+    moveTails(run -> !Tails.outlastsAStart(run.file()) && partitions.test(run.partition()));
+    syncSegments(partitions);
+  }
+
+  /** While a sync must append to each partition's segment, it pays for a block of each. */
+  @Override
+  public long bytesWorthAFlush(int partitions) {
+    return shutOutEarlierBuilds != null || partitions < settings.minTailPartitions()
+        ? 0
+        : Math.min((long) partitions * settings.blockBytes(), settings.tailBytes() / 2);
+  }
+
+  @Override
+  public void ruleOutEarlierBuilds(Workers.Task shutOut) {
+    shutOutEarlierBuilds = shutOut;
+  }
+
+  @Override
+  public boolean tidy(Rest rest) throws IOException {
+    while (!unused.isEmpty() && rest.take(0)) {
+      RunFile file = unused.remove();
+      if (isSegment(file)) {
+        shrink(file.name(), rest);
+        delete(file.number());
+      }
+    }
+    // A disk that may be refusing writes needs back what has moved or been removed.
+    DiskSpace space = folder.space();
+    boolean isFull =
+        new DiskSpace(space.freeBytes() - settings.restingBytes(), space.totalBytes()).isFull(true);
+    if (isFull || !damaged.isEmpty()) {
+      moveTails(run -> isFull || damaged.contains(run.file()));
+    }
+    deleteUnusedTails(rest);
+    return false;
+  }
+
+  @Override
+  public void checkLayout() throws IOException {
+    super.checkLayout();
+    for (RunFile file : tailFiles().keySet()) {
+      Optional<String> damage = Pack.findDamage(folder, file);
+      if (damage.isPresent() && extents.liveBytes(file) > 0 && damaged.add(file)) {
+        LOG.warn("Moving a tail file's records in {}: {}", folder, damage.get());
+      }
+    }
+  }
+
+  @Override
+  public boolean hasDamagedLayout() {
+    damaged.retainAll(tailFiles().keySet());
+    return !damaged.isEmpty();
+  }
+
+  private boolean suitsATail(List<Unwritten> batches) {
+    PartitionId partition = batches.getFirst().partition();
+    long from = batches.getFirst().batches().offset();
+    long to = batches.getLast().batches().limitOffset();
+    return tails.takes(partition, batches.stream().mapToLong(Unwritten::bytes).sum())
+        && !anySegmentOverlaps(partition, 0, from, to);
+  }
+
+  private void writeTails(List<Unwritten> batches, IntConsumer progress) throws IOException {
+    Workers.Task shutOut = shutOutEarlierBuilds;
+    if (shutOut != null) {
+      shutOut.run();
+    }
+    RunFile file = Tails.file(nextNumber.getAndIncrement(), shutOut != null);
+    try (var writer = new PackWriter(folder, file, settings, CompressionPolicy.never())) {
+      writer.addAll(batches, progress);
+      useTails(writer.commit());
+    }
+  }
+
+  private synchronized void useTails(List<Run> runs) {
+    runs.forEach(this::hold);
+    tails.add(runs);
+  }
+
+  private synchronized Map<RunFile, Long> tailFiles() {
+    return tails.files();
+  }
+
+  private void moveTails(Predicate<Run> ifAnyRun) throws IOException {
+    List<PartitionId> partitions;
+    synchronized (this) {
+      partitions = tails.withRuns(ifAnyRun);
+    }
+    try (Writeback writeback = folder.startWriteback()) {
+      for (PartitionId partition : partitions) {
+        send(moveTail(partition), writeback);
+      }
+    }
+  }
+
+  /** Copies a partition's tail to its segments. The lock keeps removals out meanwhile. */
+  private synchronized List<Appended> moveTail(PartitionId partition) throws IOException {
+    List<Run> runs = tails.take(partition);
+    var appended = new ArrayList<Appended>();
+    if (!runs.isEmpty()) {
+      for (BatchCursor batch : readWhatIsUsed(runs)) {
+        while (batch.hasBatch()) {
+          appended.addAll(appendSome(batch, _ -> {}));
+        }
+      }
+    }
+    return appended;
+  }
+
+  /** Gives one cursor for each stretch of offsets, so that many small runs take one append. */
+  private List<BatchCursor> readWhatIsUsed(List<Run> runs) throws IOException {
+    PartitionId partition = runs.getFirst().partition();
+    var bytes = ByteBuffer.allocate(Math.toIntExact(runs.stream().mapToLong(Run::bytes).sum()));
+    while (true) {
+      var stretches = new RangeMap<Boolean>();
+      runs.forEach(run -> extents.of(run).forEach(it -> stretches.put(it.from(), it.to(), true)));
+      var cursors = new ArrayList<BatchCursor>();
+      try {
+        for (Range<Boolean> stretch : stretches.all()) {
+          int start = bytes.position();
+          read(partition, stretch.from(), stretch.to(), batch -> put(batch, bytes));
+          cursors.add(BatchCursor.over(partition, stretch.from(), stretch.to(), bytes, start));
+        }
+        return cursors;
+      } catch (DamagedRecordsException damage) {
+        lose(damage);
+        bytes.clear();
+      }
+    }
+  }
+
+  private static boolean put(BatchCursor batch, ByteBuffer bytes) {
+    bytes.put(batch.slice());
+    return true;
+  }
+
+  /** This waits for the device, so it is never called under the lock. */
+  private static void send(List<Appended> ranges, Writeback writeback) throws IOException {
+    for (Appended range : ranges) {
+      writeback.add(range.name(), range.from(), range.to());
+    }
+  }
+
+  private void deleteUnusedTails(Rest rest) throws IOException {
+    Map<RunFile, Long> spent = tailFiles();
+    spent.keySet().removeIf(file -> extents.liveBytes(file) > 0);
+    // The journal may have let go of their records, whose only other copy is not yet durable.
+    if (spent.keySet().stream().anyMatch(Tails::outlastsAStart)) {
+      syncSegments(_ -> true);
+    }
+    for (var file : spent.entrySet()) {
+      if (rest.take(0)) {
+        deleteWithDirectory(file.getKey().name(), file.getValue(), rest);
+        synchronized (this) {
+          tails.deleted(file.getKey());
+        }
+      }
+    }
+  }
+
+  private void syncSegments(Predicate<PartitionId> partitions) throws IOException {
+    synchronized (syncing) {
+      if (!lastSyncEnded) {
+        throw new IOException("an earlier sync in " + folder + " has failed");
+      }
+      lastSyncEnded = false;
+      syncUnsynced(partitions);
+      lastSyncEnded = true;
+    }
+  }
+
+  /** This may take a sync for each partition, so writes go on meanwhile. */
+  private void syncUnsynced(Predicate<PartitionId> partitions) throws IOException {
     List<Run> runs;
     boolean syncNames;
     synchronized (this) {
@@ -93,17 +320,7 @@ public final class SegmentFiles extends RecordFiles {
     }
   }
 
-  @Override
-  public boolean tidy(Rest rest) throws IOException {
-    while (!unused.isEmpty() && rest.take(0)) {
-      RunFile file = unused.remove();
-      shrink(file.name(), rest);
-      delete(file.number());
-    }
-    return false;
-  }
-
-  private synchronized void appendSome(BatchCursor batch, IntConsumer progress, Writeback writeback)
+  private synchronized List<Appended> appendSome(BatchCursor batch, IntConsumer progress)
       throws IOException {
     Segment segment = extensible(batch.partition(), batch.offset(), batch.limitOffset());
     if (segment == null) {
@@ -115,14 +332,17 @@ public final class SegmentFiles extends RecordFiles {
     long from = segment.run().end().position();
     if (segment.append(batch, Writeback.STEP_BYTES, progress)) {
       use(segment);
-      writeback.add(segment.run().file().name(), from, segment.run().end().position());
-    } else {
-      lose(segment.run());
+      return List.of(
+          new Appended(segment.run().file().name(), from, segment.run().end().position()));
     }
+    lose(segment.run());
+    return List.of();
   }
 
   private synchronized void recover() throws IOException {
     List<String> names = folder.list();
+    nextNumber.accumulateAndGet(
+        Pack.recoverAll(folder, names, Tails.SUFFIX, this::useTails), Math::max);
     var found = new TreeMap<Long, Segment>();
     for (String name : names) {
       Segment.named(folder, settings, name).ifPresent(it -> found.put(numberOf(it), it));
@@ -154,19 +374,27 @@ public final class SegmentFiles extends RecordFiles {
   private @Nullable Segment extensible(PartitionId partition, long from, long to) {
     Range<Run> before = extents.at(partition, from - 1);
     if (before == null
+        || !isSegment(before.value().file())
         || before.from() != before.value().firstOffset()
         || before.value().endOffset() != from
         || erasures.voidFrom(before.value()) != Long.MAX_VALUE) {
       return null;
     }
     long number = before.value().file().number();
-    for (Segment later : segmentsOf(partition).tailMap(number + 1).values()) {
-      if (later.run().firstOffset() < to && later.run().endOffset() > from) {
-        return null;
-      }
-    }
     Segment segment = Objects.requireNonNull(byNumber.get(number));
-    return segment.isFull() ? null : segment;
+    return segment.isFull() || anySegmentOverlaps(partition, number + 1, from, to) ? null : segment;
+  }
+
+  /** What a segment's file has counts, even if it has been removed. */
+  private boolean anySegmentOverlaps(PartitionId partition, long fromNumber, long from, long to) {
+    SortedMap<Long, Segment> segments = byPartitionAndNumber.get(partition);
+    return segments != null
+        && segments.tailMap(fromNumber).values().stream()
+            .anyMatch(it -> it.run().firstOffset() < to && it.run().endOffset() > from);
+  }
+
+  private static boolean isSegment(RunFile file) {
+    return !file.name().contains(Tails.SUFFIX);
   }
 
   private void use(Segment segment) {

@@ -18,6 +18,7 @@ final class BatchSpan {
   final Arena arena;
   final long firstOffset;
   long endOffset;
+  long bytes;
   State state = State.OPEN;
 
   /** For each batch, how far its offset is from the first, and below that its address. */
@@ -42,11 +43,12 @@ final class BatchSpan {
   }
 
   /** Makes room for the next batch, and gives its address. */
-  long add(int records, int bytes) {
+  long add(int records, int batchBytes) {
     if (count == entries.length) {
       entries = Arrays.copyOf(entries, 2 * count);
     }
-    long address = arena.allocate(bytes);
+    long address = arena.allocate(batchBytes);
+    bytes += batchBytes;
     entries[count++] = (endOffset - firstOffset) << Arena.ADDRESS_BITS | address;
     endOffset += records;
     return address;

@@ -1,9 +1,9 @@
 package dev.baton.storage.store;
 
-import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.RangeMap.Range;
+import dev.baton.storage.run.Unwritten;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -77,8 +77,8 @@ final class Buffer {
   }
 
   /** Closes the open arenas. Gives what is left to write, which another thread may then read. */
-  List<BatchCursor> startWritingAll() {
-    List<BatchCursor> batches = startWriting(_ -> true);
+  List<Unwritten> startWritingAll() {
+    List<Unwritten> batches = startWriting(_ -> true);
     closed.addAll(List.of(live, backfill));
     if (live.bytes() > 0) {
       cached.add(live);
@@ -90,8 +90,8 @@ final class Buffer {
   }
 
   /** The same for some partitions, whose bytes count as open until their arena is closed. */
-  List<BatchCursor> startWriting(Predicate<PartitionId> partitions) {
-    var batches = new ArrayList<BatchCursor>();
+  List<Unwritten> startWriting(Predicate<PartitionId> partitions) {
+    var batches = new ArrayList<Unwritten>();
     for (Arena arena : List.of(live, backfill)) {
       for (BatchSpan span : arena.spans) {
         if (span.state == BatchSpan.State.OPEN && partitions.test(span.partition.id)) {
@@ -99,7 +99,7 @@ final class Buffer {
           writing.add(span);
           span.partition.expectBatches(span.batchCount());
           for (Range<BatchSpan> part : span.partition.partsOf(span)) {
-            batches.add(span.batches(part.from(), part.to()));
+            batches.add(new Unwritten(span.batches(part.from(), part.to()), span.bytes));
           }
         }
       }
@@ -107,9 +107,11 @@ final class Buffer {
     return batches;
   }
 
-  static List<BatchCursor> sorted(List<BatchCursor> batches) {
+  static List<Unwritten> sorted(List<Unwritten> batches) {
     return batches.stream()
-        .sorted(Comparator.comparing(BatchCursor::partition).thenComparingLong(BatchCursor::offset))
+        .sorted(
+            Comparator.comparing(Unwritten::partition)
+                .thenComparingLong(it -> it.batches().offset()))
         .toList();
   }
 

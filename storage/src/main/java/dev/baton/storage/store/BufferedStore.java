@@ -97,6 +97,16 @@ public final class BufferedStore implements RecordStore {
     return writeBehind.backlog();
   }
 
+  /** How much should be written between flushes of everything, for those to cost little. */
+  public long bytesWorthAFlush() {
+    return files.bytesWorthAFlush(partitions.size());
+  }
+
+  /** See {@link RecordFiles#ruleOutEarlierBuilds}. */
+  public void ruleOutEarlierBuilds(Workers.Task shutOut) {
+    files.ruleOutEarlierBuilds(shutOut);
+  }
+
   public long unwrittenBytes() {
     return writeBehind.unwrittenBytes();
   }
@@ -421,7 +431,11 @@ public final class BufferedStore implements RecordStore {
                 };
           }
           Runnable ifCurrent = outcome;
-          workers.onLoop(() -> (state.removals == removals ? ifCurrent : startAgain).run());
+          workers.onLoop(
+              () -> {
+                writeBehind.reportLosses(); // The query may have missed records for one of them.
+                (state.removals == removals ? ifCurrent : startAgain).run();
+              });
         });
   }
 

@@ -1,6 +1,5 @@
 package dev.baton.storage.store;
 
-import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.host.Backlog;
@@ -9,6 +8,7 @@ import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.Erasures.Cut;
 import dev.baton.storage.run.RecordFiles;
+import dev.baton.storage.run.Unwritten;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ final class WriteBehind {
 
   private record Removal(PartitionId partition, long from, long to) {}
 
-  private record Pass(List<Removal> removals, List<Cut> cuts, List<BatchCursor> batches) {}
+  private record Pass(List<Removal> removals, List<Cut> cuts, List<Unwritten> batches) {}
 
   private final RecordFiles files;
   private final Buffer buffer;
@@ -185,12 +185,12 @@ final class WriteBehind {
         });
   }
 
-  private List<BatchCursor> takeAll() {
+  private List<Unwritten> takeAll() {
     bytesLeftInPass.set(buffer.openBytes());
     return buffer.startWritingAll();
   }
 
-  private Pass nextPass(List<BatchCursor> batches) {
+  private Pass nextPass(List<Unwritten> batches) {
     var pass = new Pass(removals, cuts, batches);
     removals = new ArrayList<>();
     cuts = new ArrayList<>();
@@ -214,10 +214,11 @@ final class WriteBehind {
         () -> {
           reportLosses();
           flushes.endRound();
+          tidy();
         });
   }
 
-  private void reportLosses() {
+  void reportLosses() {
     for (var loss = files.pollLoss(); loss != null; loss = files.pollLoss()) {
       onDamage.accept(loss);
     }

@@ -53,6 +53,9 @@ public final class MemoryDisk implements Disk {
     boolean failNextSync;
     Births births = Births.NONE;
     long changes;
+    long syncedFiles;
+    long openedFiles;
+    long writtenBytes;
 
     Device(long seed) {
       random = new SplittableRandom(seed);
@@ -72,6 +75,7 @@ public final class MemoryDisk implements Disk {
         cached.forEach(MemoryFile::loseUnsyncedWrites);
         throw new IOException("sync failed");
       }
+      syncedFiles += cached.stream().filter(MemoryFile::hasUnsyncedChanges).count();
     }
 
     long freeBytes() {
@@ -174,6 +178,19 @@ public final class MemoryDisk implements Disk {
   /** The size of all the files in and below this folder. */
   public long usedBytes() {
     return filesByPath("").mapToLong(entry -> entry.getValue().size()).sum();
+  }
+
+  /** How often a sync has found a file of this disk changed. */
+  public long syncedFiles() {
+    return device.syncedFiles;
+  }
+
+  public long openedFiles() {
+    return device.openedFiles;
+  }
+
+  public long writtenBytes() {
+    return device.writtenBytes;
   }
 
   @Override
@@ -307,6 +324,7 @@ public final class MemoryDisk implements Disk {
     private final boolean unreadable;
 
     OpenFile(MemoryFile file, int alignment, boolean unreadable) {
+      device.openedFiles++;
       this.unreadable = unreadable;
       this.file = file;
       this.alignment = alignment;
@@ -345,6 +363,7 @@ public final class MemoryDisk implements Disk {
       }
       file.write(position, bytes, alignment > 1);
       file.written = device.changes;
+      device.writtenBytes += bytes.remaining();
     }
 
     @Override

@@ -32,6 +32,10 @@ final class MemoryFile {
     return visible.read(position, length);
   }
 
+  boolean hasUnsyncedChanges() {
+    return !unsynced.isEmpty();
+  }
+
   boolean hasLostWrites() {
     return hasLostWrites;
   }
