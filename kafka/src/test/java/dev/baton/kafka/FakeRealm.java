@@ -84,6 +84,8 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   private final EventLoop loop;
   private final List<KafkaListener> listeners = new ArrayList<>();
   final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  static final long REFUSAL_INDEX = 77;
+
   private final long originNanos = System.nanoTime();
   private final AtomicLong skippedMs = new AtomicLong();
   private volatile LongSupplier clockNanos = System::nanoTime;
@@ -287,7 +289,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
       log.startOffset = Math.max(log.startOffset, before);
       log.changed(null);
     } else if (request.hasFindRetry() && !isRetry(log, request.getFindRetry())) {
-      return Replies.refused("the batch is not stored");
+      return Reply.newBuilder().setStatus(Status.REFUSED).setRefusedAtIndex(REFUSAL_INDEX).build();
     } else if (request.hasFindRetry() || isRetry(log, request.getWrite().getRecords())) {
       reply
           .setOffset(-1)

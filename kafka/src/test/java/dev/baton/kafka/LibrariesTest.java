@@ -290,9 +290,22 @@ class LibrariesTest extends OnFakeRealm {
       realm.run(() -> realm.old.callStatus = Status.OVERLOADED);
       write(client, 0, inSecondEpoch(1));
     }
-    realm.run(() -> realm.old.callStatus = Status.SEQUENCE_GAP);
+    realm.run(() -> realm.old.callStatus = Status.OK);
 
     assertThat(write(client, 0, inSecondEpoch(2)).errorCode()).isEqualTo(code);
+  }
+
+  @Test
+  void alsoJustAfterAChangeOfLeaderOnceThatHasBarredTheBatch() throws IOException {
+    realm.stopClock();
+    realm.move(TOPIC, 0);
+    try (var direct = new RawClient(realm.fresh)) {
+      direct.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+
+      assertThat(write(direct, 0, inSecondEpoch(2)).errorCode())
+          .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+      assertThat(realm.get(() -> realm.fresh.lastRequest.getForGap())).isTrue();
+    }
   }
 
   @Test

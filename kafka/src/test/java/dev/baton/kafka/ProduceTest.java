@@ -88,7 +88,6 @@ class ProduceTest extends OnFakeRealm {
 
   @Test
   void tellsSaramaAtOnceOfAGapThatFollowsAFailedSend() throws IOException {
-    realm.run(() -> realm.old.callStatus = Status.SEQUENCE_GAP);
     var record = new SimpleRecord(2, new byte[] {1});
     try (var sarama = new RawClient(realm.old)) {
       sarama.call(Samples.hello("sarama"), 3, ApiVersionsResponseData.class);
@@ -100,7 +99,7 @@ class ProduceTest extends OnFakeRealm {
           .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
       assertThat(write(sarama, 0, stale).errorCode())
           .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
-      assertThat(realm.get(() -> realm.old.lastRequest).getWrite().getRecords().getPredecessor())
+      assertThat(realm.get(() -> realm.old.lastRequest).getFindRetry().getPredecessor())
           .as("so that it is not parked")
           .isEqualTo(Records.Predecessor.REFUSED);
     }
@@ -246,6 +245,24 @@ class ProduceTest extends OnFakeRealm {
     assertThat(retry.errorCode()).isZero();
     assertThat(retry.baseOffset()).isZero();
     assertThat(next.errorCode()).isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
+  }
+
+  @Test
+  void onlyTheConnectionThatHeardARefusalVouchesThatItsNextBatchIsNew() throws IOException {
+    var large = new SimpleRecord(1, new byte[2 << 20]);
+    write(client, 0, MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, large));
+    realm.run(() -> realm.old.callStatus = Status.OVERLOADED);
+
+    try (var other = new RawClient(realm.old)) {
+      assertThat(sentAfterIndex(other, 0)).isZero();
+    }
+    assertThat(sentAfterIndex(client, 1)).as("one that was in flight behind it").isZero();
+    assertThat(sentAfterIndex(client, 0)).isEqualTo(FakeRealm.REFUSAL_INDEX);
+  }
+
+  private long sentAfterIndex(RawClient through, int sequence) throws IOException {
+    write(through, 0, sentAt(1, 7, sequence));
+    return realm.get(() -> realm.old.lastRequest.getWrite().getRecords().getSentAfterIndex());
   }
 
   @Test

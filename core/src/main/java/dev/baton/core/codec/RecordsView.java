@@ -24,6 +24,7 @@ public final class RecordsView {
   public int fingerprint;
   public int predecessor;
   public boolean anyQuorum;
+  public long sentAfterIndex;
 
   final ProtoReader in = new ProtoReader();
 
@@ -65,6 +66,7 @@ public final class RecordsView {
         case Records.FINGERPRINT_FIELD_NUMBER -> fingerprint = (int) in.number();
         case Records.PREDECESSOR_FIELD_NUMBER -> predecessor = (int) in.number();
         case Records.ANY_QUORUM_FIELD_NUMBER -> anyQuorum = in.flag();
+        case Records.SENT_AFTER_INDEX_FIELD_NUMBER -> sentAfterIndex = in.number();
         default -> {}
       }
     }
@@ -89,5 +91,6 @@ public final class RecordsView {
     fingerprint = 0;
     predecessor = 0;
     anyQuorum = false;
+    sentAfterIndex = 0;
   }
 }

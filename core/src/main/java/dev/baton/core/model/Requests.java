@@ -2,6 +2,7 @@ package dev.baton.core.model;
 
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Plan;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Request;
 
 /** The common kinds of {@link Request}. */
@@ -13,6 +14,11 @@ public final class Requests {
 
   public static boolean isProduce(Request request) {
     return request.getWrite().hasRecords();
+  }
+
+  /** What identifies a batch, without its records. */
+  public static Records headerOf(Records batch) {
+    return batch.toBuilder().clearPayload().clearScheduled().clearPast().build();
   }
 
   public static Request write(Entry.Builder entry) {

@@ -53,6 +53,7 @@ final class DataService implements Service {
   private final ScheduleBudget scheduleBudget;
   private final GroupBudget groupBudget;
   private final ProducerAdmission admission;
+  private final BatchRefusals refusals;
   private final MinInSync minInSync;
 
   /** The catalog knows of a deleted topic of this name only by its idempotent producers. */
@@ -81,6 +82,7 @@ final class DataService implements Service {
     this.writes = writes.open(replica.route().getLeg(), term);
     this.host = host;
     this.admission = new ProducerAdmission(host, replica, term, producerBudget);
+    this.refusals = new BatchRefusals(host, term, admission);
     this.minInSync = new MinInSync(replica, term);
     this.replica = replica;
     this.term = term;
@@ -89,7 +91,8 @@ final class DataService implements Service {
     this.log = new LogService(term);
     this.loadMeter = new LoadMeter(host, replica, term);
     this.outOfOrder =
-        new OutOfOrderBatches(host, replica.id(), producerBudget.gaps(), this::appendUnparked);
+        new OutOfOrderBatches(
+            host, replica.id(), producerBudget.gaps(), this::appendUnparked, this::refuseForGap);
     term.whenEnded(outOfOrder::unparkAll);
   }
 
@@ -108,6 +111,8 @@ final class DataService implements Service {
       commit(request, done);
     } else if (request.hasBarrier()) {
       term.barrier(reply -> done.accept(Replies.isOk(reply) ? withBounds(reply) : reply));
+    } else if (request.getForGap()) {
+      refuseForGap(request.getFindRetry(), done);
     } else if (request.hasFindRetry()) {
       findRetry(request.getFindRetry(), NOT_STORED, done);
     } else if (request.hasReadCommit()) {
@@ -139,7 +144,8 @@ final class DataService implements Service {
             ? Shares.leastOfAll(host, replica.route(), NodeState::getLargestBatch)
             : Long.MAX_VALUE;
     if (bytes > largest) {
-      refuseAsTooLarge(records, BatchLimit.refusal(bytes, largest), done);
+      Reply tooLarge = Replies.refused(BatchLimit.refusal(bytes, largest));
+      findRetry(Requests.headerOf(records), tooLarge.toBuilder().setTooLarge(true).build(), done);
     } else if (writes.isQueueFull()) {
       done.accept(CANNOT_KEEP_UP);
     } else {
@@ -150,12 +156,20 @@ final class DataService implements Service {
     }
   }
 
-  /** The refusal is final, and members with larger heaps may have taken the batch before. */
-  private void refuseAsTooLarge(Records records, String reason, Consumer<Reply> done) {
-    findRetry(
-        records.toBuilder().clearPayload().clearScheduled().clearPast().build(),
-        Replies.refused(reason).toBuilder().setTooLarge(true).build(),
-        done);
+  private void refuseForGap(Records records, Consumer<Reply> done) {
+    ProducerTable producers = replica.state().data().producers();
+    int expected = producers.nextSequence(records.getProducerId(), records.getProducerEpoch());
+    String reason = "expected sequence " + expected + ", not " + records.getFirstSequence();
+    refuse(records, Replies.of(Status.OUT_OF_SEQUENCE, reason), done);
+  }
+
+  /** An earlier copy may be stored before the refusal is, and is then acknowledged. */
+  private void refuse(Records records, Reply verdict, Consumer<Reply> done) {
+    boolean needsMore = needsMoreCopies(records);
+    refusals.refuse(
+        records,
+        verdict,
+        Replies.then(needsMore ? stored -> minInSync.confirm(stored, true, done) : done, done));
   }
 
   /** The batch's first copy may still be waiting for room, so the question waits behind it. */
@@ -171,12 +185,14 @@ final class DataService implements Service {
     Consumer<Reply> look =
         confirmed -> {
           if (confirmed.getIndex() < Math.max(lastIndex, lastUnparkedIndex)) {
-            findRetry(records, lastIndex, ifAbsent, done);
+            // Not at once: a lone member confirms a barrier in the same turn, and would never sync.
+            host.scheduler().after(1, () -> findRetry(records, lastIndex, ifAbsent, done));
           } else if (!acknowledgeRetry(records, done)) {
-            done.accept(
-                outOfOrder.holdsAnyOf(records.getProducerId())
-                    ? Replies.of(Status.NOT_YET, "the batch may yet be stored")
-                    : ifAbsent);
+            if (outOfOrder.holdsAnyOf(records.getProducerId())) {
+              done.accept(Replies.of(Status.NOT_YET, "the batch may yet be stored"));
+            } else {
+              refuse(records, ifAbsent, done);
+            }
           }
         };
     term.barrier(Replies.then(look, done));
@@ -205,7 +221,7 @@ final class DataService implements Service {
       host.observer().on(Observer.Event.DAMAGE_REFUSED, replica.id());
       done.accept(Replies.of(Status.OVERLOADED, "the batch was damaged on its way to the leader"));
     } else if (records.hasTooFar()) {
-      done.accept(Replies.refused(records.getTooFar().getRefusal()));
+      refuse(records, Replies.refused(records.getTooFar().getRefusal()), done);
     } else if (isOverTopicLimit(records)) {
       done.accept(Replies.of(Status.NOT_YET, "the batch is over its leader's max.message.bytes"));
     } else if (tooFew != null) {

@@ -31,7 +31,10 @@ final class OutOfOrderBatches {
 
   private static final int MAX_PARKED_PER_PRODUCER = 16;
 
-  /** A gap this old is real. The client has dropped a batch, and needs to hear so to recover. */
+  /**
+   * After this long the client has probably dropped a batch, and needs to hear so to recover. The
+   * time proves nothing: only the logged refusal keeps a late copy from being stored.
+   */
   private static final long REAL_GAP_MS = 10_000;
 
   /** A producer may never fill its gap. One whose gap is forgotten only retries for longer. */
@@ -64,11 +67,17 @@ final class OutOfOrderBatches {
   private final PartitionId partition;
   private final Room room;
   private final BiConsumer<Records, Consumer<Reply>> append;
+  private final BiConsumer<Records, Consumer<Reply>> refuse;
   private final SequencedMap<Long, Gap> gaps = new LinkedHashMap<>();
   private long lastTicket;
 
   OutOfOrderBatches(
-      Host host, PartitionId partition, Room room, BiConsumer<Records, Consumer<Reply>> append) {
+      Host host,
+      PartitionId partition,
+      Room room,
+      BiConsumer<Records, Consumer<Reply>> append,
+      BiConsumer<Records, Consumer<Reply>> refuse) {
+    this.refuse = refuse;
     this.room = room;
     this.host = host;
     this.partition = partition;
@@ -92,7 +101,9 @@ final class OutOfOrderBatches {
       return;
     }
     done.accept(reply);
-    if (!gaps.isEmpty() && Replies.isOk(reply) && records.hasProducerId()) {
+    // A barred batch has no gap before it. Refusing those behind it would bar its retry again.
+    boolean inTurn = Replies.isOk(reply) || reply.getRefusedAtIndex() > 0;
+    if (!gaps.isEmpty() && inTurn && records.hasProducerId()) {
       unpark(records.getProducerId());
     }
   }
@@ -106,7 +117,7 @@ final class OutOfOrderBatches {
     }
     Map<Long, Parked> parked = gap.parked();
     if (nowMs - gap.sinceMs() > REAL_GAP_MS) {
-      done.accept(Replies.of(Status.OUT_OF_SEQUENCE, gapReply.getReason()));
+      refuse.accept(records, done);
     } else if (records.getPredecessor() == Records.Predecessor.REFUSED
         || parked.size() == MAX_PARKED_PER_PRODUCER) {
       done.accept(gapReply);

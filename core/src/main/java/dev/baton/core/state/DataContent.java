@@ -12,6 +12,7 @@ import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Deliver;
 import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Refuse;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Status;
@@ -139,6 +140,18 @@ public final class DataContent implements Content {
         producers.leaveLegacyRules();
       }
       boolean afterLoss = sent.predecessor == Records.Predecessor.LOST_VALUE;
+      boolean resumes = afterLoss || sent.predecessor == Records.Predecessor.NONE_VALUE;
+      Reply barred =
+          producers.bar(
+              sent.producerId,
+              sent.producerEpoch,
+              sent.firstSequence,
+              resumes,
+              sent.sentAfterIndex);
+      if (barred != null) {
+        producers.advance(sent.elapsedMs, sent.appendTimeMs);
+        return barred;
+      }
       if (afterLoss) {
         producers.dropIfOutrun(sent.producerId, sent.producerEpoch, sent.firstSequence);
       }
@@ -149,7 +162,7 @@ public final class DataContent implements Content {
               sent.firstSequence,
               sent.count,
               sent.fingerprint,
-              afterLoss || sent.predecessor == Records.Predecessor.NONE_VALUE,
+              resumes,
               sent.receivedBy,
               offset,
               producers.advance(sent.elapsedMs, sent.appendTimeMs));
@@ -185,6 +198,11 @@ public final class DataContent implements Content {
     return answered
         ? Reply.newBuilder().setOffset(offset).setStartOffset(startOffset).build()
         : Replies.OK;
+  }
+
+  Reply refuse(Refuse batch, long index) {
+    Reply reply = producers.refuse(batch, index);
+    return Replies.isOk(reply) ? reply.toBuilder().setStartOffset(startOffset).build() : reply;
   }
 
   /** If so, none of its batches can be missing, and it has no reason to skip a sequence. */

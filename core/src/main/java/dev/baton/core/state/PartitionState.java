@@ -100,6 +100,7 @@ public final class PartitionState {
   private Reply fold(Entry entry, BatchSink store) {
     return switch (entry.getBodyCase()) {
       case FORGET_PRODUCERS -> data().producers().forget(entry.getForgetProducers());
+      case REFUSE -> data().refuse(entry.getRefuse(), index);
       case DELIVER -> data().deliver(entry.getDeliver(), route.getLeaderEpoch(), store);
       case FENCE -> data().commits().raise(entry.getFence());
       case WRITE_OFF -> data().writeOff(entry.getWriteOff());

@@ -10,6 +10,8 @@ import dev.baton.core.proto.ForgetProducers;
 import dev.baton.core.proto.Producer;
 import dev.baton.core.proto.ProducerRange;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Refusal;
+import dev.baton.core.proto.Refuse;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.ArrayList;
@@ -53,6 +55,7 @@ public final class ProducerTable {
   /** Those forgotten below feature level 4. Replicas differ in this, so no verdict rests on it. */
   private List<ProducerRange> unrecorded;
 
+  private final Refusals refusals;
   private boolean legacy;
   private int week;
   private long weekStartMs;
@@ -65,14 +68,16 @@ public final class ProducerTable {
     steadyMs = state.getSteadyMs();
     forgotten = state.getForgottenList();
     unrecorded = state.getEvictedList();
+    refusals = new Refusals(state.getRefusalsList());
     for (Producer stored : state.getProducersList()) {
       rows.put(stored.getId(), Sequences.of(stored).pack(Sequences.NO_ROW));
     }
     readRows(state.getProducerRows().toByteArray());
   }
 
+  /** A producer counts once more while a refusal of its batches is kept. */
   public int size() {
-    return rows.size();
+    return rows.size() + refusals.size();
   }
 
   /** Whether taking this batch could add a producer to the table. */
@@ -161,6 +166,7 @@ public final class ProducerTable {
     if (packed != row) {
       rows.put(id, packed);
     }
+    refusals.onStored(id, epoch, known.next());
     if (newWeek) {
       startWeek(nowMs);
     }
@@ -168,6 +174,37 @@ public final class ProducerTable {
       forgetIdlest(LEGACY_EVICTED_AT_ONCE, Long.MAX_VALUE);
     }
     return null;
+  }
+
+  /** The fold of a refusal: REFUSED if it stands, and else what the batch's producer is told. */
+  Reply refuse(Refuse batch, long index) {
+    leaveLegacyRules();
+    long nowMs = advance(batch.getElapsedMs(), 0);
+    long id = batch.getProducerId();
+    int epoch = batch.getProducerEpoch();
+    int first = batch.getFirstSequence();
+    Reply stored = acknowledgement(id, epoch, first, batch.getCount(), batch.getFingerprint());
+    if (stored != null) {
+      return stored;
+    }
+    if (batch.getForGap() && first == nextSequence(id, epoch)) {
+      return Replies.of(Status.NOT_YET, "the gap before the batch has just closed");
+    }
+    byte[] row = rows.get(id);
+    if (row == null
+        ? ProducerRanges.cover(forgotten, id, epoch)
+        : epoch < Sequences.of(row).epoch()) {
+      // No batch of that epoch is stored any more.
+      return Replies.of(Status.REFUSED);
+    }
+    refusals.add(batch, index, Sequences.activeAt(week, (int) (nowMs / 1000)));
+    return Reply.newBuilder().setStatus(Status.REFUSED).setRefusedAtIndex(index).build();
+  }
+
+  /** The answer for a batch that {@link #admit} could store though it was refused, or null. */
+  @Nullable Reply bar(long id, int epoch, int first, boolean resumes, long sentAfterIndex) {
+    Reply barred = refusals.bar(id, epoch, first, sentAfterIndex);
+    return barred != null && (resumes || first == nextSequence(id, epoch)) ? barred : null;
   }
 
   /** The acknowledgement of a batch that is stored already, or null. It changes nothing. */
@@ -227,7 +264,8 @@ public final class ProducerTable {
     if (Math.abs(nowMs - weekStartMs) >= WEEK_MS) {
       startWeek(nowMs);
     }
-    int gone = forgetIdlest(order.getAtMost(), idleBefore(nowMs, order.getIdleMs()));
+    long idleBefore = idleBefore(nowMs, order.getIdleMs());
+    int gone = forgetOnlyRefused(idleBefore) + forgetIdlest(order.getAtMost(), idleBefore);
     return gone > 0 ? Replies.OK : Replies.of(Status.NOT_YET, "no producer is idle");
   }
 
@@ -242,7 +280,7 @@ public final class ProducerTable {
 
   void writeTo(DataState.Builder state) {
     state.setWeek(week).setWeekStartMs(weekStartMs).setSteadyMs(steadyMs);
-    state.addAllForgotten(forgotten).addAllEvicted(unrecorded);
+    state.addAllForgotten(forgotten).addAllEvicted(unrecorded).addAllRefusals(refusals.all());
     if (legacy) {
       for (long id : ids()) {
         state.addProducers(Sequences.of(row(id)).stored().setId(id));
@@ -323,9 +361,21 @@ public final class ProducerTable {
     return count;
   }
 
+  /** Forgets the producers that have been refused and have stored nothing. Returns how many. */
+  private int forgetOnlyRefused(long activeBefore) {
+    List<Long> ids =
+        refusals.all().stream()
+            .filter(it -> it.getActiveAt() < activeBefore && !rows.containsKey(it.getProducerId()))
+            .map(Refusal::getProducerId)
+            .toList();
+    record(ids.stream().map(id -> ProducerRanges.only(id, refusals.remove(id))).toList());
+    return ids.size();
+  }
+
   private void startWeek(long nowMs) {
     week++;
     weekStartMs = nowMs;
+    forgetOnlyRefused(Sequences.activeAt(week - FORGET_AFTER_WEEKS, 0));
     List<ProducerRange> gone = new ArrayList<>();
     for (long id : ids()) {
       Sequences idle = Sequences.of(row(id));
@@ -338,8 +388,10 @@ public final class ProducerTable {
     record(gone);
   }
 
+  /** The range takes the place of the producer's refusals too, as it bars all of their epochs. */
   private ProducerRange remove(long id) {
-    return ProducerRanges.only(id, Sequences.of(requireNonNull(rows.remove(id))).epoch());
+    int epoch = Sequences.of(requireNonNull(rows.remove(id))).epoch();
+    return ProducerRanges.only(id, Math.max(epoch, refusals.remove(id)));
   }
 
   private void record(List<ProducerRange> gone) {

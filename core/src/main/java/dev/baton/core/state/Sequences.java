@@ -33,7 +33,10 @@ final class Sequences {
   private static final int BATCHES_PER_NODE = 5;
   private static final int MAX_BATCHES = 3 * BATCHES_PER_NODE;
 
-  /** Twice the longest that a stock client retries a batch by default. */
+  /**
+   * Twice the longest that Java or librdkafka retries a batch by default. Idempotent kafkajs
+   * retries for ever, and its later retries are searched for in the log.
+   */
   private static final int OLD_NODE_SECONDS = 600;
 
   /** Sequences wrap, so those within half the range count as ahead and the others as behind. */
@@ -114,7 +117,12 @@ final class Sequences {
   /** Whether a batch lies before the row's next sequence in its epoch. It unpacks nothing. */
   static boolean isBehind(byte[] row, int epoch, int first) {
     Varints in = OF_THREAD.get().cursor.at(row, LENGTH_BYTES);
-    return in.readInt() == epoch && wrap(first - in.readInt()) >= HALF_RANGE;
+    return in.readInt() == epoch && precedes(first, in.readInt());
+  }
+
+  /** Sequences wrap. */
+  static boolean precedes(int sequence, int other) {
+    return wrap(sequence - other) >= HALF_RANGE;
   }
 
   /** The length of the row that begins there, without the slack of its array. */

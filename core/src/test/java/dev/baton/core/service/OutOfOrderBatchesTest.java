@@ -55,7 +55,11 @@ class OutOfOrderBatchesTest {
 
   private OutOfOrderBatches partition(int index) {
     return new OutOfOrderBatches(
-        host, new PartitionId(PartitionId.FIRST_USER_TOPIC, index), room, (_, _) -> {});
+        host,
+        new PartitionId(PartitionId.FIRST_USER_TOPIC, index),
+        room,
+        (_, _) -> {},
+        (_, done) -> done.accept(Replies.of(Status.OUT_OF_SEQUENCE)));
   }
 
   private void sendAhead(long producer) {

@@ -209,6 +209,7 @@ public final class ProduceApi {
         traffic.admit(exchange.client(), partition, () -> startInTurn(write, partition));
       } else if (!shed(write, partition)) {
         unfinished++;
+        noteEarlierRefusal(write, partition);
         call(write, partition, withPredecessor(write, topic, partition));
       }
     }
@@ -249,12 +250,11 @@ public final class ProduceApi {
         exchange.client().refusedBatches().onRefused(partition, write.records());
       }
       unfinished++;
-      Records.Builder header =
-          write.records().toBuilder().clearPayload().clearScheduled().clearPast();
       mirror.call(
           partition,
-          Request.newBuilder().setFindRetry(header).build(),
+          Request.newBuilder().setFindRetry(Requests.headerOf(write.records())).build(),
           reply -> {
+            noteIfBarred(write, partition, reply);
             if (reply.getStatus() == Status.REFUSED) {
               refuseOrRefer(write, partition, error, cause);
               partDone();
@@ -279,6 +279,22 @@ public final class ProduceApi {
         hint(write, partition, redirect);
       } else {
         write.fail(error, cause);
+      }
+    }
+
+    private void noteIfBarred(PartitionWrite write, PartitionId partition, Reply reply) {
+      if (reply.getRefusedAtIndex() > 0) {
+        RefusedBatches refused = exchange.client().refusedBatches();
+        refused.onBarred(partition, write.records(), reply.getRefusedAtIndex());
+      }
+    }
+
+    /** Lets a batch past the bar of its own refusal, if its producer has heard of that. */
+    private void noteEarlierRefusal(PartitionWrite write, PartitionId partition) {
+      long index = exchange.client().refusedBatches().sentAfterIndex(partition, write.records());
+      if (index > 0) {
+        Records.Builder batch = write.records().toBuilder().setSentAfterIndex(index);
+        write.request = Requests.write(Entry.newBuilder().setRecords(batch));
       }
     }
 
@@ -314,14 +330,42 @@ public final class ProduceApi {
 
     /** A producer sends its oldest batch first, so nothing can fill a gap before that one. */
     private boolean isRealGap(PartitionId partition, Records batch) {
+      Route route = mirror.route(partition);
       return skipsSequences(batch)
           || (leavesGaps(batch)
-              && redirects.isSettledHere(partition)
+              && route != null
+              && redirects.isLedHere(route)
+              && exchange.isNextToBeAnswered()
               && exchange.client().refusedBatches().isOldest(partition, batch));
     }
 
     private void call(PartitionWrite write, PartitionId partition, Request request) {
-      mirror.call(partition, request, reply -> written(write, partition, reply));
+      mirror.call(
+          partition,
+          request,
+          reply -> {
+            if (reply.getStatus() == Status.SEQUENCE_GAP && isRealGap(partition, write.records())) {
+              refuseForGap(write, partition, request.getWrite().getRecords());
+            } else {
+              written(write, partition, reply);
+            }
+          });
+    }
+
+    /** The producer will renumber the batch, so the leader must first bar its other copies. */
+    private void refuseForGap(PartitionWrite write, PartitionId partition, Records sent) {
+      exchange.client().refusedBatches().onRefused(partition, write.records());
+      mirror.call(
+          partition,
+          Request.newBuilder().setFindRetry(Requests.headerOf(sent)).setForGap(true).build(),
+          reply ->
+              written(
+                  write,
+                  partition,
+                  // A leader below feature level 6 may not know the reason.
+                  reply.getStatus() == Status.REFUSED
+                      ? Replies.of(Status.OUT_OF_SEQUENCE)
+                      : reply));
     }
 
     /** Refuses the batch, if its producer is due to move and can be sent on in that way. */
@@ -381,6 +425,7 @@ public final class ProduceApi {
       if (triesLaterEpoch(write, partition, reply)) {
         return;
       }
+      noteIfBarred(write, partition, reply);
       RefusedBatches refused = exchange.client().refusedBatches();
       if (Replies.isOk(reply)) {
         refused.onStored(partition, write.records());
@@ -400,10 +445,7 @@ public final class ProduceApi {
         if (reply.getStatus() == Status.SEQUENCE_GAP) {
           refresh.sawGap(exchange.client(), partition);
         }
-        Errors error =
-            reply.getStatus() == Status.SEQUENCE_GAP && isRealGap(partition, write.records())
-                ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
-                : errorOf(reply.getStatus());
+        Errors error = errorOf(reply.getStatus());
         write.fail(error, reply.getReason().isEmpty() ? null : reply.getReason());
         Redirect redirect = redirects.of(mirror.route(partition));
         if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null) {

@@ -171,12 +171,6 @@ public final class Redirects {
     return nodes;
   }
 
-  /** Whether this node has led the partition for so long that no batch can be at another. */
-  public boolean isSettledHere(PartitionId partition) {
-    Route route = mirror.route(partition);
-    return route != null && isLedHere(route) && !expectsNewcomers(partition, route);
-  }
-
   /** A client may hear of a seal before the next leader does, and must not be sent back. */
   private boolean isComingHere(Route route) {
     return route.getPlanned().getNodesCount() > 0 && route.getPlanned().getNodes(0) == self;

@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a producer is told of a batch that is on its way into the log. */
 class BatchesInDoubtStoriesTest extends Stories {
@@ -138,17 +137,20 @@ class BatchesInDoubtStoriesTest extends Stories {
     var producer = new ScriptedProducer(scenario, partition);
     producer.store(0);
     configure("max.message.bytes", 2_000);
-    assertThat(producer.findRetry(1)).map(Reply::getStatus).contains(Status.REFUSED);
+    Reply refusal = producer.findRetry(1).orElseThrow();
+    assertThat(refusal.getStatus()).isEqualTo(Status.REFUSED);
 
     assertThat(producer.send(1, follower(0))).map(Reply::getStatus).contains(Status.NOT_YET);
 
     assertThat(producer.store(0)).as("the retry of a stored one").isZero();
     configure("max.message.bytes", 10_000);
-    assertThat(producer.store(1)).isOne();
+    assertThat(producer.send(1, leader(), it -> it.setSentAfterIndex(refusal.getRefusedAtIndex())))
+        .as("a new try by the connection that heard the refusal")
+        .map(Reply::getOffset)
+        .contains(1L);
   }
 
   @Test
-  @ExpectedToFail("It is byte for byte a new try for which the limit was raised")
   void evenIfTheLimitHasBeenRaisedAgain() {
     start(3, 0);
     scenario.clients().padBatches(5_000);

@@ -58,7 +58,18 @@ class PastRecordStoriesTest extends Stories {
     scenario.runFor(1_000);
 
     assertThat(statusIfTooFarUntil(nowMs + 300_000)).isEqualTo(Status.REFUSED);
+    producer = new ScriptedProducer(scenario, partition);
     assertThat(statusIfTooFarUntil(nowMs - 300_000)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aLateCopyOfABatchThatWasTooFarAheadIsNotStoredOnceItNoLongerIs() {
+    long untilMs = realm.wallClockMs() + 1_000;
+    assertThat(statusIfTooFarUntil(untilMs)).isEqualTo(Status.REFUSED);
+
+    scenario.runFor(2_000);
+
+    assertThat(statusIfTooFarUntil(untilMs)).isEqualTo(Status.NOT_YET);
   }
 
   private Status statusIfTooFarUntil(long untilMs) {

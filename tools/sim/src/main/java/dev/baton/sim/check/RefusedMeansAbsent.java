@@ -4,7 +4,10 @@ import dev.baton.sim.world.Violation;
 import java.util.HashSet;
 import java.util.Set;
 
-/** A batch that was sent once, and answered with "this had no effect", never appears. */
+/**
+ * A batch never appears if its only attempt was answered with "this had no effect", or if it was
+ * refused for good after all its attempts.
+ */
 final class RefusedMeansAbsent {
   private final Set<Sent> refused = new HashSet<>();
   private final Set<Sent> placed = new HashSet<>();

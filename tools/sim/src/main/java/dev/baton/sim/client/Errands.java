@@ -7,13 +7,16 @@ import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
 import dev.baton.sim.check.Checks;
 import dev.baton.sim.check.Sent;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Single requests to a partition, each with its check. None is retried here. */
@@ -110,6 +113,44 @@ public final class Errands {
           if (Replies.hadNoEffect(reply)) {
             checks.refused(batch);
             parcel.scheduled().forEach(timed -> checks.refused(timed.message()));
+          }
+        },
+        next);
+  }
+
+  /**
+   * Sends a new idempotent producer's first batch by a slow way, and meanwhile has it refused
+   * through another node, as a port does that finds its retry too large.
+   */
+  void writeAndGiveUp(Connection through, PartitionId partition, Consumer<Optional<Reply>> next) {
+    OptionalLong id =
+        through.server().isAlive()
+            ? through.server().broker().nextProducerId()
+            : OptionalLong.empty();
+    if (id.isEmpty()) {
+      next.accept(Optional.empty());
+      return;
+    }
+    Batches.Parcel parcel = new Batches(clients, partition, false).plain();
+    Records records = parcel.records().setProducerId(id.getAsLong()).build();
+    clients.connect(
+        slow -> {
+          slow.stall(clients.dice().spread(1, 2_000));
+          slow.call(
+              partition,
+              new About(partition, "write and give up", parcel.batch()),
+              Requests.write(Entry.newBuilder().setRecords(records)),
+              _ -> {},
+              _ -> {});
+        });
+    through.call(
+        partition,
+        new About(partition, "refuse", parcel.batch()),
+        Request.newBuilder().setFindRetry(Requests.headerOf(records)).build(),
+        reply -> {
+          if (reply.getRefusedAtIndex() > 0) {
+            clients.realm().trace().count("client: batches refused for good");
+            checks.refused(parcel.batch());
           }
         },
         next);

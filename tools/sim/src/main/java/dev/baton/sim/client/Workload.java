@@ -124,6 +124,9 @@ public final class Workload {
     if (dice.chance(0.4)) {
       loop(2 * paceMs, wanted, (via, next) -> lookUpSomeTime(via, partition, next));
     }
+    if (dice.chance(0.2)) {
+      loop(2_000, wanted, (via, next) -> errands.writeAndGiveUp(via, partition, ok(next)));
+    }
     if (dice.chance(0.25)) {
       loop(10 * paceMs, wanted, (via, next) -> trimSome(via, partition, next));
     }

@@ -1,0 +1,95 @@
+package dev.baton.core.state;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Refusal;
+import dev.baton.core.proto.Refuse;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The idempotent batches whose producers may have been told "not stored, and never will be".
+ *
+ * <p>Such a producer gives the batch up, or sends its records again under other numbers. Yet a copy
+ * that it sent earlier may lie in a paused node, and be forwarded at any time. So a refusal is
+ * logged before it is given, and from then on the batch is stored only if it proves that it was
+ * sent later: it must bring the index of that entry. A port learns the index from a reply, and
+ * attaches it only when the connection that got that reply sends the batch again.
+ *
+ * <p>Each producer has one span of sequences, which also covers its earlier epochs. Covering too
+ * much costs a batch one retry.
+ */
+final class Refusals {
+  private final Map<Long, Refusal> byProducer = new TreeMap<>();
+
+  Refusals(List<Refusal> stored) {
+    stored.forEach(refusal -> byProducer.put(refusal.getProducerId(), refusal));
+  }
+
+  /** By rising producer id. */
+  Collection<Refusal> all() {
+    return byProducer.values();
+  }
+
+  int size() {
+    return byProducer.size();
+  }
+
+  void add(Refuse batch, long index, long activeAt) {
+    int sequence = batch.getFirstSequence();
+    Refusal known = byProducer.get(batch.getProducerId());
+    Refusal.Builder span = known == null ? Refusal.newBuilder() : known.toBuilder();
+    if (known == null || known.getEpoch() < batch.getProducerEpoch()) {
+      span.setProducerId(batch.getProducerId())
+          .setEpoch(batch.getProducerEpoch())
+          .setLowestSequence(sequence)
+          .setHighestSequence(sequence);
+    } else if (known.getEpoch() == batch.getProducerEpoch()) {
+      if (Sequences.precedes(sequence, known.getLowestSequence())) {
+        span.setLowestSequence(sequence);
+      } else if (Sequences.precedes(known.getHighestSequence(), sequence)) {
+        span.setHighestSequence(sequence);
+      }
+    }
+    byProducer.put(batch.getProducerId(), span.setIndex(index).setActiveAt(activeAt).build());
+  }
+
+  /** The retriable answer for a batch that may be an earlier copy of a refused one, or null. */
+  @Nullable Reply bar(long id, int epoch, int sequence, long sentAfterIndex) {
+    Refusal refusal = byProducer.isEmpty() ? null : byProducer.get(id);
+    if (refusal == null || sentAfterIndex >= refusal.getIndex() || epoch > refusal.getEpoch()) {
+      return null;
+    }
+    if (epoch == refusal.getEpoch()
+        && (Sequences.precedes(sequence, refusal.getLowestSequence())
+            || Sequences.precedes(refusal.getHighestSequence(), sequence))) {
+      return null;
+    }
+    return Replies.of(
+            Status.NOT_YET, "a batch with this sequence was refused, and this may be an old copy")
+        .toBuilder()
+        .setRefusedAtIndex(refusal.getIndex())
+        .build();
+  }
+
+  /** Once the producer is past its refused batches, its sequences alone keep their copies out. */
+  void onStored(long id, int epoch, int nextSequence) {
+    Refusal refusal = byProducer.isEmpty() ? null : byProducer.get(id);
+    if (refusal != null
+        && (epoch > refusal.getEpoch()
+            || (epoch == refusal.getEpoch()
+                && Sequences.precedes(refusal.getHighestSequence(), nextSequence)))) {
+      byProducer.remove(id);
+    }
+  }
+
+  /** Gives the last epoch in which the producer was refused, or -1. */
+  int remove(long id) {
+    Refusal refusal = byProducer.remove(id);
+    return refusal == null ? -1 : refusal.getEpoch();
+  }
+}
