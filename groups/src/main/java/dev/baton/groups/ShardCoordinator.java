@@ -72,7 +72,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     var store = new OffsetStore(shard, log);
     var committers = new Committers(log, topicIndex, store, sequencer);
     var starts = new StartingPoints(shard, log, kafka);
-    var evictions = new Evictions(broker.scheduler());
+    var evictions = new Evictions(shard, log);
     membership = new Membership(shard, log, kafka, sequencer, starts, evictions);
     writer =
         new OffsetWriter(

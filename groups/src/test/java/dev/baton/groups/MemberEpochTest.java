@@ -5,6 +5,7 @@ import static dev.baton.groups.Connection.joining;
 import static dev.baton.groups.Connection.staying;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.offsets.Committer;
 import dev.baton.groups.offsets.OffsetWriter;
@@ -186,9 +187,6 @@ final class MemberEpochTest extends RealmFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "To the next coordinator it is a new member that has sought back",
-      withExceptions = AssertionError.class)
   void itDoesNotRewindIfTheCoordinatorChangesAgainBeforeItsRepeat() {
     wakeAfterASuccessorHasCommitted(100);
     shard.handOff(realm.one);
@@ -197,6 +195,18 @@ final class MemberEpochTest extends RealmFixture {
     woken.commit(new Member("first", woken.subscribe("first", TOPIC).memberEpoch()), 10);
 
     assertThat(woken.committed()).isEqualTo(100);
+  }
+
+  @Test
+  void theShardForgetsAnEvictionOnceNoRepeatCanCome() {
+    wakeAfterASuccessorHasCommitted(100);
+    shard.handOff(realm.one);
+    ByteString prefix = ByteString.fromHex("ff0c");
+    assertThat(shard.state.keySet()).anyMatch(key -> key.startsWith(prefix));
+
+    realm.clock.advance(61_000);
+
+    assertThat(shard.state.keySet()).noneMatch(key -> key.startsWith(prefix));
   }
 
   @Test

@@ -204,6 +204,7 @@ public final class Membership {
     parked.clear();
     waiting.forEach(PendingRequest::handBack);
     consumers.close();
+    evictions.close();
     memberSessions.close();
   }
 

@@ -34,6 +34,7 @@ public final class ShardLog {
   static final ByteString ROSTER_MEMBER_PREFIX = ByteString.fromHex("ff09");
   static final ByteString ROSTER_TOPICS_PREFIX = ByteString.fromHex("ff0a");
   static final ByteString ENDS_PREFIX = ByteString.fromHex("ff0b");
+  static final ByteString EVICTIONS_PREFIX = ByteString.fromHex("ff0c");
   private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");
 
   private record Waiter(long appends, @Nullable PendingRequest pending, Runnable action) {}
