@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Sender;
 import dev.baton.groups.proto.Origin;
-import dev.baton.groups.proto.Standing;
 import dev.baton.groups.request.AnswerRoom;
 import dev.baton.groups.request.Asker;
 import dev.baton.groups.request.ClientCall;
@@ -62,8 +61,8 @@ final class Connection {
   long sparedMs;
   boolean mayBeForced;
   boolean admin;
+  boolean seeksByCommit;
   boolean rejoinsToFollow;
-  Standing standing = Standing.getDefaultInstance();
   Set<Integer> newBrokers = Set.of();
   AnswerRoom room = new AnswerRoom(64 << 20, 64 << 20);
 
@@ -114,6 +113,12 @@ final class Connection {
     return new Connection(node, Kind.PIPELINES, 1);
   }
 
+  static Connection ofKafkajs(FakeNode node) {
+    var connection = new Connection(node);
+    connection.seeksByCommit = true;
+    return connection;
+  }
+
   static Connection resuming(FakeNode node) {
     return new Connection(node, Kind.RESUMES, 1);
   }
@@ -155,7 +160,8 @@ final class Connection {
             newBrokers,
             mayBeForced,
             admin,
-            rejoinsToFollow ? it -> standing = it : null),
+            seeksByCommit,
+            rejoinsToFollow),
         new RequestHeader(call.key(), call.version(), "app", 0),
         parsed,
         response -> {

@@ -26,6 +26,7 @@ final class FakeRealm {
   final List<FakeNode> shedding = new ArrayList<>();
   long catalogVersion;
   int partitionEpoch;
+  long startOffset;
   long endOffset;
   long partitionsOpenAtMs = Long.MIN_VALUE;
   boolean catalogDown;
@@ -78,7 +79,7 @@ final class FakeRealm {
       return Replies.refused("full");
     }
     if (request.hasBarrier() && !partitionsDown && partition.index() != downIndex) {
-      return Reply.newBuilder().setOffset(endOffset).build();
+      return Reply.newBuilder().setStartOffset(startOffset).setOffset(endOffset).build();
     }
     return partitionsDown || partition.index() == downIndex
         ? Replies.of(Status.NO_LEADER)

@@ -23,7 +23,7 @@ import dev.baton.kafka.produce.ProduceApi;
 import dev.baton.kafka.produce.ProduceMessage;
 import dev.baton.kafka.produce.ProducerIdApi;
 import dev.baton.kafka.produce.Transactions;
-import dev.baton.kafka.rejoin.Places;
+import dev.baton.kafka.rejoin.FetchPauses;
 import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
@@ -76,7 +76,7 @@ final class ClientServices implements AutoCloseable {
       GroupApi groups,
       AnswerRooms answerRooms,
       SharedByLoops shedding,
-      Places places,
+      FetchPauses pauses,
       AtomicLong sessionPartitions) {}
 
   private final Mirror mirror;
@@ -107,7 +107,7 @@ final class ClientServices implements AutoCloseable {
     this.traffic = new ProducerTraffic(mirror, clients, redirects, shared.shedding());
     this.unreadWrites = new UnreadWrites(mirror, clients, traffic);
     this.refresh = new ForcedRefresh(mirror, clients, metadataCache, leaders, shared.shedding());
-    this.rejoins = new Rejoins(mirror, metadataCache, leaders, shared.places());
+    this.rejoins = new Rejoins(mirror, metadataCache, leaders, shared.pauses());
     addMetadataApis();
     addDataApis();
     addAdminApis();
@@ -175,7 +175,7 @@ final class ClientServices implements AutoCloseable {
             refresh,
             shared.sessionPartitions(),
             shared.shedding().loops());
-    var offsets = new ListOffsetsApi(mirror, metadataCache, redirects, rejoins);
+    var offsets = new ListOffsetsApi(mirror, metadataCache, redirects);
     apis.put(
         ApiKeys.PRODUCE,
         Api.parsed(3, 13, ProduceMessage.class, ProduceMessage::new, produce::prepare));

@@ -17,7 +17,7 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.Publisher;
 import dev.baton.kafka.mirror.ReadRoom;
 import dev.baton.kafka.mirror.TaskQueue;
-import dev.baton.kafka.rejoin.Places;
+import dev.baton.kafka.rejoin.FetchPauses;
 import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.socket.TlsPort;
@@ -96,7 +96,7 @@ public final class KafkaListener implements AutoCloseable {
             on(protocolLoop, () -> new GroupApi(broker)),
             new AnswerRooms(broker.scheduler(), Runtime.getRuntime().maxMemory()),
             new SharedByLoops(loops.size(), broker.scheduler()::nowMs),
-            new Places(broker.scheduler()::nowMs, Runtime.getRuntime().maxMemory()),
+            new FetchPauses(broker.scheduler()::nowMs),
             new AtomicLong());
     var readRoom = new ReadRoom(Limits.NODE_READ_BYTES);
     Publisher publisher = on(protocolLoop, () -> new Publisher(broker, protocolLoop, readRoom));
@@ -120,7 +120,7 @@ public final class KafkaListener implements AutoCloseable {
               broker.setIntake(
                   (partition, question, done) ->
                       afterUnreadWrites(services, partition, question, done)));
-      protocolLoop.execute(() -> broker.setPlaces(shared.places()::answer));
+      protocolLoop.execute(() -> broker.onRejoinNotice(shared.pauses()::begin));
       return new KafkaListener(protocolLoop, publisher, services, acceptor, port, stalls);
     } catch (UncheckedIOException e) {
       stalls.close();

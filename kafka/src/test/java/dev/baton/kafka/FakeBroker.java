@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -89,9 +88,7 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   Consumer<Consumer<Reply>> confirmation = done -> done.accept(Replies.OK);
 
-  private BiFunction<Request.Barrier, PartitionId, OptionalLong> places =
-      (_, _) -> OptionalLong.empty();
-  boolean hasStopped;
+  private Consumer<String> rejoinListener = _ -> {};
   boolean clusterConfirmsRevocations;
 
   FakeBroker(FakeRealm realm, int id, String cluster) {
@@ -286,8 +283,8 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
-  public void setPlaces(BiFunction<Request.Barrier, PartitionId, OptionalLong> places) {
-    this.places = places;
+  public void onRejoinNotice(Consumer<String> listener) {
+    rejoinListener = listener;
   }
 
   @Override
@@ -298,15 +295,10 @@ final class FakeBroker implements Broker, Broker.Topics {
     if (callFailure != null) {
       throw callFailure;
     }
-    if (request.getBarrier().hasPlaceOf()) {
-      FakeBroker asked = request.getBarrier().getBehindWritesAt() == 1 ? realm.old : realm.fresh;
-      if (asked.hasStopped) {
-        realm.soon(() -> done.accept(Replies.of(Status.NO_LEADER)));
-        return;
-      }
-      OptionalLong place = asked.places.apply(request.getBarrier(), partition);
-      Reply found = Reply.newBuilder().setOffset(place.orElse(0)).build();
-      realm.soon(() -> done.accept(place.isPresent() ? found : Replies.of(Status.NOT_FOUND)));
+    if (request.getBarrier().getWillRejoin()) {
+      FakeBroker told = request.getBarrier().getBehindWritesAt() == 1 ? realm.old : realm.fresh;
+      told.rejoinListener.accept(request.getBarrier().getPlaceOf());
+      realm.soon(() -> done.accept(Replies.of(Status.NOT_FOUND)));
       return;
     }
     if (request.hasGroup() && groupReply != null) {
@@ -358,6 +350,12 @@ final class FakeBroker implements Broker, Broker.Topics {
     } else {
       realm.soon(() -> done.accept(reading));
     }
+  }
+
+  @Override
+  public void readAtLeader(
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
+    realm.fresh.read(partition, offset, maxBytes, memory, done);
   }
 
   @Override

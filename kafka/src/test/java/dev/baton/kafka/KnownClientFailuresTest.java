@@ -34,13 +34,14 @@ class KnownClientFailuresTest extends OnFakeRealm {
   @ExpectedToFail(
       value = "only a refusal moves it, and that ends its session",
       withExceptions = AssertionError.class)
-  void aMemberThatCommitsNothingIsNotMadeToRejoin() throws IOException {
+  void aMemberThatCommitsNothingIsNotMadeToRejoinAtRetire() throws IOException {
     client.call(hello("sarama"), 3, ApiVersionsResponseData.class);
     realm.answerGroupsWith(new HeartbeatResponseData(), 4);
     realm.run(() -> realm.old.vacating = true);
     realm.moveGroups();
     client.call(new HeartbeatRequestData(), 4, HeartbeatResponseData.class);
     realm.skipMs(100_000);
+    realm.run(() -> realm.old.aboutToStop = true);
 
     var beat = client.call(new HeartbeatRequestData(), 4, HeartbeatResponseData.class);
 

@@ -37,7 +37,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -220,8 +219,8 @@ record NodeBroker(
   }
 
   @Override
-  public void setPlaces(BiFunction<Request.Barrier, PartitionId, OptionalLong> places) {
-    unsequenced.setPlaces(places);
+  public void onRejoinNotice(Consumer<String> listener) {
+    unsequenced.onRejoinNotice(listener);
   }
 
   @Override
@@ -258,6 +257,12 @@ record NodeBroker(
   public void read(
       PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
     reader.read(partition, offset, maxBytes, memory, done);
+  }
+
+  @Override
+  public void readAtLeader(
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
+    reader.readAtLeader(partition, offset, maxBytes, memory, done);
   }
 
   @Override

@@ -15,7 +15,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -122,8 +121,8 @@ public interface Broker extends RealmView {
     void afterUnreadWrites(PartitionId partition, Request.Barrier question, Runnable done);
   }
 
-  /** Sets how the node answers another about where a client has lately waited in a partition. */
-  default void setPlaces(BiFunction<Request.Barrier, PartitionId, OptionalLong> places) {}
+  /** The one listener hears the name of a consumer that another node is about to make rejoin. */
+  default void onRejoinNotice(Consumer<String> listener) {}
 
   /**
    * Whether it is cut off for want of CPU or network, and so too slow even to turn clients away.
@@ -164,6 +163,15 @@ public interface Broker extends RealmView {
   /** The same, within the memory that the reader has reserved. It may hold no batch at all. */
   void read(
       PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done);
+
+  /**
+   * The same through the leader, for a consumer that stays at a node with no replica. It gives
+   * {@code NO_LEADER} for any offset that the leader's store does not hold.
+   */
+  default void readAtLeader(
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
+    done.accept(new Reading(Status.NO_LEADER, List.of(), -1, -1));
+  }
 
   /**
    * Gives the first batch that ends after an offset and has a record at or after a timestamp, or

@@ -18,9 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
@@ -52,8 +50,7 @@ public final class UnsequencedWrites {
   private final Calls calls;
   private final Map<PartitionId, Line> lines = new HashMap<>();
   private Broker.Intake intake = (_, _, done) -> done.run();
-  private BiFunction<Request.Barrier, PartitionId, OptionalLong> places =
-      (_, _) -> OptionalLong.empty();
+  private Consumer<String> rejoinListener = _ -> {};
 
   public UnsequencedWrites(Host host, Calls calls) {
     this.host = host;
@@ -72,19 +69,20 @@ public final class UnsequencedWrites {
     }
     Request.Barrier question = call.getRequest().getBarrier();
     if (question.hasPlaceOf()) {
-      OptionalLong place = places.apply(question, partition);
-      answer.accept(
-          place.isEmpty()
-              ? Replies.of(Status.NOT_FOUND)
-              : Reply.newBuilder().setOffset(place.getAsLong()).build());
+      if (question.getWillRejoin()) {
+        rejoinListener.accept(question.getPlaceOf());
+      }
+      // A node of feature level 5 also asks where that consumer last fetched. It would give clients
+      // the offset of any other answer as the partition's end.
+      answer.accept(Replies.of(Status.NOT_FOUND));
     } else {
       intake.afterUnreadWrites(
           partition, question, () -> afterAnswers(partition, () -> answer.accept(Replies.OK)));
     }
   }
 
-  public void setPlaces(BiFunction<Request.Barrier, PartitionId, OptionalLong> places) {
-    this.places = places;
+  public void onRejoinNotice(Consumer<String> listener) {
+    rejoinListener = listener;
   }
 
   public void setIntake(Broker.Intake intake) {

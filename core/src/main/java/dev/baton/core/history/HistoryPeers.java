@@ -73,13 +73,34 @@ public final class HistoryPeers {
   /** Asks the partition's other holders in turn, and gives nothing if none has the offset. */
   void fetch(
       Replica replica, PartitionId key, long offset, int maxBytes, Consumer<List<Batch>> done) {
+    fetchFrom(holders(replica), key, offset, maxBytes, !key.equals(replica.id()), done);
+  }
+
+  /** The same for a node with no replica, which asks the leader and then the other members. */
+  void fetchFromLeader(
+      PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done) {
+    Route route = host.routes().get(partition);
+    var members = new LinkedHashSet<Integer>();
+    if (route != null) {
+      members.add(route.getLeader());
+      members.addAll(Routes.nodes(route.getLeg()));
+      members.addAll(Routes.formerNodes(route));
+      members.remove(host.node());
+    }
+    fetchFrom(members, partition, offset, maxBytes, /* urgent= */ false, done);
+  }
+
+  private void fetchFrom(
+      Set<Integer> holders,
+      PartitionId key,
+      long offset,
+      int maxBytes,
+      boolean urgent,
+      Consumer<List<Batch>> done) {
     var request =
-        HistoryRequest.newBuilder()
-            .setOffset(offset)
-            .setMaxBytes(maxBytes)
-            .setUrgent(!key.equals(replica.id()));
+        HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes).setUrgent(urgent);
     askInTurn(
-        holders(replica).iterator(),
+        holders.iterator(),
         (node, answer) ->
             askOnLink(
                 node,

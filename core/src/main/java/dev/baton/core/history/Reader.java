@@ -83,6 +83,42 @@ public final class Reader {
     }
   }
 
+  /** See {@link Broker#readAtLeader}. */
+  public void readAtLeader(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      ReadMemory memory,
+      Consumer<Broker.Reading> done) {
+    calls.call(
+        partition,
+        Requests.BARRIER,
+        bounds -> {
+          long start = bounds.getStartOffset();
+          if (!Replies.isOk(bounds) || offset < start || offset > bounds.getOffset()) {
+            done.accept(failure(Status.NO_LEADER));
+          } else if (offset == bounds.getOffset()) {
+            done.accept(new Broker.Reading(Status.OK, List.of(), start, offset));
+          } else {
+            peers.fetchFromLeader(
+                partition,
+                offset,
+                maxBytes,
+                got -> {
+                  memory.reuse();
+                  done.accept(
+                      got.isEmpty()
+                          ? failure(Status.NO_LEADER)
+                          : new Broker.Reading(
+                              Status.OK,
+                              memory.copy(got),
+                              start,
+                              Math.max(bounds.getOffset(), endOf(got))));
+                });
+          }
+        });
+  }
+
   /** The leader searches in place of a node that has no replica, or one that is behind. */
   public void readByTime(
       PartitionId partition,

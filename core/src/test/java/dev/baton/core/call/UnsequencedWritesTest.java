@@ -7,7 +7,6 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Answer;
 import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Entry;
-import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
@@ -16,7 +15,6 @@ import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class UnsequencedWritesTest {
@@ -61,21 +59,25 @@ class UnsequencedWritesTest {
   }
 
   @Test
-  void tellsANewLeaderWhereAConsumerHasWaited() {
+  void passesOnThatAConsumerWillRejoinAndTellsTheLastReleaseOfNoPosition() {
     realm.settle();
-    writes.setPlaces(
-        (asked, _) ->
-            asked.getPlaceOf().equals("app") ? OptionalLong.of(42) : OptionalLong.empty());
-    for (String name : List.of("app", "other")) {
-      var barrier = Request.Barrier.newBuilder().setBehindWritesAt(1).setPlaceOf(name);
+    var told = new ArrayList<String>();
+    writes.onRejoinNotice(told::add);
+    for (String name : List.of("leaving", "asked about")) {
+      var barrier =
+          Request.Barrier.newBuilder()
+              .setBehindWritesAt(1)
+              .setPlaceOf(name)
+              .setWillRejoin(name.equals("leaving"));
       var call = Call.newBuilder().setRequest(Request.newBuilder().setBarrier(barrier));
       writes.onCall(newLeader.host.self(), Samples.PARTITION, call.build());
     }
     realm.scheduler.runFor(5);
 
+    assertThat(told).containsExactly("leaving");
     assertThat(newLeader.received)
-        .map(it -> it.getAnswer().getReply())
-        .containsExactly(Reply.newBuilder().setOffset(42).build(), Replies.of(Status.NOT_FOUND));
+        .map(it -> it.getAnswer().getReply().getStatus())
+        .containsExactly(Status.NOT_FOUND, Status.NOT_FOUND);
   }
 
   private void write(int leader, String text) {

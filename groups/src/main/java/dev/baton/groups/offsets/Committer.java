@@ -12,8 +12,9 @@ import dev.baton.groups.request.Moment;
  * <p>It also guards against a client that puts its own commits out of order: librdkafka repeats one
  * after newer ones, and Java sends those that awaited a coordinator after newer ones. No fence can
  * tell that from a seek back, as the lower offset really is sent later. So lower offsets are
- * refused for a while after what causes it: a new coordinator, a new connection, or a failed
- * commit.
+ * refused for a while after what causes it: a new connection, or a failed commit. A new term knows
+ * of neither, and goes by what the client's node has seen. That node also sends the commit again if
+ * it turns out to be a seek back.
  */
 public final class Committer {
   public static final long GUARD_MS = 10_000;
@@ -103,7 +104,10 @@ public final class Committer {
     mayReplay = member || (!origin.getJava() && isPosition);
     boolean failedOver = moved && sameSender && newTerm && nowMs - termSinceMs < REPLAY_MS;
     if (!sameSender || newTerm) {
-      guardedUntilMs = member ? termSinceMs + GUARD_MS : Long.MIN_VALUE;
+      guardedUntilMs = Long.MIN_VALUE;
+    }
+    if (member && !origin.getCalm()) {
+      guardedUntilMs = Math.max(guardedUntilMs, termSinceMs + GUARD_MS);
     }
     // An admin's resets must apply, so a non-member is suspected only when it has changed nodes.
     // Java's never is: without a heartbeat thread, its commits cannot pass each other.

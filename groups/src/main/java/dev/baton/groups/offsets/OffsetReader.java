@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,7 +32,6 @@ import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequest
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
@@ -98,8 +98,7 @@ public final class OffsetReader {
         pending,
         () -> {
           var gather = new Gather();
-          var results = new ArrayList<OffsetFetchResponseGroup>();
-          reads.forEach(read -> read.run(gather.part(results::add)));
+          reads.forEach(read -> read.run(gather));
           gather.then(
               () -> {
                 if (reads.stream().anyMatch(read -> read.fenced)) {
@@ -107,18 +106,23 @@ public final class OffsetReader {
                 } else if (fetch.isTooLarge()) {
                   pending.refuseAsTooLarge();
                 } else {
-                  var response = new OffsetFetchResponse.Builder(results);
-                  answer(pending, reads, response.build(pending.version()).data());
+                  answer(pending, reads);
                 }
               });
         });
   }
 
-  private void answer(PendingRequest pending, List<GroupRead> reads, ApiMessage response) {
+  private void answer(PendingRequest pending, List<GroupRead> reads) {
+    Runnable answer =
+        () -> {
+          var results = reads.stream().map(GroupRead::result).toList();
+          pending.answer(new OffsetFetchResponse.Builder(results).build(pending.version()).data());
+        };
     if (!pending.origin().getRejoinsToFollow()
         || reads.size() != 1
-        || reads.getFirst().error != Errors.NONE) {
-      pending.answer(response);
+        || reads.getFirst().error != Errors.NONE
+        || reads.getFirst().asked.topics() == null) {
+      answer.run();
       return;
     }
     GroupRead read = reads.getFirst();
@@ -126,8 +130,11 @@ public final class OffsetReader {
         pending,
         read.asked.groupId(),
         read.entry,
-        read.uncommitted(),
-        standing -> pending.answer(response, standing));
+        read.uncommitted().map(GroupRead.Slot::partition).toList(),
+        positions -> {
+          read.resumeAt(positions);
+          answer.run();
+        });
   }
 
   private boolean namesKnownPartitions(PendingRequest pending, OffsetFetchRequestGroup group) {
@@ -272,14 +279,22 @@ public final class OffsetReader {
       }
     }
 
-    List<PartitionId> uncommitted() {
+    Stream<Slot> uncommitted() {
       return Stream.concat(slots.stream(), unread.stream())
-          .filter(slot -> slot.result().committedOffset() < 0)
-          .map(Slot::partition)
-          .toList();
+          .filter(slot -> slot.result().committedOffset() < 0);
     }
 
-    void run(Consumer<OffsetFetchResponseGroup> done) {
+    /** See {@link StartingPoints}. */
+    void resumeAt(Map<PartitionId, Long> positions) {
+      for (Slot slot : uncommitted().toList()) {
+        var result = slot.result();
+        result.setCommittedOffset(
+            positions.getOrDefault(slot.partition(), result.committedOffset()));
+      }
+    }
+
+    void run(Gather groups) {
+      groups.partStarted();
       store.afterCommits(
           asked.groupId(),
           () -> {
@@ -295,7 +310,7 @@ public final class OffsetReader {
                             part.accept(true);
                           }));
             }
-            gather.then(() -> done.accept(result()));
+            gather.then(groups::partDone);
           });
     }
 

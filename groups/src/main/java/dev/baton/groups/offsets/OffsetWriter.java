@@ -14,8 +14,8 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.proto.Origin;
-import dev.baton.groups.request.FencedCommits;
 import dev.baton.groups.request.PendingRequest;
+import dev.baton.groups.request.RefusedCommits;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.shard.Evictions;
 import dev.baton.groups.shard.KafkaShard;
@@ -178,7 +178,8 @@ public final class OffsetWriter {
 
   private static Errors refusalOfRewind(Origin origin) {
     if (origin.getMayBeForced()) {
-      // It may have mixed up its positions as it rejoined. This makes it read its commits again.
+      // Only nodes of feature level 5 set this on a commit. They pass the code on to kafkajs, which
+      // would stop for good at the other.
       return Errors.REBALANCE_IN_PROGRESS;
     }
     // Java repeats only what its caller waits for, and so only a real seek back.
@@ -561,7 +562,7 @@ public final class OffsetWriter {
           case SUPERSEDED -> superseded = true;
           case FENCED -> {
             fenced = true;
-            refuse(FencedCommits.MARK);
+            refuse(RefusedCommits.FENCED);
           }
           case REWIND -> refuse(refusalOfRewind(pending.origin()));
           case REFUSED -> refuse(REFUSED);

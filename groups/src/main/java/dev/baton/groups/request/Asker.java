@@ -1,10 +1,7 @@
 package dev.baton.groups.request;
 
 import dev.baton.core.api.Sender;
-import dev.baton.groups.proto.Standing;
 import java.util.Set;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the port knows of one request.
@@ -14,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param newBrokers the nodes that its Metadata left out a moment ago
  * @param mayBeForced whether a change of leader or coordinator may have made the client rejoin
  * @param admin whether the connection is known to be an admin client's
- * @param standing null unless its library may have to do so. It is called before the answer
+ * @param seeksByCommit whether its library commits a seek, and forgets the seek if that fails
+ * @param rejoinsToFollow whether its library may have to rejoin after such a change
  */
 public record Asker(
     Sender sender,
@@ -23,8 +21,9 @@ public record Asker(
     Set<Integer> newBrokers,
     boolean mayBeForced,
     boolean admin,
-    @Nullable Consumer<Standing> standing) {
+    boolean seeksByCommit,
+    boolean rejoinsToFollow) {
   public Asker(Sender sender, long sparedMs, AnswerRoom room) {
-    this(sender, sparedMs, room, Set.of(), false, false, null);
+    this(sender, sparedMs, room, Set.of(), false, false, false, false);
   }
 }

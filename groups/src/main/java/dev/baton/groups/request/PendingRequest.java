@@ -9,7 +9,6 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.proto.Origin;
-import dev.baton.groups.proto.Standing;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.ApiException;
@@ -39,9 +38,6 @@ public final class PendingRequest {
 
     /** Gives the response, and the moment of a refusal if some of the request may have been old. */
     void answered(ApiMessage response, @Nullable Token refusedAsLate);
-
-    /** Comes just before the answer to an OffsetFetch, if the origin has asked for it. */
-    void learned(Standing standing);
 
     /** Nothing was done. The request may come again if its client still waits after this token. */
     void doubted(Token now);
@@ -170,17 +166,6 @@ public final class PendingRequest {
 
   public short version() {
     return call.version();
-  }
-
-  public void answer(ApiMessage response, Standing standing) {
-    if (caller != null) {
-      caller.learned(standing);
-      answer(response);
-    } else {
-      requireNonNull(remote)
-          .done()
-          .accept(replyWith(response).setStanding(standing.toByteString()).build());
-    }
   }
 
   public void answer(ApiMessage response) {

@@ -58,6 +58,20 @@ final class MergedCommits {
     return true;
   }
 
+  /** Whether that commit has a higher offset than these on some partition. */
+  boolean isPassedBy(OffsetCommitRequestData later) {
+    for (var topic : later.topics()) {
+      var earlier = latest.getOrDefault(new TopicKey(topic.name(), topic.topicId()), Map.of());
+      for (var next : topic.partitions()) {
+        var last = earlier.getOrDefault(next.partitionIndex(), next);
+        if (next.committedOffset() > last.committedOffset()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   void add(OffsetCommitRequestData request, Consumer<ApiMessage> done) {
     parts.add(new Part(request, done));
     for (var topic : request.topics()) {

@@ -3,21 +3,18 @@ package dev.baton.groups.routing;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.Origin;
-import dev.baton.groups.proto.Standing;
 import dev.baton.groups.request.Asker;
 import dev.baton.groups.request.ClientCall;
-import dev.baton.groups.request.FencedCommits;
 import dev.baton.groups.request.PendingRequest;
+import dev.baton.groups.request.RefusedCommits;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -25,9 +22,11 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -54,12 +53,20 @@ public final class RequestQueue implements PendingRequest.Caller {
 
   private static final long REPEAT_PAUSE_MS = 10;
 
+  private static final long HOLD_CHECK_MS = 50;
+
   /** A proxy answers a probe by itself, and its client's close may be a round trip behind. */
   private static final long CONFIRM_PAUSE_MS = 200;
 
   private record Job(ClientCall call, Asker asker, Consumer<ApiMessage> done) {
     Job with(ClientCall other) {
       return new Job(other, asker, done);
+    }
+
+    /** The job for the refused part of its commit, whose answer completes the whole. */
+    Job part(RefusedCommits refused) {
+      return new Job(
+          call.with(refused.request()), asker, answer -> done.accept(refused.complete(answer)));
     }
   }
 
@@ -71,6 +78,7 @@ public final class RequestQueue implements PendingRequest.Caller {
   private final PartitionId shard;
   private final boolean pipelines;
   private final Queue<Job> waiting = new ArrayDeque<>(0);
+  private final SeekCheck seeks = new SeekCheck();
 
   /** What each request takes with it as it arrives. */
   private Origin origin;
@@ -122,6 +130,7 @@ public final class RequestQueue implements PendingRequest.Caller {
     }
     if (shed && locator.localCoordinator(shard) != null) {
       shed = false;
+      seeks.onSearch();
     }
     if (refusal != null && refusal.key() == header.apiKey() && asker.sender().isWaiting()) {
       takeForRetry(refusal);
@@ -129,7 +138,13 @@ public final class RequestQueue implements PendingRequest.Caller {
     if (request instanceof SyncGroupRequestData && unsyncedJoins > 0) {
       takeForSync();
     }
-    var call = new ClientCall(origin, header.apiVersion(), request, broker.scheduler().nowMs());
+    long nowMs = broker.scheduler().nowMs();
+    if (request instanceof OffsetCommitRequestData && seeks.isCalm(nowMs) != origin.getCalm()) {
+      origin = origin.toBuilder().setCalm(!origin.getCalm()).build();
+    } else if (request instanceof JoinGroupRequestData) {
+      seeks.onSearch();
+    }
+    var call = new ClientCall(origin, header.apiVersion(), request, nowMs);
     if (ClientCall.mayHaveLargeAnswer(request)) {
       call =
           call.from(origin.toBuilder().setAnswerLimitBytes(asker.room().nextPartBytes()).build());
@@ -140,7 +155,7 @@ public final class RequestQueue implements PendingRequest.Caller {
     if (asker.admin()) {
       call = call.from(call.origin().toBuilder().setAdmin(true).build());
     }
-    if (asker.standing() != null && !call.isRoutine()) {
+    if (asker.rejoinsToFollow() && !call.isRoutine()) {
       call = call.from(call.origin().toBuilder().setRejoinsToFollow(true).build());
     }
     var job = new Job(call, asker, done);
@@ -160,7 +175,6 @@ public final class RequestQueue implements PendingRequest.Caller {
   public void answered(ApiMessage response, @Nullable Token refusedAsLate) {
     Job job = requireNonNull(current);
     ClientCall call = job.call();
-    FencedCommits fenced = FencedCommits.of(call.request(), response);
     if (refusedAsLate != null) {
       awaitSignOfLife(call, refusedAsLate);
     }
@@ -170,24 +184,28 @@ public final class RequestQueue implements PendingRequest.Caller {
         && unsyncedJoins++ == 0) {
       joinedAtMs = broker.scheduler().nowMs();
     }
-    if (fenced == null) {
-      finish(shedsByCommit(job) ? call.failure(Errors.NOT_COORDINATOR) : response);
+    RefusedCommits fenced = RefusedCommits.of(call.request(), response, RefusedCommits.FENCED);
+    RefusedCommits lower = seeks.toHold(call, job.asker(), response);
+    if (fenced != null) {
+      repeat(job.part(fenced));
+    } else if (lower != null) {
+      hold(job.part(lower), lower.request());
     } else {
-      Consumer<ApiMessage> done = part -> job.done().accept(fenced.complete(part));
-      repeat(new Job(call.with(fenced.request()), job.asker(), done));
+      finish(shedsByCommit(job) ? call.failure(Errors.NOT_COORDINATOR) : response);
     }
   }
 
-  @Override
-  public void learned(Standing standing) {
-    requireNonNull(requireNonNull(current).asker().standing()).accept(standing);
-  }
-
-  private static Standing standingIn(Reply reply) {
-    try {
-      return Standing.parseFrom(reply.getStanding());
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("A coordinator has sent what it cannot have written", e);
+  /** See {@link SeekCheck}. */
+  private void hold(Job job, OffsetCommitRequestData lower) {
+    current = job;
+    ClientCall call = job.call();
+    long nowMs = broker.scheduler().nowMs();
+    if (waiting.stream().anyMatch(it -> SeekCheck.passes(it.call().request(), lower))) {
+      finish(call.failure(seeks.onRepeat(job.asker(), nowMs)));
+    } else if (nowMs - call.receivedAtMs() < SeekCheck.HOLD_MS) {
+      broker.scheduler().after(HOLD_CHECK_MS, () -> hold(job, lower));
+    } else {
+      repeat(job.with(call.from(call.origin().toBuilder().setKeepsOrder(true).build())));
     }
   }
 
@@ -238,6 +256,7 @@ public final class RequestQueue implements PendingRequest.Caller {
     if (isPlainHeartbeat(job.call())
         && locator.shouldShed(shard, Math.max(sparedMs(job), busyMs()))) {
       shed = true;
+      seeks.onSearch();
       finish(job.call().failure(Errors.NOT_COORDINATOR));
     } else {
       attempt();
@@ -275,9 +294,6 @@ public final class RequestQueue implements PendingRequest.Caller {
             locator.onAnswered(shard);
             Token token = reply.getCommit().getToken();
             locator.tokens(shard).hear(token, broker.scheduler().nowMs());
-            if (!reply.getStanding().isEmpty()) {
-              learned(standingIn(reply));
-            }
             answered(
                 call.decodeResponse(reply.getGroup()), reply.getRefusedAsLate() ? token : null);
           } else if (reply.getRefusedAsLate()) {
@@ -382,6 +398,9 @@ public final class RequestQueue implements PendingRequest.Caller {
 
   private void finish(ApiMessage response) {
     Job job = requireNonNull(current);
+    if (response instanceof OffsetCommitResponseData results) {
+      seeks.onAnswer(results, broker.scheduler().nowMs());
+    }
     if (waiting.isEmpty()) {
       current = null;
     } else {

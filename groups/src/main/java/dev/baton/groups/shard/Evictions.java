@@ -1,13 +1,13 @@
 package dev.baton.groups.shard;
 
-import org.jspecify.annotations.Nullable;
-import dev.baton.core.proto.KeyedWrite;
-import dev.baton.core.api.GroupShard;
-import com.google.protobuf.ByteString;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.GroupShard;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.KeyedWrite;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The KIP-848 members that have just been told that they were evicted, and have not read their
@@ -98,6 +98,7 @@ public final class Evictions {
   }
 
   private static String nameOf(String group, String member) {
-    return Long.toHexString(Hashing.xxh3_64().hashStream().putString(group).putString(member).getAsLong());
+    return Long.toHexString(
+        Hashing.xxh3_64().hashStream().putString(group).putString(member).getAsLong());
   }
 }

@@ -12,10 +12,10 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.proto.Origin;
-import dev.baton.groups.proto.Standing;
 import dev.baton.groups.proto.TopicEnds;
 import dev.baton.groups.request.PendingRequest;
 import java.util.ArrayList;
@@ -28,16 +28,25 @@ import java.util.function.Consumer;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 
 /**
- * Where each partition ended when a generation of a group began, for the libraries that a change of
- * leader or coordinator makes rejoin.
+ * Gives a member its position back, where that is known, after a change of leader or coordinator
+ * has made its library rejoin. Such a member forgets its positions. Where it has no commit and
+ * starts at the latest offset, it would ask for the end again, and skip what came meanwhile.
  *
- * <p>A member that has no commit asks for the end only after it has been told so. The ends are
- * logged before that, so none lies past the member's position. That holds however long it is
- * paused, and whichever nodes lead or restart meanwhile.
+ * <p>A member asks for the end only after it has been told that it has no commit. The shard logs
+ * where the partitions end before that, once in a generation. No request says whether a member
+ * starts there or at the earliest offset. But if the partition has no record before that end, both
+ * are the same, and so OffsetFetch gives the partition's first offset. Anywhere else, either guess
+ * could make a member skip or replay a whole log, so it says that there is no commit.
  */
 public final class StartingPoints {
   /** From a member's sync until it has asked for all its commits, which Sarama does one by one. */
   private static final long ASKING_MS = 30_000;
+
+  /**
+   * A group that has never committed on a topic may be about to, or may commit nothing and have
+   * read all its records. So it is sent back over this many at most.
+   */
+  private static final long MAX_REPLAYED_RECORDS = 100;
 
   private static final int MAX_RECENT = 4_096;
   private static final long UNKNOWN = -1;
@@ -95,20 +104,23 @@ public final class StartingPoints {
     }
   }
 
-  /** For an OffsetFetch that finds no commit on those partitions. It may be handed back instead. */
+  /**
+   * For an OffsetFetch that finds no commit on those partitions, gives the positions that are
+   * known. It may be handed back instead.
+   */
   public void find(
       PendingRequest pending,
       String group,
       GroupTopics committed,
       List<PartitionId> partitions,
-      Consumer<Standing> done) {
+      Consumer<Map<PartitionId, Long>> done) {
     Origin origin = pending.origin();
     // The join may have gone to the last coordinator.
     boolean rejoined =
         isRecent(rejoinedAtMs, origin, group) || (origin.getMayBeForced() && isRecent(termSinceMs));
     boolean outsider = !rejoined && !isRecent(termSinceMs) && !isRecent(syncedAtMs, origin, group);
     long generation = generationOf(group);
-    var standing = Standing.newBuilder().setRejoined(rejoined).setOutsider(outsider);
+    var positions = new HashMap<PartitionId, Long>();
     var known = new HashMap<Key, List<Long>>();
     var gather = new Gather();
     for (PartitionId partition : generation == 0 ? List.<PartitionId>of() : partitions) {
@@ -120,15 +132,25 @@ public final class StartingPoints {
         gather.partStarted();
         learn(key, generation, gather::partDone);
       } else if (rejoined) {
-        standing
-            .addStartsBuilder()
-            .setTopic(partition.topic())
-            .setIndex(partition.index())
-            .setOffset(end)
-            .setGroupCommits(committed.getTopicsList().contains(partition.topic()));
+        boolean commits = committed.getTopicsList().contains(partition.topic());
+        broker.call(
+            partition,
+            Requests.BARRIER,
+            gather.part(
+                bounds -> {
+                  if (Replies.isOk(bounds) && isAtFirstOffset(end, commits, bounds)) {
+                    positions.put(partition, bounds.getStartOffset());
+                  }
+                }));
       }
     }
-    gather.then(() -> log.afterWrites(pending, () -> done.accept(standing.build())));
+    gather.then(() -> log.afterWrites(pending, () -> done.accept(positions)));
+  }
+
+  /** A group that commits what it reads has read nothing where it has no commit. */
+  private static boolean isAtFirstOffset(long startedAt, boolean commits, Reply bounds) {
+    return startedAt <= bounds.getStartOffset()
+        && (commits || bounds.getOffset() - startedAt <= MAX_REPLAYED_RECORDS);
   }
 
   /** A member seeks to the end by a negative commit. It then asks again, and starts anew. */

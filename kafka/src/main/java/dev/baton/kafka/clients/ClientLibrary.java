@@ -1,6 +1,5 @@
 package dev.baton.kafka.clients;
 
-import static dev.baton.kafka.clients.ClientLibrary.Trait.CHECKS_COMMIT_AGAINST_END;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.COMMITS_LIKE_ADMIN;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
@@ -89,7 +88,6 @@ public enum ClientLibrary {
       RETRIES_LOOKUPS,
       FOLLOWS_BY_COMMITS,
       REJOINS_TO_FOLLOW,
-      CHECKS_COMMIT_AGAINST_END,
       OVERLOOKS_CLOSE,
       SKIPS_SEQUENCES),
 
@@ -100,7 +98,6 @@ public enum ClientLibrary {
       RETRIES_LOOKUPS,
       FOLLOWS_BY_COMMITS,
       REJOINS_TO_FOLLOW,
-      CHECKS_COMMIT_AGAINST_END,
       OVERLOOKS_CLOSE),
 
   /** Any retry can leave its sequence numbers wrong for good. */
@@ -109,7 +106,6 @@ public enum ClientLibrary {
       "it never follows, and a retry can fail all its later sends: restart it before retire",
       FOLLOWS_BY_COMMITS,
       REJOINS_TO_FOLLOW,
-      CHECKS_COMMIT_AGAINST_END,
       OVERLOOKS_CLOSE,
       SKIPS_SEQUENCES),
   KAFKA_GO(
@@ -233,12 +229,6 @@ public enum ClientLibrary {
 
     /** A refused heartbeat or fetch can make it rejoin its group, and forget its positions. */
     REJOINS_TO_FOLLOW,
-
-    /**
-     * It asks for a partition's end even when it has a commit, and drops one that lies past the
-     * answer. It asks by the connection by which it fetches.
-     */
-    CHECKS_COMMIT_AGAINST_END,
 
     /** After a refresh, its consumer turns to new leaders while a fetch to the old one hangs. */
     FETCHES_PAST_SILENT_BROKER,

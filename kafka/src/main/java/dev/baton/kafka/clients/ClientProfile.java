@@ -3,7 +3,6 @@ package dev.baton.kafka.clients;
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.routing.GroupClient;
-import dev.baton.kafka.wire.ClientKinds;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -39,10 +38,7 @@ public final class ClientProfile {
 
   /** Old Sarama's traits that do another library no harm. */
   private static final Set<ClientLibrary.Trait> SAFE_TO_SUSPECT =
-      Set.of(
-          ClientLibrary.Trait.OVERLOOKS_CLOSE,
-          ClientLibrary.Trait.FOLLOWS_BY_COMMITS,
-          ClientLibrary.Trait.CHECKS_COMMIT_AGAINST_END);
+      Set.of(ClientLibrary.Trait.OVERLOOKS_CLOSE, ClientLibrary.Trait.FOLLOWS_BY_COMMITS);
 
   private static final Pattern JAVA_4_OR_LATER = Pattern.compile("([4-9]|\\d\\d+)\\.");
 
@@ -53,8 +49,12 @@ public final class ClientProfile {
   /** A wrapper's own version may come first. */
   private static final Pattern LIBRDKAFKA_1 = Pattern.compile("(.*rdkafka-)?1\\.\\d+\\.\\d+");
 
+  private static final int MAX_TEXT_LENGTH = 60;
+  private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
+
   private final CommitRhythm commits = new CommitRhythm();
   private final AdminCalls adminCalls = new AdminCalls();
+  private final UncommittedPartitions uncommitted = new UncommittedPartitions();
   private ClientLibrary library = ClientLibrary.UNKNOWN;
   private String software = "";
   private String softwareVersion = "";
@@ -68,7 +68,8 @@ public final class ClientProfile {
   private boolean sentAdminRequest;
   private int roundTripMs = Integer.MAX_VALUE;
 
-  private volatile long servedAtMs = NEVER;
+  private long servedAtMs = NEVER;
+  private long keptAtMs = NEVER;
   private @Nullable PartitionId lastProducedTo;
   private short produceVersion = -1;
   private boolean producedWithoutIdempotence;
@@ -91,8 +92,8 @@ public final class ClientProfile {
   public void introduced(
       String name, String version, @Nullable String id, short requestVersion, int correlationId) {
     hadEarlierRequests = correlationId > 1;
-    software = ClientKinds.printable(name);
-    softwareVersion = ClientKinds.printable(version);
+    software = printable(name);
+    softwareVersion = printable(version);
     apiVersionsVersion = requestVersion;
     // An old Sarama may produce first.
     if (library != ClientLibrary.OLD_SARAMA && library != ClientLibrary.OLD_IDEMPOTENT_SARAMA) {
@@ -131,6 +132,15 @@ public final class ClientProfile {
   /** It has produced, fetched or run a group through this node. */
   public void served(long nowMs) {
     servedAtMs = nowMs;
+  }
+
+  /** Its request belongs elsewhere, but was served, as a refusal would have made it rejoin. */
+  public void kept(long nowMs) {
+    keptAtMs = nowMs;
+  }
+
+  public long keptAtMs() {
+    return keptAtMs;
   }
 
   public void produced(PartitionId partition, short version, boolean idempotent) {
@@ -208,11 +218,6 @@ public final class ClientProfile {
   public boolean mayBeKafkaGo() {
     return library == ClientLibrary.KAFKA_GO
         || (library == ClientLibrary.UNKNOWN && apiVersionsVersion == 0);
-  }
-
-  /** As do kafka-go before its first fetch, and an old Sarama, with a client id of their own. */
-  public boolean hasShownNothing() {
-    return library == ClientLibrary.UNKNOWN && apiVersionsVersion < 0;
   }
 
   /** A batch with a producer id does not show which library wrote it. */
@@ -318,7 +323,6 @@ public final class ClientProfile {
     return doneWork;
   }
 
-  /** Any thread may ask. */
   public long servedAtMs() {
     return servedAtMs;
   }
@@ -423,14 +427,26 @@ public final class ClientProfile {
     return adminCalls;
   }
 
+  /** Only for a library that rejoins its group to follow a change. */
+  public UncommittedPartitions uncommitted() {
+    return uncommitted;
+  }
+
   public CommitRhythm commits() {
     return commits;
   }
 
   private void identify(@Nullable String id) {
-    clientId = id == null ? "" : ClientKinds.printable(id);
+    clientId = id == null ? "" : printable(id);
     if (library == ClientLibrary.UNKNOWN && id != null) {
       library = ClientLibrary.withClientId(id);
     }
+  }
+
+  /** A client's text, made fit to keep and to print. */
+  private static String printable(String text) {
+    return UNPRINTABLE
+        .matcher(text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)))
+        .replaceAll("?");
   }
 }

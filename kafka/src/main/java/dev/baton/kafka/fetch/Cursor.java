@@ -27,6 +27,11 @@ final class Cursor {
   /** Where a batch is known to be larger than {@link #maxBytes}, or -1. */
   long oversizedAt = -1;
 
+  /** Of a forwarded fetch: it has found no records, or the leader has not given them. */
+  boolean hasWaited;
+
+  boolean failedAtLeader;
+
   /** Whether the session has it in line for a look. */
   boolean queued;
 

@@ -16,7 +16,6 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.wire.Exchange;
@@ -34,10 +33,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicR
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * ListOffsets. Every answer follows a read barrier, so an end offset never goes backwards, but for
- * {@link Rejoins}.
- */
+/** ListOffsets. Every answer follows a read barrier, so an end offset never goes backwards. */
 public final class ListOffsetsApi {
   private record Found(long offset, long timestamp, int leaderEpoch) {}
 
@@ -54,12 +50,9 @@ public final class ListOffsetsApi {
   private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Redirects redirects;
-  private final Rejoins rejoins;
   private final TimeSearches searches;
 
-  public ListOffsetsApi(
-      Mirror mirror, MetadataCache metadataCache, Redirects redirects, Rejoins rejoins) {
-    this.rejoins = rejoins;
+  public ListOffsetsApi(Mirror mirror, MetadataCache metadataCache, Redirects redirects) {
     this.mirror = mirror;
     this.metadataCache = metadataCache;
     this.redirects = redirects;
@@ -94,7 +87,6 @@ public final class ListOffsetsApi {
         } else {
           gather.partStarted();
           var lookup = new Lookup(exchange, partition, asked.timestamp(), answer, gather);
-          lookup.isolationLevel = request.isolationLevel();
           mirror.call(partition, Requests.BARRIER, lookup::afterBarrier);
         }
       }
@@ -140,7 +132,6 @@ public final class ListOffsetsApi {
     final long timestamp;
     final ListOffsetsPartitionResponse answer;
     final Gather gather;
-    byte isolationLevel;
     @Nullable Found best;
 
     Lookup(
@@ -160,7 +151,7 @@ public final class ListOffsetsApi {
       if (!Replies.isOk(reply)) {
         fail(Errors.NOT_LEADER_OR_FOLLOWER);
       } else if (timestamp == LATEST_TIMESTAMP) {
-        rejoins.findEnd(exchange, isolationLevel, partition, reply, this::succeed);
+        succeed(reply.getOffset());
       } else if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
         succeed(reply.getStartOffset());
       } else if (timestamp == LATEST_TIERED_TIMESTAMP

@@ -66,7 +66,6 @@ final class LongPoll {
   private final EpochErasures erasures;
   private final Consumer<Loan> onGranted = this::onGranted;
   private final FetchAnswer answer = new FetchAnswer();
-  private final byte isolationLevel;
   private final int maxWaitMs;
   private final long startedAtMs;
   private int minBytes;
@@ -121,7 +120,6 @@ final class LongPoll {
     this.exchange = exchange;
     this.session = session;
     this.whenAnswered = whenAnswered;
-    this.isolationLevel = request.isolationLevel;
     this.maxBytes = Math.clamp(request.maxBytes, 1, Limits.FETCH_BYTES);
     this.minBytes = Math.min(request.minBytes, maxBytes);
     this.maxWaitMs = Math.clamp(request.maxWaitMs, 0, Limits.FETCH_WAIT_MS);
@@ -313,7 +311,6 @@ final class LongPoll {
     Route route = requireNonNull(tail.route());
     PartitionId partition = tail.partition;
     long endOffset = tail.endOffset();
-    context.rejoins().fetched(exchange, isolationLevel, partition, cursor.offset, endOffset);
     if (redirects.isLedHere(route) && mirror.lostLeads().contains(partition)) {
       refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return;
@@ -334,7 +331,10 @@ final class LongPoll {
           leader == null ? redirects.here(route.getLeaderEpoch()) : leader);
       return;
     }
-    if (!redirects.isLedHere(route) && shed(cursor, partition, route, endOffset >= 0)) {
+    if (!redirects.isLedHere(route)
+        && (isForwarded(cursor, tail, route)
+            ? awaitsRecords(cursor, tail)
+            : shed(cursor, partition, route, endOffset >= 0))) {
       return;
     }
     long offset = share == null ? cursor.offset : share.nextOffset;
@@ -342,7 +342,7 @@ final class LongPoll {
       holdOrRefuse(cursor, partition);
     } else if (offset < 0) {
       refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
-    } else if (offset < endOffset && startedAtMs < context.rejoins().hushedUntilMs(exchange)) {
+    } else if (offset < endOffset && startedAtMs < context.rejoins().pausedUntilMs(exchange)) {
       withhold(cursor);
     } else if (offset != endOffset || cursor.endOffset != endOffset) {
       read(cursor, tail, offset);
@@ -354,9 +354,9 @@ final class LongPoll {
     return topic != null && cursor.leaderEpoch < topic.getFirstEpoch();
   }
 
-  /** The poll ends with the hush, and a consumer that is still there asks again. */
+  /** The poll ends with the pause, and a consumer that is still there asks again. */
   private void withhold(Cursor cursor) {
-    long leftMs = context.rejoins().hushedUntilMs(exchange) - mirror.scheduler().nowMs();
+    long leftMs = context.rejoins().pausedUntilMs(exchange) - mirror.scheduler().nowMs();
     noteEnd(cursor);
     session.revisit(cursor, Math.max(leftMs, RETRY_MS));
     due |= leftMs <= 0;
@@ -400,6 +400,35 @@ final class LongPoll {
     } else {
       refuse(cursor, ledHere ? Errors.UNKNOWN_LEADER_EPOCH : Errors.NOT_LEADER_OR_FOLLOWER, null);
     }
+  }
+
+  /** kafkajs has no session and no leader epoch. Gaps that a recovery left need a replica. */
+  private boolean isForwarded(Cursor cursor, Tail tail, Route route) {
+    return !session.isLasting()
+        && cursor.leaderEpoch < 0
+        && !cursor.failedAtLeader
+        && !route.getRecovered()
+        && tail.reachesLeader()
+        && context.rejoins().keepsFetcher(exchange);
+  }
+
+  /**
+   * Records that come while a forwarded poll waits only end it. kafkajs may have refreshed its
+   * metadata meanwhile, and would handle them twice if the leader sent them too.
+   */
+  private boolean awaitsRecords(Cursor cursor, Tail tail) {
+    tail.followLeader();
+    session.revisit(cursor, Tail.FOLLOW_MS / 2);
+    if (tail.endOffset() < 0) {
+      return true;
+    }
+    if (cursor.hasWaited && cursor.offset < tail.endOffset()) {
+      noteEnd(cursor);
+      due = true;
+      return true;
+    }
+    cursor.hasWaited = cursor.offset == tail.endOffset();
+    return false;
   }
 
   /** Sends the consumer to the leader when its turn comes, or at once if we cannot serve it. */
@@ -475,12 +504,13 @@ final class LongPoll {
     share.reading = true;
     readsInProgress++;
     bytesBeingRead += expectedBytes;
-    mirror.read(
-        tail.partition,
-        offset,
-        limit,
-        loan,
+    boolean atLeader = tail.isOnlyAtLeader(offset);
+    mirror.<Broker.Reading>ask(
+        atLeader
+            ? (core, done) -> core.readAtLeader(tail.partition, offset, limit, loan, done)
+            : (core, done) -> core.read(tail.partition, offset, limit, loan, done),
         reading -> {
+          cursor.failedAtLeader |= atLeader && reading.status() != Status.OK;
           share.reading = false;
           readsInProgress--;
           bytesBeingRead -= expectedBytes;
@@ -630,9 +660,6 @@ final class LongPoll {
       Tail tail = share.cursor.tail;
       if (!share.batches.isEmpty()) {
         session.queue(share.cursor);
-        if (tail != null) {
-          context.rejoins().handed(exchange.client(), tail.partition, share.nextOffset);
-        }
       } else if (share.error == Errors.NOT_LEADER_OR_FOLLOWER && tail != null) {
         refused = tail.partition;
       }

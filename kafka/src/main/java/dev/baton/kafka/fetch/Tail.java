@@ -1,5 +1,7 @@
 package dev.baton.kafka.fetch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * batches. They are facts, so a consumer that keeps up is served without the protocol loop.
  */
 final class Tail implements Broker.Watcher {
+  /** For how long it follows the leader's end once it has been asked to. */
+  static final long FOLLOW_MS = 2_000;
+
   final PartitionId partition;
 
   /** The room that one batch took in the last read from the store, as a guess for the next. */
@@ -26,6 +31,7 @@ final class Tail implements Broker.Watcher {
 
   private final ObjIntConsumer<Tail> whenCached;
   private final Broker.Watch watch;
+  private final Mirror mirror;
   private final Deque<Batch> batches = new ArrayDeque<>(2);
   private @Nullable Route route;
   private boolean known;
@@ -39,10 +45,12 @@ final class Tail implements Broker.Watcher {
   private @Nullable Cursor cursors;
 
   private boolean usedSinceSweep;
+  private @Nullable LeaderEnd leader;
 
   Tail(Mirror mirror, PartitionId partition, ObjIntConsumer<Tail> whenCached) {
     this.partition = partition;
     this.whenCached = whenCached;
+    this.mirror = mirror;
     this.route = mirror.route(partition);
     this.watch = mirror.watch(partition, this);
   }
@@ -56,13 +64,35 @@ final class Tail implements Broker.Watcher {
     return route;
   }
 
-  /** -1 if this node has no replica. */
+  /** -1 if this node has no replica, and does not follow the leader's end. */
   long endOffset() {
-    return endOffset;
+    return leader == null ? endOffset : Math.max(endOffset, leader.endOffset());
+  }
+
+  /** For a consumer that stays here, though this node's replica may fall behind or be deleted. */
+  void followLeader() {
+    if (leader == null) {
+      leader = new LeaderEnd(mirror, partition, this::wakeCursors);
+    }
+    leader.follow(FOLLOW_MS, endOffset);
+  }
+
+  /** False for a while after the leader has failed to give its end. */
+  boolean reachesLeader() {
+    return leader == null || !leader.hasJustFailed();
+  }
+
+  boolean isOnlyAtLeader(long offset) {
+    return offset >= endOffset && endOffset() > endOffset;
   }
 
   /** As {@link Broker#read}, or null if that must be asked. */
   Broker.@Nullable Reading readCached(long offset, int maxBytes) {
+    if (isOnlyAtLeader(offset)) {
+      return offset == endOffset()
+          ? new Broker.Reading(Status.OK, List.of(), requireNonNull(leader).startOffset(), offset)
+          : null;
+    }
     return offset >= Math.max(startOffset, cachedFrom) && offset <= endOffset
         ? new Broker.Reading(Status.OK, cached(offset, maxBytes), startOffset, endOffset)
         : null;

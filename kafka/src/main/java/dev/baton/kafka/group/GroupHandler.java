@@ -4,13 +4,10 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
-import dev.baton.groups.proto.Standing;
-import dev.baton.groups.proto.StandingOrBuilder;
 import dev.baton.groups.request.AnswerRoom;
 import dev.baton.groups.request.Asker;
 import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.groups.routing.GroupClient;
-import dev.baton.kafka.clients.ClientLibrary;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.clients.OffsetFetchErrors;
@@ -64,6 +61,9 @@ public final class GroupHandler {
   /** For how long a client that does not read may keep others' large answers waiting. */
   private static final long UNREAD_MS = 10_000;
 
+  /** With a client id of its own, nothing else shows kafkajs. */
+  private static final short KAFKAJS_COMMIT_VERSION = 5;
+
   private record Answer(ApiMessage response, boolean mustReconnect) {}
 
   private final Mirror mirror;
@@ -89,11 +89,11 @@ public final class GroupHandler {
     profile.sentGroupRequest(exchange.header().apiKey(), nowMs);
     if (request instanceof JoinGroupRequestData join) {
       profile.sentJoin(join.memberId(), exchange.version());
+      profile.uncommitted().onJoin();
     }
-    long sparedMs = sparedMs(profile, request, nowMs);
+    long sparedMs = sparedMs(client, request, nowMs);
     AnswerRoom room = AnswerRooms.small();
-    var standing = Standing.newBuilder();
-    var asker = askerOf(exchange, request, sparedMs, room, standing);
+    var asker = askerOf(exchange, request, sparedMs, room);
     GroupClient sender = client.groupClient();
     RequestHeader header = exchange.header().toKafka();
     exchange.<Answer>ask(
@@ -112,6 +112,10 @@ public final class GroupHandler {
           }
           ApiMessage response = answer.response();
           if (request instanceof OffsetCommitRequestData commit
+              && profile.has(Trait.REJOINS_TO_FOLLOW)) {
+            profile.uncommitted().onCommitted(commit, (OffsetCommitResponseData) response);
+          }
+          if (request instanceof OffsetCommitRequestData commit
               && followsByCommits(profile)
               && GroupApi.isServedElsewhere(mirror, commit.groupId())) {
             failStored((OffsetCommitResponseData) response, Errors.NOT_COORDINATOR.code());
@@ -119,7 +123,7 @@ public final class GroupHandler {
               && profile.has(Trait.RETRIES_BY_FIRST_PARTITION)) {
             failWhole(results);
           }
-          tell(exchange, request, response, standing);
+          tell(exchange, request, response);
           if (answer.mustReconnect()) {
             client.closeAfterAnswers();
           } else if (request instanceof OffsetCommitRequestData commit) {
@@ -156,8 +160,7 @@ public final class GroupHandler {
       exchange.finish();
       return;
     }
-    var standing = Standing.newBuilder();
-    var asker = askerOf(exchange, request, 0, room, standing);
+    var asker = askerOf(exchange, request, 0, room);
     GroupClient sender = client.groupClient().apart();
     RequestHeader header = exchange.header().toKafka();
     exchange.<ApiMessage>ask(
@@ -176,19 +179,17 @@ public final class GroupHandler {
                 unread.cancel();
                 release.run();
               });
-          tell(exchange, request, response, standing);
+          tell(exchange, request, response);
         });
   }
 
-  private void tell(
-      Exchange exchange, ApiMessage request, ApiMessage response, StandingOrBuilder standing) {
+  private void tell(Exchange exchange, ApiMessage request, ApiMessage response) {
     if (response instanceof OffsetFetchResponseData commits) {
-      ClientLibrary library = exchange.client().profile().library();
-      rejoins.beforeTelling(
-          exchange,
-          commits,
-          standing,
-          () -> exchange.answer(OffsetFetchErrors.adapt(library, request, commits)));
+      ClientProfile profile = exchange.client().profile();
+      if (profile.has(Trait.REJOINS_TO_FOLLOW)) {
+        profile.uncommitted().onTold(commits);
+      }
+      exchange.answer(OffsetFetchErrors.adapt(profile.library(), request, commits));
     } else if (request instanceof HeartbeatRequestData beat && isSentAway(response)) {
       rejoins.beforeSendingAway(
           exchange.client(), PartitionId.shardOf(beat.groupId()), () -> exchange.answer(response));
@@ -197,7 +198,8 @@ public final class GroupHandler {
     }
   }
 
-  private long sparedMs(ClientProfile profile, ApiMessage request, long nowMs) {
+  private long sparedMs(Client client, ApiMessage request, long nowMs) {
+    ClientProfile profile = client.profile();
     long heartbeatsMs =
         followsByCommits(profile)
             ? commitAwaitedMs(nowMs)
@@ -205,35 +207,30 @@ public final class GroupHandler {
     if (request instanceof OffsetCommitRequestData) {
       return profile.has(Trait.COMMITS_LIKE_ADMIN) ? Long.MAX_VALUE : 0;
     }
-    return heartbeatsMs;
+    boolean isKept =
+        request instanceof HeartbeatRequestData beat
+            && GroupApi.isServedElsewhere(mirror, beat.groupId())
+            && rejoins.keepsMember(client);
+    return isKept ? Long.MAX_VALUE : heartbeatsMs;
   }
 
-  private Asker askerOf(
-      Exchange exchange,
-      ApiMessage request,
-      long sparedMs,
-      AnswerRoom room,
-      Standing.Builder standing) {
+  private Asker askerOf(Exchange exchange, ApiMessage request, long sparedMs, AnswerRoom room) {
     Set<Integer> newBrokers =
         exchange.header().apiKey() == ApiKeys.LIST_GROUPS
             ? mirror.newBrokers(CoordinatorLocator.KEEP_LISTING_MS)
             : Set.of();
     ClientProfile profile = exchange.client().profile();
     boolean mayRejoin = profile.has(Trait.REJOINS_TO_FOLLOW);
-    // One more rejoin would mend a mixed-up position, but drop a seek without a word.
-    boolean forced =
-        profile.hasRejoined()
-            && rejoins.mayBeForced(exchange.client())
-            && !(request instanceof OffsetCommitRequestData commit
-                && rejoins.seeks().isSeekOrRepeat(exchange.client(), commit));
+    boolean commits = request instanceof OffsetCommitRequestData;
     return new Asker(
         exchange,
         sparedMs,
         room,
         newBrokers,
-        forced,
+        !commits && profile.hasRejoined() && rejoins.mayBeForced(exchange.client()),
         profile.isKnownAdmin(),
-        mayRejoin ? standing::mergeFrom : null);
+        commits && mayRejoin && exchange.version() == KAFKAJS_COMMIT_VERSION,
+        mayRejoin);
   }
 
   private static boolean followsByCommits(ClientProfile profile) {

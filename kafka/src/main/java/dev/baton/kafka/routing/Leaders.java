@@ -1,7 +1,5 @@
 package dev.baton.kafka.routing;
 
-import static java.util.stream.Collectors.toUnmodifiableSet;
-
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
@@ -110,13 +108,6 @@ public final class Leaders implements AutoCloseable {
     followCatalog();
     Followed followed = topics.get(id.topic());
     return followed == null ? Set.of() : followed.partitions.get(id.index()).formerLeaders;
-  }
-
-  /** Those of them that a handoff relieved, and no election. */
-  public Set<Integer> relievedLeaders(PartitionId id) {
-    followCatalog();
-    Followed followed = topics.get(id.topic());
-    return followed == null ? Set.of() : followed.partitions.get(id.index()).relievedLeaders;
   }
 
   /**
@@ -240,7 +231,6 @@ public final class Leaders implements AutoCloseable {
     @Nullable Route route;
     long leaderSinceMs;
     Set<Integer> formerLeaders = Set.of();
-    Set<Integer> relievedLeaders = Set.of();
     Set<Integer> predecessors = Set.of();
     long succeededAtMs;
     int ownEpoch;
@@ -266,14 +256,6 @@ public final class Leaders implements AutoCloseable {
             former.addAll(formerLeaders);
           }
           formerLeaders = Set.copyOf(former);
-          relievedLeaders =
-              former.stream()
-                  .filter(
-                      node ->
-                          node == before.getLeader()
-                              ? !isByElection(before, now)
-                              : relievedLeaders.contains(node))
-                  .collect(toUnmodifiableSet());
           // A member that has stalled may have led meanwhile, and never have seen that route.
           boolean wasFormer = former.remove(self);
           if (leads(now) || (!wasFormer && Routes.nodes(now.getLeg()).contains(self))) {

@@ -204,7 +204,9 @@ public final class Shedder implements AutoCloseable {
   }
 
   private Action decide(Client client, long nowMs) {
-    if (client.isClosing() || !SheddingPolicy.dependsOnNode(client.profile(), nowMs)) {
+    boolean isKept =
+        client.profile().keptAtMs() != NEVER && !mirror.isDraining() && !mirror.isAboutToStop();
+    if (isKept || client.isClosing() || !SheddingPolicy.dependsOnNode(client.profile(), nowMs)) {
       return Action.KEEP;
     }
     if (!leading) {
@@ -221,7 +223,8 @@ public final class Shedder implements AutoCloseable {
   private boolean isAwaited(Client client, long nowMs) {
     ClientProfile profile = client.profile();
     return SheddingPolicy.dependsOnNode(profile, nowMs)
-        && (SheddingPolicy.isWorthWaitingFor(profile, nowMs, nowMs - lastLedAtMs)
+        && (SheddingPolicy.isWorthWaitingFor(
+                profile, nowMs, nowMs - Math.max(lastLedAtMs, profile.keptAtMs()))
             || (profile.neverBootstrapsAgain() && untold.contains(client)));
   }
 

@@ -231,6 +231,7 @@ public final class SheddingPolicy {
     return profile.mayBeKafkajsProducer()
         || (profile.isPastHandshake() && !profile.knowsSuccessor())
         || nowMs - profile.servedAtMs() < ACTIVE_MS
+        || nowMs - profile.keptAtMs() < GROUP_STAY_MS
         || isLagMonitor(profile);
   }
 
@@ -298,6 +299,10 @@ public final class SheddingPolicy {
   /** Why the node waits for a dependent client, and what helps. */
   static String advice(ClientProfile profile) {
     if (!isFragile(profile)) {
+      if (profile.keptAtMs() != ClientProfile.NEVER) {
+        return "is a consumer that follows only by rejoining its group, and may have partitions with"
+            + " no commit: it is sent on at a drain or retire, and can then skip records there";
+      }
       if (profile.produceVersion() >= 0 && !mayClose(profile)) {
         return "is a producer that a close may make lose messages: restart it, or the node waits"
             + " up to 90 s for it to follow";

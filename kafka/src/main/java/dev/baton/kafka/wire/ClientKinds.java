@@ -5,13 +5,10 @@ import dev.baton.kafka.clients.ClientProfile;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /** Sorts a node's connections by their library and by how they produce. */
 public final class ClientKinds {
   private static final int MAX_KINDS = 200;
-  private static final int MAX_TEXT_LENGTH = 60;
-  private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
 
   private final Map<ClientKind, ClientKind.Builder> kinds = new LinkedHashMap<>();
 
@@ -40,12 +37,5 @@ public final class ClientKinds {
 
   public List<ClientKind> list() {
     return kinds.values().stream().map(ClientKind.Builder::build).toList();
-  }
-
-  /** A client's text, made fit to keep and to print. */
-  public static String printable(String text) {
-    return UNPRINTABLE
-        .matcher(text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)))
-        .replaceAll("?");
   }
 }
