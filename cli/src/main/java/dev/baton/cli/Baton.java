@@ -24,6 +24,7 @@ import dev.baton.cli.command.realm.UserCommand;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.option.Size;
 import java.io.UncheckedIOException;
+import java.security.Security;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
@@ -90,6 +91,10 @@ public final class Baton {
   private Baton() {}
 
   public static void main(String[] args) {
+    // A node that restarts under its name may have another address, which the JDK would miss for 30
+    // s.
+    Security.setProperty("networkaddress.cache.ttl", "2");
+    Security.setProperty("networkaddress.cache.negative.ttl", "2");
     System.exit(commandLine(args).execute(args));
   }
 

@@ -17,6 +17,7 @@ import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.server.AdminException.Kind;
+import dev.baton.server.admin.AdminPort;
 import dev.baton.server.admin.AdminRoute;
 import dev.baton.server.admin.Bodies;
 import dev.baton.server.admin.HttpCall;
@@ -197,7 +198,7 @@ public final class AdminClient {
     AdminException failure = null;
     int opinions = 0;
     while (opinions < MAX_OPINIONS || FOR_CERTAIN_NODES.contains(route)) {
-      Address node = next(search).orElse(null);
+      AdminPort node = next(search).orElse(null);
       if (node == null) {
         break;
       }
@@ -242,7 +243,7 @@ public final class AdminClient {
     };
   }
 
-  private static Optional<Address> next(NodeSearch search) throws AdminException {
+  private static Optional<AdminPort> next(NodeSearch search) throws AdminException {
     try {
       return search.next();
     } catch (InterruptedException _) {
@@ -251,7 +252,7 @@ public final class AdminClient {
     }
   }
 
-  private static AdminException failure(Address node, Response answer) {
+  private static AdminException failure(AdminPort node, Response answer) {
     if (answer.code() == HTTP_UNAUTHORIZED) {
       return new AdminException(Kind.REFUSED, node + " does not accept this secret");
     }

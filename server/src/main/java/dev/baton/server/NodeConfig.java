@@ -149,7 +149,7 @@ public record NodeConfig(
     var given = settings.optional(listenKey, Address::parse);
     var listen =
         settings
-            .optional(listenKey, value -> Address.parse(value).resolve())
+            .optional(listenKey, value -> Address.parse(value).resolve().getFirst())
             .orElse(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), defaultPort));
     var advertise = settings.optional(advertiseKey, NodeConfig::dialable);
     if (advertise.isEmpty() && listen.getAddress().isAnyLocalAddress()) {

@@ -48,6 +48,15 @@ class AdminClientTest {
   }
 
   @Test
+  void everyAddressOfANameIsTried() throws AdminException {
+    var client =
+        new AdminClient(
+            List.of(TestNames.FIRST_IS_DOWN + ":" + first.port), Loopback.SECRET, PATIENCE);
+
+    assertThat(client.status()).isEqualTo(first.status());
+  }
+
+  @Test
   void reportsArriveWhole() throws AdminException {
     var client = client(first.port);
     assertThat(client.status()).isEqualTo(first.status());

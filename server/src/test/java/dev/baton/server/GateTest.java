@@ -10,6 +10,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.OperatorAction.Outcome;
 import dev.baton.core.proto.Status;
+import dev.baton.server.admin.AdminPort;
 import dev.baton.server.admin.AdminRoute;
 import dev.baton.server.admin.HttpCall;
 import dev.baton.server.net.Address;
@@ -177,6 +178,8 @@ class GateTest {
 
   private int send(AdminRoute route, String secret, String body) throws IOException {
     var address = Address.parse(Loopback.address(node.port));
-    return HttpCall.send(address, null, route, secret, body.getBytes(UTF_8), 30_000).code();
+    return HttpCall.send(
+            new AdminPort(address, null), null, route, secret, body.getBytes(UTF_8), 30_000)
+        .code();
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Maintenance.UpgradeRequest;
+import dev.baton.server.admin.AdminPort;
 import dev.baton.server.admin.AdminRoute;
 import dev.baton.server.admin.HttpCall;
 import dev.baton.server.net.Address;
@@ -52,6 +53,8 @@ class MaintenanceHttpTest {
 
   private int send(AdminRoute route, String secret, String body) throws IOException {
     var address = Address.parse(Loopback.address(node.port));
-    return HttpCall.send(address, null, route, secret, body.getBytes(UTF_8), 30_000).code();
+    return HttpCall.send(
+            new AdminPort(address, null), null, route, secret, body.getBytes(UTF_8), 30_000)
+        .code();
   }
 }

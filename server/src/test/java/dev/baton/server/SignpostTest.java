@@ -74,6 +74,15 @@ class SignpostTest {
   }
 
   @Test
+  void everyAddressOfANameIsTried() throws IOException {
+    var named = new Address(TestNames.FIRST_IS_DOWN, live.port());
+    try (var _ = Signpost.start(List.of(old), List.of(named));
+        Socket _ = Loopback.connect(old.port())) {
+      acceptIntroduced().close();
+    }
+  }
+
+  @Test
   void aSignpostThatSaysSoIsPassedOver() throws IOException {
     try (ServerSocket other = Loopback.listen();
         var _ = Signpost.start(List.of(old), List.of(at(other.getLocalPort()), live));

@@ -86,7 +86,8 @@ final class Readiness {
   /** A node opens its Kafka port a moment after it begins to serve, or to be a signpost. */
   private static Optional<String> closedPort(LocalNode node) {
     try (Socket socket = new Socket()) {
-      socket.connect(Address.parse(node.kafka()).resolve(), (int) REQUEST_TIMEOUT.toMillis());
+      socket.connect(
+          Address.parse(node.kafka()).resolve().getFirst(), (int) REQUEST_TIMEOUT.toMillis());
       return Optional.empty();
     } catch (IOException _) {
       return Optional.of("has not opened its Kafka port");

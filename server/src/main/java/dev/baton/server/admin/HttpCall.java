@@ -1,9 +1,9 @@
 package dev.baton.server.admin;
 
-import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URL;
 import java.util.Objects;
@@ -28,7 +28,7 @@ public final class HttpCall {
   private HttpCall() {}
 
   public static Response send(
-      Address node,
+      AdminPort node,
       @Nullable SSLSocketFactory tls,
       AdminRoute route,
       @Nullable String secret,
@@ -36,10 +36,16 @@ public final class HttpCall {
       long timeoutMs)
       throws IOException {
     @SuppressWarnings("deprecation") // A URI would refuse a host name with an underscore.
-    var url = new URL(tls == null ? "http" : "https", node.host(), node.port(), route.path);
+    var url =
+        tls == null
+            ? new URL("http", node.host(), node.name().port(), route.path)
+            : new URL("https", node.name().host(), node.name().port(), route.path);
     var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
-    if (connection instanceof HttpsURLConnection secure) {
-      secure.setSSLSocketFactory(tls);
+    if (tls != null && connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(
+          node.ip() == null
+              ? tls
+              : new PinnedTlsSockets(tls, new InetSocketAddress(node.ip(), node.name().port())));
     }
     try {
       connection.setRequestMethod(route.method);

@@ -9,6 +9,7 @@ import dev.baton.server.net.Address;
 import dev.baton.server.security.Tls;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.util.ArrayDeque;
@@ -35,16 +36,22 @@ public final class NodeSearch {
 
   private static final int MAX_FAILURES_NAMED = 3;
 
-  private record Probe(Address node, boolean serving, @Nullable String failure) {}
+  private sealed interface Outcome {}
 
-  private final Queue<Address> unprobed;
+  private record Probe(AdminPort node, boolean serving, @Nullable String failure)
+      implements Outcome {}
+
+  /** The name has several addresses, each of which is a node to probe. */
+  private record Several(AdminPort name, List<AdminPort> nodes) implements Outcome {}
+
+  private final Queue<AdminPort> unprobed = new ArrayDeque<>();
   private final @Nullable SSLSocketFactory tls;
   private final long deadlineNanos;
   private final long patienceMs;
-  private final BlockingQueue<Probe> finished = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Outcome> finished = new LinkedBlockingQueue<>();
 
-  private final Queue<Address> notServing = new ArrayDeque<>();
-  private final Map<Address, String> failures = new LinkedHashMap<>();
+  private final Queue<AdminPort> notServing = new ArrayDeque<>();
+  private final Map<AdminPort, String> failures = new LinkedHashMap<>();
 
   private int running;
   private boolean anyAnswered;
@@ -54,9 +61,8 @@ public final class NodeSearch {
       List<Address> nodes, @Nullable SSLSocketFactory tls, long timeoutMs, long patienceMs) {
     this.patienceMs = patienceMs;
     this.tls = tls;
-    unprobed = new ArrayDeque<>(nodes);
+    nodes.forEach(node -> add(new AdminPort(node, null)));
     deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMs);
-    nodes.forEach(node -> failures.put(node, "no answer in time"));
   }
 
   public long remainingMs() {
@@ -64,22 +70,28 @@ public final class NodeSearch {
   }
 
   /** The best node not yet given, or none when nodes or time have run out. */
-  public Optional<Address> next() throws InterruptedException {
+  public Optional<AdminPort> next() throws InterruptedException {
     while (remainingMs() > 0 && (running > 0 || !unprobed.isEmpty())) {
       if (!unprobed.isEmpty()) {
         start(unprobed.remove());
       }
       long waitMs = !unprobed.isEmpty() ? HEAD_START_MS : anyAnswered ? patienceMs : remainingMs();
       // Half of the time is kept for asking a node that has answered.
-      Probe probe =
+      Outcome outcome =
           finished.poll(Math.min(waitMs, remainingMs() / (anyAnswered ? 2 : 1)), MILLISECONDS);
-      if (probe == null) {
+      if (outcome == null) {
         if (unprobed.isEmpty()) {
           break;
         }
         continue;
       }
       running--;
+      if (outcome instanceof Several several) {
+        failures.remove(several.name());
+        several.nodes().forEach(this::add);
+        continue;
+      }
+      var probe = (Probe) outcome;
       if (probe.failure() != null) {
         failures.put(probe.node(), probe.failure());
         continue;
@@ -95,7 +107,7 @@ public final class NodeSearch {
   }
 
   /** Notes that a node failed after its probe. */
-  public void failed(Address node, IOException cause) {
+  public void failed(AdminPort node, IOException cause) {
     failures.put(node, describe(cause));
   }
 
@@ -108,13 +120,25 @@ public final class NodeSearch {
         .collect(Collectors.joining(", ", "", unnamed > 0 ? " and " + unnamed + " more" : ""));
   }
 
-  private void start(Address node) {
+  private void add(AdminPort node) {
+    if (failures.putIfAbsent(node, "no answer in time") == null) {
+      unprobed.add(node);
+    }
+  }
+
+  private void start(AdminPort node) {
     running++;
     Thread.ofPlatform().daemon().name("admin-probe").start(() -> finished.add(probe(node)));
   }
 
-  private Probe probe(Address node) {
+  private Outcome probe(AdminPort node) {
     try {
+      List<InetSocketAddress> addresses = node.ip() == null ? node.name().resolve() : List.of();
+      if (addresses.size() > 1) {
+        return new Several(
+            node,
+            addresses.stream().map(it -> new AdminPort(node.name(), it.getAddress())).toList());
+      }
       HttpCall.Response answer =
           HttpCall.send(node, tls, AdminRoute.READY, null, new byte[0], remainingMs());
       int code = answer.code();

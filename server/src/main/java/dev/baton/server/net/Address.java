@@ -3,8 +3,10 @@ package dev.baton.server.net;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A host's name or IP address, and a port. An IPv6 address keeps its brackets. */
 public record Address(String host, int port) {
@@ -22,9 +24,14 @@ public record Address(String host, int port) {
     return new Address(match.group(1).toLowerCase(Locale.ROOT), port);
   }
 
-  /** May wait for a name server, so it is not for an event loop. */
-  public InetSocketAddress resolve() throws UnknownHostException {
-    return new InetSocketAddress(InetAddress.getAllByName(host)[0], port);
+  /**
+   * Every address of the name, of which there is at least one. Whoever connects tries each in turn.
+   * This may wait for a name server, so it is not for an event loop.
+   */
+  public List<InetSocketAddress> resolve() throws UnknownHostException {
+    return Stream.of(InetAddress.getAllByName(host))
+        .map(ip -> new InetSocketAddress(ip, port))
+        .toList();
   }
 
   @Override

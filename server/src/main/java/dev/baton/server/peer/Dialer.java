@@ -23,6 +23,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -89,8 +91,8 @@ final class Dialer {
         () -> {
           try {
             Address name = Address.parse(address);
-            InetSocketAddress remote = name.resolve();
-            loop.execute(() -> connect(name, remote, ready));
+            List<InetSocketAddress> remotes = name.resolve();
+            loop.execute(() -> connectToAny(name, remotes.iterator(), ready));
           } catch (UnknownHostException | IllegalArgumentException _) {
             ready.tryFailure(new PeerException("no such host is known"));
           } catch (RejectedExecutionException _) {
@@ -98,6 +100,22 @@ final class Dialer {
           }
         });
     return ready;
+  }
+
+  private void connectToAny(
+      Address name, Iterator<InetSocketAddress> remotes, Promise<Channel> ready) {
+    Promise<Channel> attempt = loop.newPromise();
+    attempt.addListener(
+        _ -> {
+          if (attempt.isSuccess()) {
+            ready.trySuccess(attempt.getNow());
+          } else if (remotes.hasNext() && !loop.isShuttingDown()) {
+            connectToAny(name, remotes, ready);
+          } else {
+            ready.tryFailure(attempt.cause());
+          }
+        });
+    connect(name, remotes.next(), attempt);
   }
 
   private void connect(Address name, InetSocketAddress remote, Promise<Channel> ready) {

@@ -2,11 +2,13 @@ package dev.baton.server.peer;
 
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.port.Network;
+import dev.baton.core.proto.Envelope;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.RateLimitedLog;
 import dev.baton.server.net.Secret;
 import io.netty.channel.Channel;
+import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +28,9 @@ public final class PeerNetwork implements Network {
 
   /** For a fault that only an operator can mend, such as a wrong secret. */
   private static final long MISTAKE_BACKOFF_MS = 1_000;
+
+  /** A connection whose node does not hear this one is replaced in two steps of this length. */
+  private static final long UNHEARD_STEP_MS = 2_000;
 
   private final ProtocolLoop loop;
   private final Dialer dialer;
@@ -74,6 +79,8 @@ public final class PeerNetwork implements Network {
     private boolean dialling;
     private long backoffMs;
     private long backoffEndMs;
+    private @Nullable Future<Channel> spare;
+    private long nextStepMs = Long.MAX_VALUE;
 
     Link(String address) {
       this.address = address;
@@ -81,7 +88,7 @@ public final class PeerNetwork implements Network {
 
     void send(EncodedEnvelope envelope) {
       if (channel != null && channel.isActive()) {
-        write(channel, envelope);
+        write(inUse(channel, envelope.header()), envelope);
         return;
       }
       if (!dialling && loop.nowMs() >= backoffEndMs) {
@@ -90,6 +97,56 @@ public final class PeerNetwork implements Network {
       if (dialling && queue.size() < MAX_QUEUED_ENVELOPES && queuedBytes < MAX_QUEUED_BYTES) {
         queue.add(envelope.copy());
         queuedBytes += envelope.size();
+      }
+    }
+
+    /**
+     * An open connection can lead nowhere: its IP address may have passed to another node, or a
+     * proxy may have lost its far end. The only sign is that a known node goes on being greeted.
+     * The old connection closes only once a spare has long been open, since a node that was merely
+     * paused would take that close for a crash.
+     */
+    private Channel inUse(Channel open, Envelope header) {
+      if (!header.hasHello() || header.getToIncarnation() == 0) {
+        dropSpare();
+        return open;
+      }
+      long nowMs = loop.nowMs();
+      if (nowMs < nextStepMs) {
+        nextStepMs = Math.min(nextStepMs, nowMs + UNHEARD_STEP_MS);
+        return open;
+      }
+      nextStepMs = nowMs + UNHEARD_STEP_MS;
+      if (spare != null && !spare.isDone()) {
+        return open;
+      }
+      Channel fresh = spare == null ? null : spare.getNow();
+      if (fresh == null || !fresh.isActive()) {
+        spare = dialer.dial(address);
+        return open;
+      }
+      if (!open.remoteAddress().equals(fresh.remoteAddress())) {
+        warnings.warn(
+            "The peer at %s did not hear this node at %s, and is now tried at %s"
+                .formatted(address, open.remoteAddress(), fresh.remoteAddress()));
+      }
+      spare = null;
+      channel = fresh;
+      var _ = open.close();
+      return fresh;
+    }
+
+    private void dropSpare() {
+      nextStepMs = Long.MAX_VALUE;
+      Future<Channel> unused = spare;
+      if (unused != null) {
+        spare = null;
+        unused.addListener(
+            _ -> {
+              if (unused.isSuccess()) {
+                var _ = unused.getNow().close();
+              }
+            });
       }
     }
 
@@ -105,6 +162,7 @@ public final class PeerNetwork implements Network {
     }
 
     private void dial() {
+      dropSpare();
       dialling = true;
       channel = null;
       var attempt = dialer.dial(address);

@@ -18,6 +18,7 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -74,6 +75,7 @@ public record Certificates(
     var chain = pem(files.certificate(), texts).certificates().toArray(X509Certificate[]::new);
     PrivateKey key = pem(files.key(), texts).privateKey();
     X509TrustManager trust = pem(files.authorities(), texts).trust();
+    checkCurve(files, chain[0]);
     checkPair(files, chain[0], key);
     checkUsable(files, chain, trust);
     return new Certificates(
@@ -130,6 +132,18 @@ public record Certificates(
       }
     } catch (GeneralSecurityException e) {
       throw new IOException(mismatch + files.certificate(), e);
+    }
+  }
+
+  /** BoringSSL, with which nodes dial each other, verifies signatures on no other curve. */
+  private static void checkCurve(TlsFiles files, X509Certificate certificate) throws IOException {
+    if (certificate.getPublicKey() instanceof ECPublicKey key) {
+      int bits = key.getParams().getCurve().getField().getFieldSize();
+      if (bits != 256 && bits != 384) {
+        throw new IOException(
+            "%s has an EC key on the curve P-%d: use P-256, P-384 or RSA"
+                .formatted(files.certificate(), bits));
+      }
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.baton.server.signpost;
 
-import dev.baton.server.net.Address;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
@@ -32,13 +32,15 @@ final class CertifiedHosts {
   private static final Integer DNS_NAME = 2;
   private static final Integer IP_ADDRESS = 7;
 
-  private final Map<Address, Seen> seen = new ConcurrentHashMap<>();
+  private final Map<InetSocketAddress, Seen> seen = new ConcurrentHashMap<>();
 
   /** False also if the node cannot be reached. */
-  boolean include(Address node, List<String> anyOf) {
+  boolean include(InetSocketAddress node, List<String> anyOf) {
     Seen latest = seen.get(node);
     if (latest == null || System.nanoTime() - latest.atNs() > KEPT_FOR.toNanos()) {
       latest = new Seen(ask(node), System.nanoTime());
+      // A name's addresses come and go.
+      seen.values().removeIf(old -> System.nanoTime() - old.atNs() > KEPT_FOR.toNanos());
       seen.put(node, latest);
     }
     return latest.hosts().stream()
@@ -56,15 +58,17 @@ final class CertifiedHosts {
   }
 
   /** The certificate is only read: nothing is sent, and it is for the client to trust it or not. */
-  private static List<String> ask(Address node) {
+  private static List<String> ask(InetSocketAddress node) {
     try (var plain = new Socket(Proxy.NO_PROXY)) {
-      plain.connect(node.resolve(), TIMEOUT_MS);
+      plain.connect(node, TIMEOUT_MS);
       plain.setSoTimeout(TIMEOUT_MS);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
       try (var tls =
           (SSLSocket)
-              context.getSocketFactory().createSocket(plain, node.host(), node.port(), true)) {
+              context
+                  .getSocketFactory()
+                  .createSocket(plain, node.getHostString(), node.getPort(), true)) {
         return hostsOf((X509Certificate) tls.getSession().getPeerCertificates()[0]);
       }
     } catch (IOException | GeneralSecurityException | InvalidNameException _) {

@@ -5,10 +5,13 @@ import dev.baton.server.net.Address;
 import dev.baton.server.net.RateLimitedLog;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -95,7 +98,7 @@ public final class Signpost implements AutoCloseable {
     var port = new ServerSocket();
     ports.add(port);
     port.setReuseAddress(true);
-    port.bind(address.resolve(), BACKLOG);
+    port.bind(address.resolve().getFirst(), BACKLOG);
     acceptors.add(Thread.startVirtualThread(() -> acceptAll(port, address)));
   }
 
@@ -169,22 +172,40 @@ public final class Signpost implements AutoCloseable {
     int first = turn.getAndIncrement();
     for (int i = 0; i < targets.size(); i++) {
       Address target = targets.get(Math.floorMod(first + i, targets.size()));
-      if (!hosts.isEmpty() && !certified.include(target, hosts)) {
-        complain(
-            "Passing no client to "
-                + target
-                + ", which shows no certificate for "
-                + tlsHost
-                + " or the host dialled");
-        continue;
-      }
-      try {
-        return NodeDialer.dial(target.resolve(), client);
-      } catch (IOException e) {
-        complain("Cannot reach " + target + ": " + e.getMessage());
+      for (InetSocketAddress address : addressesOf(target, first / targets.size())) {
+        Socket node = dial(address, client, hosts);
+        if (node != null) {
+          return node;
+        }
       }
     }
     return null;
+  }
+
+  private List<InetSocketAddress> addressesOf(Address target, int round) {
+    try {
+      var addresses = new ArrayList<>(target.resolve());
+      Collections.rotate(addresses, round);
+      return addresses;
+    } catch (UnknownHostException e) {
+      complain("Cannot reach " + target + ": " + e.getMessage());
+      return List.of();
+    }
+  }
+
+  private @Nullable Socket dial(InetSocketAddress target, InetAddress client, List<String> hosts) {
+    if (!hosts.isEmpty() && !certified.include(target, hosts)) {
+      complain(
+          "Passing no client to %s, which shows no certificate for %s or the host dialled"
+              .formatted(target, tlsHost));
+      return null;
+    }
+    try {
+      return NodeDialer.dial(target, client);
+    } catch (IOException e) {
+      complain("Cannot reach " + target + ": " + e.getMessage());
+      return null;
+    }
   }
 
   private synchronized void complain(String message) {

@@ -11,13 +11,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.server.Loopback;
+import dev.baton.server.TestNames;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.ChannelFuture;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -95,6 +98,37 @@ class PeerTransportTest {
 
       assertThat(sender.repeatUntilReceived(port, FROM_ANN)).isEqualTo(FROM_ANN);
     }
+  }
+
+  @Test
+  void everyAddressOfANameIsTried() throws InterruptedException {
+    int port = listen(newLoop(), 0, received::add);
+    var sender = new Sender(Optional.empty());
+
+    sender.loop.execute(
+        () ->
+            sender.network.send(
+                TestNames.FIRST_IS_DOWN + ":" + port, EncodedEnvelope.of(FROM_ANN)));
+
+    assertThat(next(received)).isEqualTo(FROM_ANN);
+  }
+
+  @Test
+  @Timeout(Loopback.PATIENCE_SECONDS)
+  void aConnectionToTheWrongNodeIsReplacedThoughItStaysOpen() throws Exception {
+    var atWrongNode = new LinkedBlockingQueue<Envelope>();
+    ChannelFuture wrongPort = bind(newLoop(), 0, atWrongNode::add);
+    int port = portOf(wrongPort);
+    var sender = new Sender(Optional.empty());
+    Envelope greeting =
+        FROM_ANN.toBuilder().setToIncarnation(22).setHello(NodeInfo.getDefaultInstance()).build();
+    sender.send(port, greeting);
+    next(atWrongNode);
+
+    wrongPort.channel().close().sync();
+    listen(newLoop(), port, received::add);
+
+    assertThat(sender.repeatUntilReceived(port, greeting)).isEqualTo(greeting);
   }
 
   @Test
@@ -196,6 +230,10 @@ class PeerTransportTest {
   }
 
   private int listen(ProtocolLoop loop, int port, Consumer<Envelope> receive) {
+    return portOf(bind(loop, port, receive));
+  }
+
+  private ChannelFuture bind(ProtocolLoop loop, int port, Consumer<Envelope> receive) {
     var listener =
         new PeerListener(
             loop,
@@ -207,7 +245,7 @@ class PeerTransportTest {
             channel -> {
               var _ = channel.close();
             });
-    return portOf(listener.bind(Loopback.at(port)));
+    return listener.bind(Loopback.at(port));
   }
 
   private final class Sender {

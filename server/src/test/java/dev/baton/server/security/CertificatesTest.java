@@ -80,6 +80,29 @@ class CertificatesTest {
   }
 
   @Test
+  void aCurveThatNodesCannotVerifyIsNamed() throws Exception {
+    Files.writeString(
+        files.certificate(),
+        """
+        -----BEGIN CERTIFICATE-----
+        MIICBTCCAWagAwIBAgIUSMpZ/xPrXTM2QgLsaCO4xNQivPEwCgYIKoZIzj0EAwIw
+        FDESMBAGA1UEAwwJbG9jYWxob3N0MB4XDTI3MDEwODEyNDIyM1oXDTI3MDEwOTEy
+        NDIyM1owFDESMBAGA1UEAwwJbG9jYWxob3N0MIGbMBAGByqGSM49AgEGBSuBBAAj
+        A4GGAAQAWv7GLjWYxgzNTols9vtGvZRfHwZSE001Yzix7xhO97cKPD6F7PhJSCT4
+        mTRjfKCeFMNz5DYrldneQTgprcEmAEYBrE12i1wT2rN4cYGflvGy4HJR4JuB778L
+        LmEZHwExUXPeXf9+xXwKTgxui+rgF0nZUqHurWTFhkhq0qWQgfUvMz2jUzBRMB0G
+        A1UdDgQWBBS0V08O5+DU8ejMz/YPgjPolQvtpzAfBgNVHSMEGDAWgBS0V08O5+DU
+        8ejMz/YPgjPolQvtpzAPBgNVHRMBAf8EBTADAQH/MAoGCCqGSM49BAMCA4GMADCB
+        iAJCAI/ig6jIrfVp06BYHtrfhONigJwO7JDzaFQfi2XjNRm/Z7PnyIk5ZAQS05KQ
+        jdEvScjkRU3rtRJ7JS67znxElDB1AkIAv8eFjtuStReRP66SrdvWZlxMbxixrNcO
+        ln4u5jxOs1WaD1V3IU/y+1QjIgvUmyrP241wy3NX4A0dbNlXBCZ6GDI=
+        -----END CERTIFICATE-----
+        """);
+
+    assertRefused("has an EC key on the curve P-521: use P-256, P-384 or RSA");
+  }
+
+  @Test
   void whatCouldNeverWorkIsNamed() throws Exception {
     TestFiles.write(dir, authority.issue("old", List.of("a"), Duration.ofHours(-1)), authority);
     assertRefused("node.pem is valid only from");
