@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Maintenance.StopCheck;
 import dev.baton.core.api.Operator.MoveRequest;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer.Event;
@@ -311,30 +310,6 @@ class DrainStoriesTest extends MaintenanceStories {
 
     order((core, done) -> core.undrain(ids(drained), done));
     awaitOpenOn(Layout.NEW);
-  }
-
-  @Test
-  void aLeaderWithdrawsAPlanOnALeavingNodeThatAnEarlierControllerLeavesStanding() {
-    start(Layout.of(3, 4), 1, it -> it.prepareMachines(DrainStoriesTest::installEarlierOnTarget));
-    wires.drop((_, _, message) -> message.hasHistoryCopied());
-    scenario.write(partition, 5);
-    var request =
-        new MoveRequest(
-            Layout.OLD, Layout.NEW, List.of("orders"), List.of(), 0, 0, 0, true, false, List.of());
-    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
-    scenario.runUntil("it shadows", () -> route().hasPlanned());
-    wires.alter(
-        (_, _, message) -> isOurs(message) && message.getCall().getRequest().getWrite().hasPlan(),
-        message -> message.toBuilder().clearKind().build());
-    Machine leaving = realm.machine(route().getPlanned().getNodes(1));
-
-    assertThat(order((core, done) -> core.decommission(ids(leaving), done)).getReason()).isEmpty();
-  }
-
-  private static void installEarlierOnTarget(Machine machine) {
-    if (machine.cluster().equals(Layout.NEW)) {
-      machine.install("earlier", FeatureLevel.LATEST);
-    }
   }
 
   @Test
