@@ -6,6 +6,7 @@ import dev.baton.control.move.MoveScope;
 import dev.baton.control.move.Mover;
 import dev.baton.control.move.Standbys;
 import dev.baton.control.placement.Balancer;
+import dev.baton.control.placement.DiskPoller;
 import dev.baton.control.placement.LeaderOffload;
 import dev.baton.control.placement.PlacementClient;
 import dev.baton.control.placement.Placer;
@@ -22,6 +23,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.port.Slices;
+import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
@@ -66,6 +68,7 @@ public final class Controller {
   private final TemporaryMembers temporaryMembers;
   private final UpgradeWatch upgrade;
   private final Purger purger;
+  private final DiskPoller disks;
   private @Nullable Round round;
   private Scheduler.@Nullable Timer nextRound;
   private boolean nextRoundIsLate;
@@ -81,7 +84,8 @@ public final class Controller {
       Replicas replicas,
       CatalogCopy catalog,
       Calls calls,
-      BiConsumer<Move, Consumer<Map<Integer, NodeCount>>> counter) {
+      BiConsumer<Move, Consumer<Map<Integer, NodeCount>>> counter,
+      BiConsumer<Integer, Consumer<Finding>> askForDisk) {
     this.host = host;
     this.replicas = replicas;
     this.catalog = catalog;
@@ -94,6 +98,7 @@ public final class Controller {
     this.temporaryMembers = new TemporaryMembers(host, placementClient);
     this.upgrade = new UpgradeWatch(host, catalog);
     this.purger = new Purger(host, catalog, calls, this::lookAgain);
+    this.disks = new DiskPoller(host, this::nodesToMeasure, askForDisk, this::lookAgain);
     host.routes().onChange(this::onRouteChanged);
   }
 
@@ -153,6 +158,19 @@ public final class Controller {
         && host.directory().nodeState().getStage() != NodeState.Stage.RETIRED;
   }
 
+  /** This cluster's nodes, and those whose partitions a move is bringing here. */
+  private List<Integer> nodesToMeasure() {
+    Move move = catalog.content().move();
+    return host.directory().nodes().stream()
+        .filter(
+            node ->
+                node.getCluster().equals(host.cluster())
+                    || (mover.hasWork() && node.getCluster().equals(move.getFrom())))
+        .map(NodeInfo::getId)
+        .filter(node -> isInCharge() && host.directory().isUp(node))
+        .toList();
+  }
+
   private void reconcile() {
     nextRound = null;
     hasOwnWork = false;
@@ -170,7 +188,8 @@ public final class Controller {
    */
   private final class Round {
     private final MoveScope scope = new MoveScope(catalog.content().move());
-    private final Placer placer = new Placer(host.cluster(), host.directory());
+    private final Placer placer =
+        new Placer(host.cluster(), host.directory(), disks.latest(), List.of());
     private final Mover.Backlog backlog = mover.new Backlog(scope);
     private final Standbys standbys = new Standbys(host, placementClient, scope);
     private final List<Survey.Item> ours = new ArrayList<>();
@@ -189,12 +208,15 @@ public final class Controller {
 
     private void survey(Survey.Item item) {
       placer.count(placementClient.expected(item));
-      backlog.add(item);
+      backlog.add(item, placer);
       if (isOursToSteer(item)) {
         ours.add(item);
         someStay |= item.id().isData() && !item.topic().getDeleting() && !scope.selects(item);
         copies +=
-            Balancer.isCopying(item.route()) && !reassigner.isBlockedMove(item.route()) ? 1 : 0;
+            Balancer.isCopying(host.directory(), item.route())
+                    && !reassigner.isBlockedMove(item.route())
+                ? 1
+                : 0;
       }
     }
 
@@ -223,7 +245,7 @@ public final class Controller {
       if (onlyOffload && !(current && offload.isNeeded() && !restsForUpgrade)) {
         end();
       } else {
-        balancer.begin(copies, intervalMs(), placer, onlyOffload);
+        balancer.begin(copies, intervalMs(), onlyOffload);
         balance();
       }
     }
@@ -255,6 +277,7 @@ public final class Controller {
 
     private void end() {
       round = null;
+      disks.afterRound(placer);
       if (woken || !isInCharge()) {
         mover.halt();
       }

@@ -3,6 +3,8 @@ package dev.baton.control.move;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.model.PartitionId;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Queue;
 
 /**
@@ -21,6 +23,11 @@ final class MoveQueue {
     if (waits) {
       (shard ? shards : others).add(item);
     }
+  }
+
+  /** All but the group shards, which keep no records. */
+  Collection<Survey.Item> partitions() {
+    return Collections.unmodifiableCollection(others);
   }
 
   boolean isEmpty() {

@@ -4,6 +4,7 @@ import dev.baton.control.placement.HealthGate;
 import dev.baton.control.placement.PlacementClient;
 import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Repairer;
+import dev.baton.control.placement.Reservations;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
@@ -37,9 +38,13 @@ public final class Mover {
   /** State grows while a move waits or runs, so the target's heaps are checked again and again. */
   private static final long RECOUNT_MS = 5_000;
 
+  /** Each costs a look at every node, and none uses up the pace. */
+  private static final int MAX_UNPLACED_IN_A_STEP = 100;
+
   private final Host host;
   private final PlacementClient placementClient;
   private final BiConsumer<Move, Consumer<Map<Integer, NodeCount>>> counter;
+  private final Reservations reservations;
   private final MovePace pace = new MovePace();
 
   /**
@@ -50,6 +55,7 @@ public final class Mover {
 
   private Scheduler.@Nullable Timer nextStep;
 
+  private boolean hasWork;
   private long completeMoveId;
   private String gateCause = "";
 
@@ -65,6 +71,7 @@ public final class Mover {
     this.counter = counter;
     this.host = host;
     this.placementClient = placementClient;
+    this.reservations = new Reservations(host.directory());
   }
 
   /** What a survey finds left of a move. */
@@ -84,7 +91,7 @@ public final class Mover {
       return !waiting.isEmpty() || !heldBack.isEmpty();
     }
 
-    public void add(Survey.Item item) {
+    public void add(Survey.Item item, Placer placer) {
       if (!isOursToRun(scope.move())) {
         return;
       }
@@ -96,7 +103,11 @@ public final class Mover {
       }
       allReleased &= scope.phase(item.route()) == MoveScope.Phase.RELEASED;
       boolean underWay = scope.isOnSource(item) && isUnderWay(item, scope.move());
-      waiting.add(item, scope.isOnSource(item) && !underWay);
+      boolean waits = scope.isOnSource(item) && !underWay;
+      waiting.add(item, waits);
+      if (waits) {
+        placer.expect(item);
+      }
       if (underWay && isLed(item)) {
         shadowing.add(item);
       }
@@ -107,20 +118,31 @@ public final class Mover {
   public boolean advance(Backlog left, Placer placer) {
     halt();
     Move move = left.scope.move();
+    hasWork = !left.waiting.isEmpty() || !left.shadowing.isEmpty();
     if (!isOursToRun(move)) {
       return false;
     }
-    if (left.waiting.isEmpty() && left.shadowing.isEmpty()) {
+    if (!hasWork) {
       if (left.allReleased && completeMoveId != move.getFirstId()) {
         completeMoveId = move.getFirstId();
         host.observer().log("the move from " + move.getFrom() + " has released all its partitions");
       }
       return false;
     }
-    if (!left.waiting.isEmpty() && hasCounts(move) && !isGated(move, left.withoutQuorum)) {
+    boolean isMeasured = left.waiting.isEmpty() || placer.isMeasured(left.waiting.partitions());
+    if (!left.waiting.isEmpty()
+        && hasCounts(move)
+        && !isGated(move, left.withoutQuorum)
+        && isMeasured) {
+      reservations.renew(placer, left.waiting.partitions());
       step(left, placer);
     }
     return true;
+  }
+
+  /** Whether the last survey found partitions of a running move that have yet to come here. */
+  public boolean hasWork() {
+    return hasWork;
   }
 
   /** Whether it has work that needs no survey. */
@@ -148,19 +170,28 @@ public final class Mover {
     refill(pace, scope.move(), nodes, busiest);
     refill(busiestPace, scope.move(), nodes, /* leftOut= */ 0);
     int maxShadowing = Math.max(MIN_SHADOWING, SHADOWING_PER_NODE * nodes);
-    while (pace.allows() && left.shadowing.size() < maxShadowing) {
+    int unplaced = 0;
+    while (pace.allows()
+        && left.shadowing.size() < maxShadowing
+        && unplaced < MAX_UNPLACED_IN_A_STEP) {
       boolean resumes = !left.heldBack.isEmpty() && busiestPace.allows();
       if (!resumes && left.waiting.isEmpty()) {
         break;
       }
       Survey.Item item = afresh(resumes ? left.heldBack.remove() : left.waiting.remove());
+      if (!scope.isOnSource(item) || isUnderWay(item, scope.move())) {
+        // The steps of the survey before went on while this one was taken, so it missed their
+        // seats.
+        reservations.replace(item, placementClient.expected(item), placer);
+      }
       if (!scope.isOnSource(item) || !isLed(item)) {
         continue;
       }
       boolean ofBusiest = item.route().getLeader() == busiest;
-      // The steps of the survey before went on while this one was taken.
       if (isUnderWay(item, scope.move())) {
         left.shadowing.add(item);
+      } else if (item.id().equals(PartitionId.CATALOG) && placer.hasLeftAnyBehind()) {
+        break;
       } else if ((ofBusiest && !busiestPace.allows()) || isCatalogTooEarly(item, left)) {
         left.heldBack.add(item);
       } else if (plan(item, scope.move(), placer)) {
@@ -169,6 +200,8 @@ public final class Mover {
           busiestPace.spend(item.id(), host.routes().all().size());
         }
         left.shadowing.add(item);
+      } else {
+        unplaced++;
       }
     }
     nextStep =
@@ -256,7 +289,7 @@ public final class Mover {
     if (copyFirst && Routes.isPlannedOn(item.route(), move.getFrom())) {
       return false;
     }
-    List<Integer> nodes = placer.chooseForMove(item);
+    List<Integer> nodes = reservations.take(item, placer);
     if (nodes.isEmpty()) {
       return false;
     }

@@ -204,7 +204,9 @@ public final class Node {
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
     directory.starvation().onStart(this::onUrgentChange);
     firstLegs = new FirstLegs(host, replicas);
-    controller = new Controller(host, replicas, catalog, calls, inquiries::countForGate);
+    controller =
+        new Controller(
+            host, replicas, catalog, calls, inquiries::countForGate, inquiries::askForDisk);
     probes = new PeerLatencyProbes(directory, peers, scheduler, ports.journal());
     staleRoutes = new StaleRoutes(directory, peers, routes, scheduler, this::leads);
     var slowPeers = new SlowPeers(host, replicas);

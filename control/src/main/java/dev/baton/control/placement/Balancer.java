@@ -3,16 +3,23 @@ package dev.baton.control.placement;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Route;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evens out a cluster's seats by count and its leaders by weight, a few handoffs at a time. So a
+ * Evens out a cluster's seats and bytes, and its leaders by weight, a few handoffs at a time. So a
  * node that was away gets its share back, first of all the partitions whose history it still holds.
+ *
+ * <p>Seats leave a disk that is filling up for one that is clearly emptier, whatever else is being
+ * copied. Such a disk may also hold other programs' files, or records that compress less.
  *
  * <p>Each step narrows the gap between two nodes, so balancing always comes to an end. Steps that
  * also spread a topic come first, or a node would get its share as the whole of a few topics.
@@ -48,7 +55,10 @@ public final class Balancer {
 
   private final Host host;
   private final PlacementClient placementClient;
-  private List<Integer> lightestNodes = List.of();
+
+  /** The nodes that seats should go to. It is worked out anew after each. */
+  private @Nullable List<Integer> takers;
+
   private final LeaderOffload offload;
   private @Nullable TopicShares shares;
   private int pass;
@@ -83,12 +93,12 @@ public final class Balancer {
   }
 
   /** Begins a round, of which there is one in each such interval. */
-  public void begin(int copiesUnderWay, long intervalMs, Placer placer, boolean onlyOffload) {
+  public void begin(int copiesUnderWay, long intervalMs, boolean onlyOffload) {
     this.onlyOffload = onlyOffload;
     shares = null;
     pass = 0;
     putOff = false;
-    lightestNodes = placer.leastOfEachZone(this::mayTakeSeats, placer::seats);
+    takers = null;
     copies = copiesUnderWay;
     stepsLeft =
         Math.max(
@@ -114,29 +124,91 @@ public final class Balancer {
       return;
     }
     List<Integer> members = Routes.nodes(route.getLeg());
-    if (!members.stream().allMatch(this::isUp) || spansACut(members)) {
+    if (spansACut(members)) {
       return;
     }
-    if (offload.isOverloaded(route.getLeader())) {
+    boolean allUp = members.stream().allMatch(this::isUp);
+    if (allUp && offload.isOverloaded(route.getLeader())) {
       stepsLeft -= relieve(item, members, placer) ? 1 : 0;
-    } else if (route.getUnreleased()) {
-      stepsLeft -= swapSeat(item, members, returnedHolders(route), 0, placer) ? 1 : 0;
-    } else if (copies < MAX_COPIES
-        && swapSeat(item, members, lightestNodes, TOLERANCE_PERCENT, placer)) {
+    } else if (freeADisk(item, members, allUp, placer)) {
+      stepsLeft--;
+    } else if (allUp && route.getUnreleased()) {
+      stepsLeft -= returnSeat(item, members, placer) ? 1 : 0;
+    } else if (allUp && copies < MAX_COPIES && evenOut(item, members, placer)) {
       copies++;
       stepsLeft--;
-    } else if (swapLeader(item, members, placer)) {
+    } else if (allUp && swapLeader(item, members, placer)) {
       stepsLeft--;
     }
   }
 
+  /**
+   * A giver frees nothing until the release, which waits for every member. So a partition that is
+   * degraded, or still copying, leaves only a disk on which it would soon take no writes.
+   */
+  private boolean freeADisk(Survey.Item item, List<Integer> members, boolean allUp, Placer placer) {
+    DiskLedger disks = placer.disks();
+    long bytes = placer.bytes(item);
+    boolean isWhole = allUp && !item.route().getUnreleased();
+    return item.id().isData()
+        && members.stream().anyMatch(node -> disks.isFilling(node, 0))
+        && swapSeat(
+            item,
+            members,
+            takers(placer),
+            (giver, taker) ->
+                isUp(giver)
+                    && (disks.isOvercommitted(giver)
+                        || (isWhole && disks.relieves(giver, taker, bytes))),
+            placer);
+  }
+
+  /** A seat that goes back to a former member saves a copy. */
+  private boolean returnSeat(Survey.Item item, List<Integer> members, Placer placer) {
+    int standIn = placer.reports().standIn(item.id());
+    return swapSeat(
+        item,
+        members,
+        Routes.formerNodes(item.route()).stream().filter(this::mayTakeSeats).toList(),
+        (giver, taker) ->
+            members.contains(standIn)
+                ? giver == standIn
+                : isGap(placer.seats(giver), placer.seats(taker), 0)
+                    && isGain(item, giver, taker, placer),
+        placer);
+  }
+
+  private boolean evenOut(Survey.Item item, List<Integer> members, Placer placer) {
+    boolean hasBytes = placer.bytes(item) > 0;
+    return swapSeat(
+        item,
+        members,
+        takers(placer),
+        (giver, taker) ->
+            (isGap(placer.seats(giver), placer.seats(taker), TOLERANCE_PERCENT)
+                    || (hasBytes && placer.disks().isUneven(giver, taker)))
+                && isGain(item, giver, taker, placer),
+        placer);
+  }
+
+  private static boolean isGain(Survey.Item item, int giver, int taker, Placer placer) {
+    long bytes = placer.bytes(item);
+    return placer.loads().evensOut(giver, taker, bytes)
+        && !(item.id().isData() && placer.disks().crowds(giver, taker, bytes));
+  }
+
   private boolean swapSeat(
-      Survey.Item item, List<Integer> members, List<Integer> takers, int tolerance, Placer placer) {
-    for (int taker : takers) {
+      Survey.Item item,
+      List<Integer> members,
+      List<Integer> candidates,
+      BiPredicate<Integer, Integer> isWanted,
+      Placer placer) {
+    for (int taker : candidates) {
       for (int giver : members) {
-        if (isGap(placer.seats(giver), placer.seats(taker), tolerance)
+        if (isWanted.test(giver, taker)
             && placer.spread().mayReplace(members, giver, taker)
             && members.stream().noneMatch(node -> host.directory().isCut(node, taker))
+            && placer.hasRoom(taker, item)
             && isDue(sharesOf(item).seats(giver) - sharesOf(item).seats(taker))) {
           List<Integer> nodes = members.stream().map(node -> node == giver ? taker : node).toList();
           int leader = item.route().getLeader();
@@ -145,11 +217,26 @@ public final class Balancer {
               nodes,
               leader == giver ? heir(item, nodes, placer).orElse(taker) : leader,
               placer);
+          takers = null;
           return true;
         }
       }
     }
     return false;
+  }
+
+  /** Of each zone, the nodes with the fewest seats, the least bytes and the emptiest disk. */
+  private List<Integer> takers(Placer placer) {
+    if (takers == null) {
+      DiskLedger disks = placer.disks();
+      takers =
+          Stream.<IntToDoubleFunction>of(
+                  placer::seats, node -> disks.share(node, 0), node -> disks.fill(node, 0))
+              .flatMap(measure -> placer.leastOfEachZone(this::mayTakeSeats, measure).stream())
+              .distinct()
+              .toList();
+    }
+    return takers;
   }
 
   private boolean swapLeader(Survey.Item item, List<Integer> members, Placer placer) {
@@ -227,10 +314,6 @@ public final class Balancer {
         item, item.route().getMoveId(), placer.reassign(item.route(), nodes, leader));
   }
 
-  private List<Integer> returnedHolders(Route route) {
-    return Routes.formerNodes(route).stream().filter(this::mayTakeSeats).toList();
-  }
-
   /** Its leader has been chosen for its links, and another would only hand the lead back. */
   private boolean spansACut(List<Integer> members) {
     return members.stream()
@@ -254,8 +337,11 @@ public final class Balancer {
     return isFit(node) && !HealthGate.isDiskLow(host.directory(), node);
   }
 
-  public static boolean isCopying(Route route) {
-    return route.hasPlanned() || route.getFormerCount() > 0;
+  /** A copy that waits for room or for a node must not use up the turns of those that can end. */
+  public static boolean isCopying(NodeDirectory directory, Route route) {
+    return (route.hasPlanned() || route.getFormerCount() > 0)
+        && Routes.nodes(route.getLeg()).stream()
+            .allMatch(node -> directory.isUp(node) && !HealthGate.isDiskLow(directory, node));
   }
 
   private static boolean isGap(int heavy, int light, int tolerancePercent) {

@@ -104,7 +104,7 @@ public final class PlacementTrial {
             List.of(),
             staying,
             node -> staying.contains(node) || host.directory().isUp(node));
-    if (chosen.size() == count) {
+    if (count > 0 && chosen.size() == count) {
       placer.reassign(item.route(), chosen, chosen.getFirst());
     }
   }

@@ -145,9 +145,25 @@ public final class Placer {
     loads.expect(replicas(item.id(), item.topic().getReplicas()), bytes(item));
   }
 
+  /** Whether the size of any of them is known. If none is, it awaits reports. */
+  public boolean isMeasured(Collection<Survey.Item> items) {
+    List<Survey.Item> data = items.stream().filter(item -> item.id().isData()).toList();
+    boolean awaits =
+        !data.isEmpty()
+            && data.stream()
+                .allMatch(it -> reports.awaitsSizeOf(directory, it.id(), it.route().getLeader()));
+    unreported += awaits ? 1 : 0;
+    return !awaits;
+  }
+
   /** Whether some partition was left as it is because a size or a disk is not known yet. */
   public boolean awaitsReports() {
     return unreported > 0;
+  }
+
+  /** Whether a partition of a move has been passed over, for lack of a report or of room. */
+  public boolean hasLeftAnyBehind() {
+    return awaitsReports() || unplaced.containsKey(Purpose.MOVE);
   }
 
   /** For each purpose, the largest partition that found no room. */

@@ -69,9 +69,11 @@ class BalancerTest {
               new LeaderOffload(controller.host));
       Placer placer = placer();
       balancer.begin(
-          (int) routes.values().stream().filter(Balancer::isCopying).count(),
+          (int)
+              routes.values().stream()
+                  .filter(it -> Balancer.isCopying(controller.host.directory(), it))
+                  .count(),
           50,
-          placer,
           /* onlyRelief= */ false);
       do {
         items.forEach(item -> balancer.consider(item, placer));

@@ -56,8 +56,12 @@ class JoiningStoriesTest extends OperatorStories {
     blank.start();
     scenario.runFor(2_000);
     Machine paused = realm.cluster(NEW).getFirst();
+    // Whichever member first misses the heartbeats would otherwise win every election.
+    int rival = realm.cluster(NEW).get(1).id();
+    Wires.Mend silence = wires.drop((from, _, it) -> from == rival && it.hasVoteRequest());
     paused.pause();
     scenario.runUntil("it wins an election", () -> leads(blank) > 0);
+    silence.mend();
     paused.resume();
 
     scenario.runFor(12_000);
