@@ -34,6 +34,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Standbys and waves](standbys-and-waves.md): holding a release, and undoing one wave.
 - [The signpost](signpost.md): keeping old addresses alive, and the clients that hold up retirement.
 - [Upgrading in place](upgrade-in-place.md): who drains a node, and where the feature level lives.
+- [Which builds run beside each other](old-builds.md): a rolling upgrade starts from level 5.
 - [Where a move's second went](waits-in-a-move.md): the causes of the worst waits.
 - [Busy loops and cold targets](busy-loops-and-cold-targets.md): waits from loops that wake too often, and from fresh JVMs.
 - [The history copy](copy-rate.md): where its time goes.

@@ -341,3 +341,5 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Emptied source nodes counted as holders of a history](wiped-source-counts-as-holder.md)
 - [A witness forgot how far a restored disk had once been](witness-forgets-furthest-position.md)
 - [One wrong clock expired records, and delivered scheduled messages early](wrong-clock-expires.md)
+- [Two nodes swapped IP addresses, and their cluster stayed down](swapped-addresses.md)
+- [Confluent's builds of the Java client were taken for other versions](vendor-versions-misread.md)
