@@ -38,6 +38,22 @@ for the next topic unchecked. The wrapper therefore answers for unknown ids itse
 On six local nodes in two clusters, the last request that a removed user got served was sent 1 to 7 ms after the
 acknowledgement, in five runs. With a 5 s lease and the catalog's cluster frozen, the other served for 4.97 s.
 
+## A cluster that is cut off
+
+From feature level 5 a cluster [renews its own leases](bugs/cut-cluster-loses-lease.md), so it honoured a revoked right for as long as
+the cut lasted. The only remedy was to stop its nodes. It cannot tell a cut with a revocation from a cut without one, so a fixed bound
+stops every user's traffic. The news has to come by another way, and the operator is one. These were weighed by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Stop serving after a longer lease | The outage that level 5 removed, only later |
+| Let the cut-off side take changes of users and ACLs, and merge them afterwards | Two orders of changes. A removal could land after the other side had made the user anew |
+| Let such a change lapse when the cut ends | One that was made only on that side would be undone silently |
+| Block a user by name in the cluster's control partition, until it is unblocked | Chosen (`UserBlocks`). It is not merged with anything, and the read that renews a lease in a cut is a read of that partition |
+
+A block takes all of a user's rights, where the revocation may have taken one. It is not in the audit trail if the catalog is out of reach.
+`RevocationIT` blocks one of two users with the catalog's cluster killed, and `LeaseStoriesTest` one whose node was down at the time.
+
 ## Kafka's SCRAM server
 
 Kafka 4.4's `ScramSaslServer` demands the nonce exactly, and librdkafka 2.0 repeats its own half in front. So

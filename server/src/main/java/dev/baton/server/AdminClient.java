@@ -49,7 +49,13 @@ public final class AdminClient {
    * abandon one.
    */
   private static final Set<AdminRoute> FOR_CERTAIN_NODES =
-      Set.of(AdminRoute.INIT, AdminRoute.PLAN_RECOVERY, AdminRoute.RECOVER, AdminRoute.ABANDON);
+      Set.of(
+          AdminRoute.INIT,
+          AdminRoute.PLAN_RECOVERY,
+          AdminRoute.RECOVER,
+          AdminRoute.ABANDON,
+          AdminRoute.BLOCK_USER,
+          AdminRoute.UNBLOCK_USER);
 
   private static final Pattern REFERRAL = Pattern.compile("[:;] ask ");
 

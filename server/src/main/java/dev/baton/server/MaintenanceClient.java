@@ -13,6 +13,7 @@ import dev.baton.server.admin.MaintenanceApi.Decommission;
 import dev.baton.server.admin.MaintenanceApi.Halt;
 import dev.baton.server.admin.MaintenanceApi.Level;
 import dev.baton.server.admin.MaintenanceApi.Nodes;
+import dev.baton.server.admin.Users;
 import java.util.List;
 
 /** Asks a realm's nodes what {@link Maintenance} describes. */
@@ -29,6 +30,12 @@ public final class MaintenanceClient {
 
   public void undrain(List<Integer> nodes) throws AdminException {
     client.call(AdminRoute.UNDRAIN, Bodies.write(new Nodes(nodes)));
+  }
+
+  public void blockUser(String name, String cluster, boolean blocked) throws AdminException {
+    client.call(
+        blocked ? AdminRoute.BLOCK_USER : AdminRoute.UNBLOCK_USER,
+        Bodies.write(new Users.Block(name, cluster)));
   }
 
   public StopCheck checkStop(List<Integer> nodes) throws AdminException {

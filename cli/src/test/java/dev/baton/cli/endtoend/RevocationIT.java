@@ -122,6 +122,38 @@ class RevocationIT {
     }
   }
 
+  @Test
+  void aUserIsShutOutOfAClusterThatCannotReachTheCatalogAndOthersGoOn() throws Exception {
+    realm.up("old", 1, "--secure");
+    Path password = Files.writeString(realm.dir().resolve("password"), PASSWORD + "\n");
+    realm.baton("user", "add", "ann", "--super", "--password-file", password);
+    realm.baton("user", "add", "bob", "--super", "--password-file", password);
+    String topic = TOPICS.getFirst();
+    try (Admin admin = Admin.create(config("bob"))) {
+      admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+    }
+    realm.up("new", 1, "--link", "old");
+    realm.baton("move", "start", "--from", "old", "--to", "new", "--topics", topic);
+    realm.baton("move", "wait", "--timeout", "2m");
+    Properties bob = config("bob");
+    bob.put("bootstrap.servers", realm.bootstrap("new"));
+
+    try (var bobWrites = new KafkaProducer<>(bob, new StringSerializer(), new StringSerializer());
+        Program annReads = kcat("ann", "new", "-C", "-u", "-E", "-t", topic)) {
+      bobWrites.send(new ProducerRecord<>(topic, "before")).get();
+      annReads.awaitOutput("before");
+      realm.kill(1001);
+
+      realm.baton("user", "block", "ann", "--cluster", "new");
+      bobWrites.send(new ProducerRecord<>(topic, "after")).get();
+
+      Program.await("ann cannot log in", () -> annReads.err().contains("invalid credentials"));
+      assertThat(annReads.out()).doesNotContain("after");
+      realm.baton("user", "unblock", "ann", "--cluster", "new");
+      annReads.awaitOutput("after");
+    }
+  }
+
   /** Ann may see no group at first. Then she may see one, but only one of its two topics. */
   private void assertGroupsShowOnlyWhatTheyMay(Admin root) throws Exception {
     var hidden = new TopicPartition("hidden", 0);

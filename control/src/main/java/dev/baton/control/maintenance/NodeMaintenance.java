@@ -25,6 +25,8 @@ import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.CatalogContent;
+import dev.baton.core.state.MaintenanceTable;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -78,21 +80,18 @@ public final class NodeMaintenance implements Maintenance {
 
   @Override
   public void checkStop(List<Integer> nodes, Consumer<StopCheck> done, Consumer<Reply> failed) {
-    informed(
-        failed,
-        () -> {
-          Optional<Integer> unknown =
-              nodes.stream().filter(node -> host.directory().info(node) == null).findFirst();
-          if (unknown.isPresent()) {
-            failed.accept(Replies.refused("the realm has no node " + unknown.get()));
-          } else {
-            judge(
-                nodes,
-                survey -> survey.reasonsNotToStop(nodes),
-                Hazards::ofStopping,
-                reasons -> done.accept(new StopCheck(reasons.isEmpty(), reasons)));
-          }
-        });
+    checkStop(nodes, true, done, failed);
+  }
+
+  @Override
+  public void checkStopAsViewer(
+      List<Integer> nodes, Consumer<StopCheck> done, Consumer<Reply> failed) {
+    checkStop(nodes, false, done, failed);
+  }
+
+  @Override
+  public void blockUser(String cluster, String user, boolean blocked, Consumer<Reply> done) {
+    catalog.userBlocks(host).set(cluster, user, blocked, done);
   }
 
   @Override
@@ -169,6 +168,51 @@ public final class NodeMaintenance implements Maintenance {
   @Override
   public void prepareToStop(Runnable done) {
     drainer.prepareToStop(() -> awaitCopies(done));
+  }
+
+  private void checkStop(
+      List<Integer> nodes, boolean mayChange, Consumer<StopCheck> done, Consumer<Reply> failed) {
+    Consumer<List<String>> conclude =
+        reasons -> {
+          List<Integer> inWave = upgrades.drainedByWave(nodes);
+          if (reasons.isEmpty() && !inWave.isEmpty() && mayChange && upgrades.isHalted()) {
+            upgrades.leaveOut(inWave, () -> checkStop(nodes, done, failed), failed);
+            return;
+          }
+          List<String> all = reasons.isEmpty() ? reasonsItMayNotLast(nodes) : reasons;
+          done.accept(new StopCheck(all.isEmpty(), all));
+        };
+    informed(
+        failed,
+        () -> {
+          Optional<Integer> unknown =
+              nodes.stream().filter(node -> host.directory().info(node) == null).findFirst();
+          if (unknown.isPresent()) {
+            failed.accept(Replies.refused("the realm has no node " + unknown.get()));
+          } else {
+            judge(nodes, survey -> survey.reasonsNotToStop(nodes), Hazards::ofStopping, conclude);
+          }
+        });
+  }
+
+  /**
+   * A node that is only down, stopping or in an upgrade's wave goes back into service by itself.
+   * Another member of its partitions could then be called safe while it is yet to be switched off.
+   */
+  private List<String> reasonsItMayNotLast(List<Integer> nodes) {
+    MaintenanceTable table = catalog.content().maintenance();
+    List<Integer> inWave = upgrades.drainedByWave(nodes);
+    var reasons = new ArrayList<String>();
+    for (int node : nodes) {
+      if (inWave.contains(node)) {
+        reasons.add(
+            "the upgrade will put node %d back in service: once it has halted, run 'baton drain %<d'"
+                .formatted(node));
+      } else if (table.duty(node) == Duty.IN_SERVICE && !table.departedNodes().contains(node)) {
+        reasons.add(StopSurvey.notDrained(node));
+      }
+    }
+    return reasons;
   }
 
   /** A member that is up may have come back empty, and be copying from this node alone. */

@@ -173,7 +173,7 @@ final class StopSurvey {
       return Optional.empty();
     }
     if (!directory.isDraining(node)) {
-      return Optional.of("node " + node + " is not drained: run 'baton drain " + node + "'");
+      return Optional.of(notDrained(node));
     }
     return some(route -> route.getLeader() == node, "are still led by node " + node)
         .or(
@@ -301,6 +301,10 @@ final class StopSurvey {
     return found.stream()
         .findFirst()
         .map(one -> describe(partitions, one.example().name(), predicate));
+  }
+
+  static String notDrained(int node) {
+    return "node %d is not drained: run 'baton drain %<d'".formatted(node);
   }
 
   static String describe(int partitions, String example, String predicate) {

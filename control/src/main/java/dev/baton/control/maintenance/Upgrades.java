@@ -14,6 +14,7 @@ import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.MaintenanceChange;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
@@ -143,6 +144,17 @@ final class Upgrades {
     } else {
       done.accept(table().busyUpgrading());
     }
+  }
+
+  /** Those of the nodes whose drain ends with their wave, or with the upgrade. */
+  List<Integer> drainedByWave(List<Integer> nodes) {
+    return table().upgrade().getWaveList().stream()
+        .filter(node -> nodes.contains(node) && table().duty(node) == Duty.DRAINED)
+        .toList();
+  }
+
+  boolean isHalted() {
+    return table().upgrade().getState() == State.HALTED;
   }
 
   void status(Consumer<UpgradeStatus> done) {

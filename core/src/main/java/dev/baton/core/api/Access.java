@@ -17,6 +17,11 @@ public interface Access {
 
   @Nullable User user(String name);
 
+  /** Whether an operator has shut the user out of this node's cluster, whatever its rights. */
+  default boolean isBlocked(String name) {
+    return false;
+  }
+
   List<Acl> acls();
 
   /** A user that does not exist has none, whatever ACLs name it. */

@@ -1,5 +1,6 @@
 package dev.baton.core.api;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.Topic;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -20,4 +21,9 @@ public interface Catalog {
   @Nullable Topic topic(int number);
 
   Access access();
+
+  /** The realm's feature level. A stand-in for the catalog has the latest. */
+  default int featureLevel() {
+    return FeatureLevel.LATEST;
+  }
 }

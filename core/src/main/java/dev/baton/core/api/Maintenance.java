@@ -29,7 +29,17 @@ public interface Maintenance {
   /** Also calls off a decommission that has not ended. */
   void undrain(List<Integer> nodes, Consumer<Reply> done);
 
+  /**
+   * A yes is given only for nodes that stay drained until an operator undrains them. So it takes
+   * them out of the wave of a halted upgrade, as {@link #drain} does.
+   */
   void checkStop(List<Integer> nodes, Consumer<StopCheck> done, Consumer<Reply> failed);
+
+  /** The same for a caller who may change nothing, and so gets a no for such nodes. */
+  void checkStopAsViewer(List<Integer> nodes, Consumer<StopCheck> done, Consumer<Reply> failed);
+
+  /** Shuts a Kafka user out of this node's cluster, or lets it in again. It needs no catalog. */
+  void blockUser(String cluster, String user, boolean blocked, Consumer<Reply> done);
 
   /** Starts to empty the nodes. {@code OK} only when they may be switched off for good. */
   void decommission(List<Integer> nodes, Consumer<Reply> done);

@@ -30,8 +30,7 @@ import java.util.function.Consumer;
  *
  * <p>Before a revocation is acknowledged, every cluster's control partition stores a version of the
  * catalog that includes it: the <em>access fence</em>. So a copy of the catalog that has reached
- * its cluster's fence, as read through a quorum, shows every acknowledged revocation. Those from
- * below {@link FeatureLevel#CLUSTER_LEASES} lie before the raise, which the copy must show too.
+ * its cluster's fence, as read through a quorum, shows every acknowledged revocation.
  */
 public record AccessFences(
     Host host, Replicas replicas, Calls calls, SharedState shared, CatalogCopy catalog) {
@@ -40,7 +39,7 @@ public record AccessFences(
 
   /** To be called once this node's copy shows the change. A repeat must wait as the first did. */
   public void bind(AccessChange change, Consumer<Reply> done) {
-    if (!isInForce() || onlyGrants(change)) {
+    if (onlyGrants(change)) {
       done.accept(Replies.OK);
     } else {
       bindAll(done);
@@ -58,7 +57,7 @@ public record AccessFences(
 
   /** The catalog notes a success, so that denials can be listed in a later cut. */
   private void bindAll(Consumer<Reply> done) {
-    var bound = AccessChange.newBuilder().setBoundVersion(catalog.access().version());
+    var bound = AccessChange.newBuilder().setBoundVersion(catalog.content().access().version());
     Consumer<Reply> note =
         reply -> {
           if (catalog.content().access().hasUnboundDenial()) {
@@ -133,12 +132,9 @@ public record AccessFences(
         && !Routes.partition(route).isControl();
   }
 
-  private boolean isInForce() {
-    return catalog.content().maintenance().featureLevel() >= FeatureLevel.CLUSTER_LEASES;
-  }
-
+  /** A copy from a lower level may lack revocations that were acknowledged with no fence. */
   private boolean hasReachedFence() {
-    return isInForce()
+    return catalog.featureLevel() >= FeatureLevel.CLUSTER_LEASES
         && catalog.content().vouchesFor(host.directory().selfInfo())
         && catalog.version() >= requireNonNull(replicas.control()).accessFence();
   }
@@ -167,8 +163,9 @@ public record AccessFences(
             done.accept(
                 Replies.of(
                     Status.OUTCOME_UNKNOWN,
-                    "the change is stored, but does not bind cluster %s until that is within reach"
-                        .formatted(untold.getFirst())));
+                    "the change is stored, but does not bind cluster %s until that is within reach."
+                            .formatted(untold.getFirst())
+                        + " Meanwhile 'baton user block' on that side shuts a user out"));
           }
         });
   }

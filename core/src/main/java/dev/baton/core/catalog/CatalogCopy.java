@@ -3,6 +3,7 @@ package dev.baton.core.catalog;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.Sender;
+import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -49,6 +50,11 @@ public final class CatalogCopy implements Catalog {
   /** The same copy, whose changes are made only while the sender waits for them. */
   public CatalogCopy onBehalfOf(Sender sender) {
     return new CatalogCopy(replicas, shared, sender);
+  }
+
+  /** Its orders are made on behalf of the same sender. */
+  public UserBlocks userBlocks(Host host) {
+    return new UserBlocks(host, replicas, shared, this, sender);
   }
 
   public CatalogContent content() {
@@ -153,7 +159,15 @@ public final class CatalogCopy implements Catalog {
 
   @Override
   public Access access() {
-    return content().access();
+    ControlContent control = replicas.control();
+    return control == null || control.blockedUsers().getVersion() == 0
+        ? content().access()
+        : new AccessWithBlocks(content().access(), control.blockedUsers());
+  }
+
+  @Override
+  public int featureLevel() {
+    return content().maintenance().featureLevel();
   }
 
   private static @Nullable Topic visible(@Nullable Topic topic) {

@@ -59,7 +59,7 @@ final class Session implements Client.Login {
       return true;
     }
     User current = access.user(user);
-    if (current == null || !passwordStands.test(current)) {
+    if (current == null || access.isBlocked(user) || !passwordStands.test(current)) {
       return false;
     }
     Rights before = rights;

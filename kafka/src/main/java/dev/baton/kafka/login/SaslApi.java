@@ -178,6 +178,7 @@ public final class SaslApi implements AutoCloseable {
       try {
         User user = mirror.catalog().access().user(authenticator.claimedUser(token));
         return Optional.ofNullable(user)
+            .filter(it -> !mirror.catalog().access().isBlocked(it.getName()))
             .map(it -> new Claim(it.getName(), authenticator.credentialsOf(it)))
             .filter(it -> !it.credentials().isEmpty());
       } catch (SaslException | RuntimeException _) {

@@ -18,6 +18,7 @@ final class CatalogSnapshot implements Catalog {
   private final Map<String, Topic> byName;
   private final Int2ObjectHashMap<Topic> byNumber = new Int2ObjectHashMap<>();
   private final Access access;
+  private final int featureLevel;
 
   private CatalogSnapshot(Catalog catalog, Access access) {
     this.realmId = catalog.realmId();
@@ -25,6 +26,7 @@ final class CatalogSnapshot implements Catalog {
     this.topics = List.copyOf(catalog.topics());
     this.byName = HashMap.newHashMap(topics.size());
     this.access = access;
+    this.featureLevel = catalog.featureLevel();
     for (Topic topic : topics) {
       byName.put(topic.getName(), topic);
       byNumber.put(topic.getNumber(), topic);
@@ -71,5 +73,10 @@ final class CatalogSnapshot implements Catalog {
   @Override
   public Access access() {
     return access;
+  }
+
+  @Override
+  public int featureLevel() {
+    return featureLevel;
   }
 }

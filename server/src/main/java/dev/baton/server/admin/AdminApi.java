@@ -152,6 +152,8 @@ public final class AdminApi {
       case USERS -> users::list;
       case SET_USER -> users.set(body, asked.sender());
       case REMOVE_USER -> users.remove(body, asked.sender());
+      case BLOCK_USER, UNBLOCK_USER ->
+          Users.block(maintenance, body, route == AdminRoute.BLOCK_USER);
       case DRAIN,
           UNDRAIN,
           CHECK_STOP,
@@ -162,7 +164,7 @@ public final class AdminApi {
           HALT_UPGRADE,
           CANCEL_UPGRADE,
           RAISE_LEVEL ->
-          MaintenanceApi.action(maintenance, route, body)::accept;
+          MaintenanceApi.action(maintenance, route, body, asked.byOperator())::accept;
       case RETIRE -> {
         Bodies.Retire request = MoveRequests.retirement(body);
         yield change(done -> operator.retire(request.cluster(), request.accept(), done));

@@ -92,8 +92,7 @@ public final class AdminGate {
     var _ =
         intent.thenAcceptAsync(
             saved -> {
-              // The catalog may be among the losses. The repeats that follow are recorded.
-              if (!Replies.isOk(saved) && !followsALoss(route)) {
+              if (!Replies.isOk(saved) && needsRecord(route)) {
                 String reason = "nothing was done, as the catalog could not record the request";
                 answer.complete(
                     new Answer(SERVICE_UNAVAILABLE, new Bodies.Outcome("NOT_RECORDED", reason)));
@@ -127,6 +126,13 @@ public final class AdminGate {
     return save(
         action.toBuilder().setOutcome(outcomeOf(result)).setReason(Recordable.line(reason)).build(),
         route);
+  }
+
+  /** The others are for when the catalog is lost or out of reach. The node's log has them. */
+  private static boolean needsRecord(AdminRoute route) {
+    return !followsALoss(route)
+        && route != AdminRoute.BLOCK_USER
+        && route != AdminRoute.UNBLOCK_USER;
   }
 
   private static boolean followsALoss(AdminRoute route) {

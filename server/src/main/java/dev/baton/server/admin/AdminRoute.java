@@ -34,6 +34,8 @@ public enum AdminRoute {
   USERS("GET", "/v1/users"),
   SET_USER("POST", "/v1/users/set"),
   REMOVE_USER("POST", "/v1/users/remove"),
+  BLOCK_USER("POST", "/v1/users/block"),
+  UNBLOCK_USER("POST", "/v1/users/unblock"),
   DRAIN("POST", "/v1/nodes/drain"),
   UNDRAIN("POST", "/v1/nodes/undrain"),
   CHECK_STOP("POST", "/v1/nodes/safe-to-stop"),

@@ -29,7 +29,8 @@ public final class MaintenanceApi {
   private MaintenanceApi() {}
 
   /** A malformed body is refused here, with an {@link IllegalArgumentException}. */
-  static Consumer<Consumer<Answer>> action(Maintenance core, AdminRoute route, byte[] body) {
+  static Consumer<Consumer<Answer>> action(
+      Maintenance core, AdminRoute route, byte[] body, boolean byOperator) {
     return switch (route) {
       case DRAIN -> {
         List<Integer> nodes = nodes(body);
@@ -41,7 +42,9 @@ public final class MaintenanceApi {
       }
       case CHECK_STOP -> {
         List<Integer> nodes = nodes(body);
-        yield done -> core.checkStop(nodes, report(done), reply(done));
+        yield byOperator
+            ? done -> core.checkStop(nodes, report(done), reply(done))
+            : done -> core.checkStopAsViewer(nodes, report(done), reply(done));
       }
       case DECOMMISSION -> {
         var fields = new RequestFields(body, "nodes", "step");

@@ -3,6 +3,7 @@ package dev.baton.server.admin;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Sender;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AccessChange;
@@ -29,7 +30,11 @@ public record Users(Broker broker, boolean enforced) {
   /** A request to remove a user. */
   public record Removal(String name) {}
 
-  public record Entry(String name, boolean superUser, List<String> mechanisms) {}
+  /** A request to shut a user out of one cluster, or to let it in again. */
+  public record Block(String name, String cluster) {}
+
+  /** {@code blocked} is said of the cluster of the node that answers. */
+  public record Entry(String name, boolean superUser, List<String> mechanisms, boolean blocked) {}
 
   public record All(List<Entry> users) {}
 
@@ -49,6 +54,14 @@ public record Users(Broker broker, boolean enforced) {
     return done -> broker.changeAccess(change, sender, reply -> done.accept(Answer.of(reply)));
   }
 
+  static AdminApi.Action block(Maintenance core, byte[] body, boolean blocked) {
+    var fields = new RequestFields(body, "name", "cluster");
+    var asked = new Block(fields.name("name"), fields.name("cluster"));
+    return done ->
+        core.blockUser(
+            asked.cluster(), asked.name(), blocked, reply -> done.accept(Answer.of(reply)));
+  }
+
   void list(Consumer<Answer> done) {
     broker
         .topics()
@@ -57,14 +70,15 @@ public record Users(Broker broker, boolean enforced) {
   }
 
   private All all() {
-    return new All(broker.catalog().access().users().stream().map(Users::entry).toList());
+    return new All(broker.catalog().access().users().stream().map(this::entry).toList());
   }
 
-  private static Entry entry(User user) {
+  private Entry entry(User user) {
     return new Entry(
         user.getName(),
         user.getSuperUser(),
-        user.getCredentialsList().stream().map(Credentials::mechanismName).toList());
+        user.getCredentialsList().stream().map(Credentials::mechanismName).toList(),
+        broker.catalog().access().isBlocked(user.getName()));
   }
 
   /** A parser's own complaint would quote the body, and refusals are recorded. */

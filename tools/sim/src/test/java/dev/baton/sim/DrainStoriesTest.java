@@ -370,4 +370,18 @@ class DrainStoriesTest extends MaintenanceStories {
     Incarnation process = machine.process();
     process.run(() -> process.maintenance().prepareToStop(() -> ready.add(machine)));
   }
+
+  @Test
+  void aNodeThatIsOnlyDownIsNotCalledSafeToStopAsItWouldComeBackInService() {
+    start(3, 0);
+    Machine down = realm.machines().getLast();
+    down.kill();
+    scenario.write(partition, 3);
+    scenario.runFor(5_000);
+
+    assertThat(reasonsNotToStop(down))
+        .containsExactly("node %d is not drained: run 'baton drain %<d'".formatted(down.id()));
+    drain(down);
+    awaitSafeToStop(down);
+  }
 }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Operator.MoveRequest;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AccessChange;
@@ -15,7 +14,6 @@ import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.world.Incarnation;
-import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.ArrayList;
@@ -160,16 +158,54 @@ class LeaseStoriesTest extends OperatorStories {
     assertThat(renews(uninformed)).isFalse();
   }
 
-  /** A build of that level acknowledges a revocation at once, and any node may go back to one. */
   @Test
-  void belowLevel5OnlyTheCatalogRenewsALease() {
-    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.FENCES));
+  void aUserThatIsBlockedOnTheCutOffSideIsKnownToEveryNodeThatRenewsThere() {
+    start(3, 3);
     moveOurTopic();
+    addUser("ann");
+    addUser("bob");
+    Machine absent = realm.cluster(NEW).getLast();
+    Wires.Mend cut = cutTheClustersApart();
+    absent.kill();
+    scenario.runFor(2_000);
 
-    cutTheClustersApart();
+    assertThat(block(realm.cluster(OLD).getFirst(), "ann", true).getReason())
+        .contains("ask a node");
+    assertThat(block(realm.cluster(NEW).getFirst(), "anne", true).getReason()).contains("no user");
+    assertThat(block(realm.cluster(NEW).getFirst(), "ann", true).getStatus()).isEqualTo(Status.OK);
+    absent.start();
+    scenario.runUntil("it serves", () -> absent.process().isServing());
 
-    assertThat(add(DENIAL).getStatus()).isEqualTo(Status.OK);
-    assertThat(realm.cluster(NEW)).noneMatch(this::renews);
+    for (Machine machine : realm.cluster(NEW)) {
+      scenario.runUntil("it renews", () -> renews(machine));
+      assertThat(blocks(machine, "ann")).isTrue();
+      assertThat(blocks(machine, "bob")).isFalse();
+    }
+    cut.mend();
+    scenario.runFor(5_000);
+    assertThat(realm.cluster(NEW)).allMatch(it -> blocks(it, "ann"));
+    assertThat(block(absent, "ann", false).getStatus()).isEqualTo(Status.OK);
+    scenario.runFor(1_000);
+    assertThat(realm.machines()).noneMatch(it -> blocks(it, "ann"));
+  }
+
+  private void addUser(String name) {
+    var change = AccessChange.newBuilder();
+    change.addUsersBuilder().setName(name).addSetCredentialsBuilder().setMechanism(1);
+    Machine via = realm.cluster(OLD).getFirst();
+    assertThat(ask(via, (broker, done) -> broker.changeAccess(change.build(), done)).getStatus())
+        .isEqualTo(Status.OK);
+  }
+
+  private Reply block(Machine via, String user, boolean blocked) {
+    return ask(
+        via,
+        (_, done) ->
+            requireNonNull(via.process()).maintenance().blockUser(NEW, user, blocked, done));
+  }
+
+  private static boolean blocks(Machine machine, String user) {
+    return requireNonNull(machine.process()).broker().catalog().access().isBlocked(user);
   }
 
   private void moveOurTopic() {

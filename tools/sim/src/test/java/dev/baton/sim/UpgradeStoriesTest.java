@@ -304,16 +304,30 @@ class UpgradeStoriesTest extends MaintenanceStories {
     assertThat(leadsOf(first)).isZero();
   }
 
+  @Test
+  void aNodeThatARunningUpgradeWillPutBackIsNotCalledSafeToStop() {
+    start(3, 0);
+    begin("a", OLD, "v2");
+    Machine first =
+        realm.machine(
+            drive("a", this::installV2, it -> it.step().equals("restarting")).wave().getFirst());
+
+    assertThat(reasonsNotToStop(first)).singleElement().asString().contains("back in service");
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aNodeThatAnOperatorDrainsInAHaltStaysDrained(boolean isCancelled) {
+  @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+  void aNodeThatAnOperatorDrainsOrIsToldIsSafeInAHaltStaysDrained(
+      boolean isCancelled, boolean drains) {
     start(3, 0);
     begin("a", OLD, "v2");
     Machine first =
         realm.machine(
             drive("a", this::installV2, it -> it.step().equals("draining")).wave().getFirst());
     order((core, done) -> core.haltUpgrade("a", "it took too long", done));
-    drain(first);
+    if (drains) {
+      drain(first);
+    }
     awaitSafeToStop(first);
 
     if (isCancelled) {

@@ -4,6 +4,7 @@ import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.Table;
 import dev.baton.cli.operate.Admin;
 import dev.baton.server.AdminException;
+import dev.baton.server.MaintenanceClient;
 import dev.baton.server.admin.Users;
 import dev.baton.server.net.SmallFiles;
 import java.io.IOException;
@@ -18,7 +19,13 @@ import picocli.CommandLine.Parameters;
     name = "user",
     description = "Manage the users of the Kafka port. Kafka's own tools can do the rest.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {UserCommand.Add.class, UserCommand.Remove.class, UserCommand.ListAll.class})
+    subcommands = {
+      UserCommand.Add.class,
+      UserCommand.Remove.class,
+      UserCommand.Block.class,
+      UserCommand.Unblock.class,
+      UserCommand.ListAll.class
+    })
 public final class UserCommand {
   @Command(name = "add", description = "Create a user, or replace its password and standing.")
   static final class Add extends RealmCommand {
@@ -76,16 +83,60 @@ public final class UserCommand {
     }
   }
 
+  abstract static class Blocking extends RealmCommand {
+    @Parameters(paramLabel = "NAME", description = "The user.")
+    String name = "";
+
+    @Option(
+        names = "--cluster",
+        required = true,
+        paramLabel = "NAME",
+        description = "The cluster, one of whose nodes must be within reach.")
+    String cluster = "";
+
+    int order(boolean blocked, String outcome)
+        throws IOException, InterruptedException, AdminException {
+      target
+          .connect()
+          .insist(client -> new MaintenanceClient(client).blockUser(name, cluster, blocked));
+      output.print(
+          Map.of("name", name, "cluster", cluster, "blocked", blocked),
+          outcome.formatted(name, cluster));
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "block",
+      description = "Shut a user out of one cluster, even one that is cut from the catalog.")
+  static final class Block extends Blocking {
+    @Override
+    public Integer call() throws IOException, InterruptedException, AdminException {
+      return order(true, "%s is blocked in cluster %s, until 'baton user unblock'.");
+    }
+  }
+
+  @Command(name = "unblock", description = "Let a blocked user into a cluster again.")
+  static final class Unblock extends Blocking {
+    @Override
+    public Integer call() throws IOException, InterruptedException, AdminException {
+      return order(false, "%s is not blocked in cluster %s.");
+    }
+  }
+
   @Command(name = "list", description = "List the users.")
   static final class ListAll extends RealmCommand {
 
     @Override
     public Integer call() throws IOException, AdminException {
       Users.All all = target.connect().client().users();
-      var table = new Table("NAME", "SUPER", "CREDENTIALS");
+      var table = new Table("NAME", "SUPER", "CREDENTIALS", "");
       for (Users.Entry user : all.users()) {
         table.add(
-            user.name(), user.superUser() ? "yes" : "no", String.join(", ", user.mechanisms()));
+            user.name(),
+            user.superUser() ? "yes" : "no",
+            String.join(", ", user.mechanisms()),
+            user.blocked() ? "blocked in this cluster" : "");
       }
       output.print(all, table);
       return ExitCode.OK;
