@@ -63,7 +63,7 @@ final class GroupAdmin {
   /** The groups without members that the sweep has yet to look for offsets of, one at a time. */
   private final Queue<String> unchecked = new ArrayDeque<>();
 
-  private Scheduler.Timer sweeper;
+  private Scheduler.Timer sweeper = () -> {};
 
   GroupAdmin(
       Broker broker,
@@ -85,11 +85,11 @@ final class GroupAdmin {
     this.topicIndex = topicIndex;
     this.cleaner = cleaner;
     this.committers = committers;
-    sweeper = scheduler.after(sweepIntervalMs, this::sweep);
   }
 
-  /** Once the groups have loaded. */
+  /** Once the groups have loaded, and the topic index is complete. */
   void start() {
+    sweeper = scheduler.after(sweepIntervalMs, this::sweep);
     dropUnwritableGroups();
     restoreGroupsWithOnlyOffsets();
     cleaner.dropAll();

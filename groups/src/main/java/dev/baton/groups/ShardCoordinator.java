@@ -8,6 +8,7 @@ import dev.baton.core.model.BrokenInvariant;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.groups.offsets.CommitCollector;
 import dev.baton.groups.offsets.Committers;
 import dev.baton.groups.offsets.GroupTopicIndex;
 import dev.baton.groups.offsets.OffsetCleaner;
@@ -26,6 +27,7 @@ import dev.baton.groups.shard.ShardLog;
 import dev.baton.groups.shard.StartingPoints;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -48,6 +50,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One term of a shard's coordinator: it puts the parts together, and gives each its requests. */
 final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.Handler {
+  private static final Set<ApiKeys> MEMBERSHIP =
+      Set.of(
+          ApiKeys.JOIN_GROUP,
+          ApiKeys.SYNC_GROUP,
+          ApiKeys.HEARTBEAT,
+          ApiKeys.LEAVE_GROUP,
+          ApiKeys.CONSUMER_GROUP_HEARTBEAT);
+
   private final GroupShard shard;
   private final ShardLog log;
   private final KafkaShard kafka;
@@ -56,11 +66,16 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
   private final OffsetWriter writer;
   private final OffsetReader reader;
   private final GroupAdmin admin;
+  private final CommitCollector collector;
 
   /** The requests that wait for the groups to load: at most one for each connection. */
   private final Queue<PendingRequest> early = new ArrayDeque<>(0);
 
+  /** The same for those that need the topic index, while it is being collected. */
+  private final Queue<PendingRequest> awaitingIndex = new ArrayDeque<>(0);
+
   private boolean loaded;
+  private boolean indexed;
 
   ShardCoordinator(GroupShard shard, long sweepIntervalMs) {
     this.shard = shard;
@@ -82,20 +97,35 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     admin =
         new GroupAdmin(
             broker, log, kafka, topicIndex, cleaner, committers, store, starts, sweepIntervalMs);
+    collector = new CommitCollector(shard, log, topicIndex, this::onIndexDelayed, this::onIndexed);
     kafka.load(shard, this::start);
   }
 
   private void start() {
     membership.start();
-    admin.start();
+    collector.start();
     takeUpEarlyRequests();
+  }
+
+  private void onIndexed() {
+    indexed = true;
+    admin.start();
+    takeUp(awaitingIndex, this::handle);
+  }
+
+  private void onIndexDelayed() {
+    takeUp(awaitingIndex, PendingRequest::tryLater);
+  }
+
+  private static void takeUp(Queue<PendingRequest> waiting, Consumer<PendingRequest> step) {
+    for (int left = waiting.size(); left > 0; left--) {
+      step.accept(waiting.remove());
+    }
   }
 
   private void takeUpEarlyRequests() {
     loaded = true;
-    while (!early.isEmpty()) {
-      handle(early.remove());
-    }
+    takeUp(early, this::handle);
   }
 
   @Override
@@ -120,6 +150,8 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
         pending.fail(Status.NO_LEADER);
       } else if (!loaded) {
         early.add(pending);
+      } else if (!indexed && !MEMBERSHIP.contains(pending.call().key())) {
+        awaitingIndex.add(pending);
       } else if (log.isCatalogBehind()) {
         log.stepWithCurrentCatalog(pending, () -> dispatch(pending));
       } else {
@@ -148,6 +180,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     kafka.close();
     admin.close();
     membership.close();
+    takeUp(awaitingIndex, this::handle);
     takeUpEarlyRequests();
   }
 

@@ -20,9 +20,23 @@ final class FakePartition {
   private final Map<Integer, Integer> fences = new HashMap<>();
 
   Reply apply(Request request) {
+    if (request.hasListCommits()) {
+      return list(request.getListCommits());
+    }
     return request.hasReadCommit()
         ? read(request.getReadCommit())
         : Replies.of(store(request.getWrite().getCommit()));
+  }
+
+  /** A page has one commit. */
+  private Reply list(Request.ListCommits page) {
+    var reply = Reply.newBuilder();
+    commits.values().stream()
+        .filter(it -> it.getToken().getShard() == page.getShard())
+        .filter(it -> it.getGroup().compareTo(page.getAfterGroup()) > 0)
+        .min(Comparator.comparing(Commit::getGroup))
+        .ifPresent(reply::addCommits);
+    return reply.build();
   }
 
   private Reply read(Request.ReadCommit read) {

@@ -297,7 +297,7 @@ final class FakeBroker implements Broker, Broker.Topics {
     }
     if (request.getBarrier().getWillRejoin()) {
       FakeBroker told = request.getBarrier().getBehindWritesAt() == 1 ? realm.old : realm.fresh;
-      told.rejoinListener.accept(request.getBarrier().getPlaceOf());
+      told.rejoinListener.accept(request.getBarrier().getConsumer());
       realm.soon(() -> done.accept(Replies.of(Status.NOT_FOUND)));
       return;
     }

@@ -343,7 +343,7 @@ final class Abandonment {
           Kind.EVERYTHING,
           item.id().isData()
               ? "starts empty at offset " + SalvagedState.offsetAfterTotalLoss(order) + later
-              : "its groups and their committed offsets are forgotten");
+              : "its groups' members must join again");
     } else {
       Copy best = copies.getFirst();
       chosen = best.getNode();

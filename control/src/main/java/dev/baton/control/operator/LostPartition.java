@@ -130,7 +130,7 @@ record LostPartition(
           case PartitionId.CONTROL_TOPIC -> "nothing that clients see";
           case PartitionId.CATALOG_TOPIC -> "the latest changes of topics, users and ACLs";
           case PartitionId.GROUPS_TOPIC ->
-              hasCopy ? "its groups' latest changes" : "its groups and their committed offsets";
+              hasCopy ? "its groups' latest changes" : "its groups' members";
           default -> hasCopy ? "offsets from " + end + " on, and " + rest : "all of it";
         };
     return new RecoveryPlan.Partition(

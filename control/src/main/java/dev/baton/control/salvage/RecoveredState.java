@@ -1,5 +1,7 @@
 package dev.baton.control.salvage;
 
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
@@ -101,6 +103,8 @@ public final class RecoveredState {
       leaveGaps(next.getDataBuilder(), committed, order.getNext().getNumber(), timeS);
     } else if (next.hasCatalog()) {
       RecoveryJumps.leap(next.getCatalogBuilder(), leaps, timeS);
+    } else if (next.hasKeyed()) {
+      markRebuilt(next.getKeyedBuilder());
     } else if (next.hasControl()) {
       ControlState.Builder control = next.getControlBuilder();
       control.setNextProducerBlock(
@@ -132,6 +136,11 @@ public final class RecoveredState {
         .addAllFormer(order.getFormerList())
         .setLeaderEpoch(RecoveryJumps.epoch(epoch, leaps, timeS))
         .setSealOffset(next.getData().getEndOffset());
+  }
+
+  /** The data partitions may have commits of groups that this copy of their shard lacks. */
+  static void markRebuilt(KeyedWrite.Builder shard) {
+    shard.addPairsBuilder().setKey(GroupShard.REBUILT_KEY).setValue(ByteString.EMPTY);
   }
 
   /** The lost disks may have used lanes that the survivor never did, so every lane gets a gap. */

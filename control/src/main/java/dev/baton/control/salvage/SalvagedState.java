@@ -87,6 +87,8 @@ public final class SalvagedState {
       if (order.getLeavesGap() && order.getIndex() >= 0) {
         RecoveredState.leaveGaps(data, copy, leg, timeS);
       }
+    } else if (next.hasKeyed()) {
+      RecoveredState.markRebuilt(next.getKeyedBuilder());
     } else if (next.hasCatalog()) {
       RecoveryJumps.leap(next.getCatalogBuilder(), leaps, timeS);
     }

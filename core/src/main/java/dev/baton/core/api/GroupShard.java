@@ -9,6 +9,12 @@ import java.util.random.RandomGenerator;
 
 /** One term of leadership of a group shard, as its coordinator sees it. */
 public interface GroupShard {
+  /**
+   * In the state of a shard that has gone on after the loss of its disks, until its coordinator has
+   * collected its groups from the data partitions.
+   */
+  ByteString REBUILT_KEY = ByteString.fromHex("ff0d");
+
   /** Runs a shard's groups from the start of a term until its end. */
   interface Coordinator {
     /**

@@ -68,9 +68,9 @@ public final class UnsequencedWrites {
       return;
     }
     Request.Barrier question = call.getRequest().getBarrier();
-    if (question.hasPlaceOf()) {
+    if (question.hasConsumer()) {
       if (question.getWillRejoin()) {
-        rejoinListener.accept(question.getPlaceOf());
+        rejoinListener.accept(question.getConsumer());
       }
       // A node of feature level 5 also asks where that consumer last fetched. It would give clients
       // the offset of any other answer as the partition's end.

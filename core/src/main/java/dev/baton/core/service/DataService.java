@@ -117,6 +117,11 @@ final class DataService implements Service {
       findRetry(request.getFindRetry(), NOT_STORED, done);
     } else if (request.hasReadCommit()) {
       readCommit(request.getReadCommit(), done);
+    } else if (request.hasListCommits()) {
+      term.barrier(
+          Replies.then(
+              _ -> done.accept(replica.state().data().commits().list(request.getListCommits())),
+              done));
     } else {
       log.handle(request, done);
     }

@@ -10,8 +10,10 @@ import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Fence;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,8 @@ public final class CommitTable {
 
   /** What the objects of a commit take on top of that. */
   private static final int OVERHEAD_BYTES = 200;
+
+  private static final int MAX_PAGE_BYTES = 64 << 10;
 
   private static final int[] NO_FENCES = {};
 
@@ -98,6 +102,26 @@ public final class CommitTable {
   /** A copy. */
   public List<Commit> all() {
     return byGroup.values().stream().map(Row::parse).toList();
+  }
+
+  /** See {@code Request.list_commits}. */
+  public Reply list(Request.ListCommits page) {
+    List<Commit> later =
+        byGroup.values().stream()
+            .map(Row::parse)
+            .filter(it -> it.getToken().getShard() == page.getShard())
+            .filter(
+                it -> !page.hasAfterGroup() || it.getGroup().compareTo(page.getAfterGroup()) > 0)
+            .sorted(Comparator.comparing(Commit::getGroup))
+            .toList();
+    var reply = Reply.newBuilder();
+    long replyBytes = 0;
+    for (int i = 0; i < later.size() && replyBytes < MAX_PAGE_BYTES; i++) {
+      Commit commit = later.get(i).toBuilder().clearMetadata().build();
+      reply.addCommits(commit);
+      replyBytes += commit.getSerializedSize();
+    }
+    return reply.build();
   }
 
   /** By group, without those whose offset was deleted. */

@@ -67,7 +67,7 @@ class UnsequencedWritesTest {
       var barrier =
           Request.Barrier.newBuilder()
               .setBehindWritesAt(1)
-              .setPlaceOf(name)
+              .setConsumer(name)
               .setWillRejoin(name.equals("leaving"));
       var call = Call.newBuilder().setRequest(Request.newBuilder().setBarrier(barrier));
       writes.onCall(newLeader.host.self(), Samples.PARTITION, call.build());

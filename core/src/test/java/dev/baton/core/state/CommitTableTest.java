@@ -11,13 +11,17 @@ import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Fence;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -148,6 +152,24 @@ class CommitTableTest {
       assertThat(subject.heapBytes())
           .isEqualTo(new CommitTable(subject.all(), List.of()).heapBytes());
     }
+  }
+
+  @Test
+  void listsOneShardsCommitsInPages() {
+    List<String> groups = IntStream.range(100, 300).mapToObj(i -> i + "g".repeat(1_000)).toList();
+    groups.reversed().forEach(group -> send(commit(1, 1, 5).setGroup(group)));
+    send(commit(1, 1, 5).setToken(Token.newBuilder().setShard(1)));
+    var listed = new ArrayList<String>();
+    var page = Request.ListCommits.newBuilder();
+    int pages = 0;
+
+    for (Reply reply = table.list(page.build()); reply.getCommitsCount() > 0; pages++) {
+      reply.getCommitsList().forEach(commit -> listed.add(commit.getGroup()));
+      reply = table.list(page.setAfterGroup(listed.getLast()).build());
+    }
+
+    assertThat(listed).isEqualTo(groups);
+    assertThat(pages).isGreaterThan(1);
   }
 
   private Status send(Commit.Builder commit) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * For each group that has committed: its creation id and its topics. A topic is logged here before
@@ -55,13 +56,13 @@ public final class GroupTopicIndex {
   }
 
   public List<PartitionId> livePartitions(GroupTopics entry) {
-    var partitions = new ArrayList<PartitionId>();
-    for (Topic topic : liveTopics(entry)) {
-      for (int index = 0; index < topic.getFirstLegsCount(); index++) {
-        partitions.add(new PartitionId(topic.getNumber(), index));
-      }
-    }
-    return partitions;
+    return liveTopics(entry).stream().flatMap(topic -> partitions(topic).stream()).toList();
+  }
+
+  static List<PartitionId> partitions(Topic topic) {
+    return IntStream.range(0, topic.getFirstLegsCount())
+        .mapToObj(index -> new PartitionId(topic.getNumber(), index))
+        .toList();
   }
 
   static boolean has(GroupTopics entry, int topic) {
@@ -85,12 +86,15 @@ public final class GroupTopicIndex {
           .setDeletedByEpoch(deletedBy.getShardEpoch())
           .setDeletedByCounter(deletedBy.getCounter());
     }
-    GroupTopics entry = next.build();
+    put(group, next.build());
+    return next.getCreation();
+  }
+
+  void put(String group, GroupTopics entry) {
     entries.put(group, entry);
     var write = KeyedWrite.newBuilder();
     write.addPairsBuilder().setKey(key(group)).setValue(entry.toByteString());
     log.append(write, () -> {});
-    return entry.getCreation();
   }
 
   /** Voids the group's offsets, by a pair that the caller must log at once. */

@@ -34,8 +34,16 @@ public final class OffsetCleaner {
   public void note(String group, KeyedWrite.Builder write) {
     GroupTopics entry = topicIndex.of(group);
     if (!topicIndex.liveTopics(entry).isEmpty()) {
-      write.addPairsBuilder().setKey(key(group, entry)).setValue(entry.toByteString());
+      write
+          .addPairsBuilder()
+          .setKey(key(group, entry.getCreation()))
+          .setValue(entry.toByteString());
     }
+  }
+
+  /** Whether the shard has a note for that creation of the group. */
+  static boolean isDeleted(GroupShard shard, String group, long creation) {
+    return shard.state().containsKey(key(group, creation));
   }
 
   /** Takes up every note that has committed. */
@@ -53,7 +61,7 @@ public final class OffsetCleaner {
 
   /** Only once the deletion has committed, since until then the group may live on. */
   public void drop(String group, GroupTopics entry) {
-    ByteString key = key(group, entry);
+    ByteString key = key(group, entry.getCreation());
     if (shard.state().containsKey(key) && !log.isCatalogBehind()) {
       store.afterCommits(group, () -> dropEverywhere(group, entry, key));
     }
@@ -77,8 +85,8 @@ public final class OffsetCleaner {
   }
 
   /** A name can be used and deleted again before its first note is gone. */
-  private static ByteString key(String group, GroupTopics entry) {
-    var creation = ByteBuffer.allocate(Long.BYTES).putLong(0, entry.getCreation());
+  private static ByteString key(String group, long creationId) {
+    var creation = ByteBuffer.allocate(Long.BYTES).putLong(0, creationId);
     return ShardLog.LEFTOVERS_PREFIX
         .concat(ByteString.copyFrom(creation))
         .concat(ByteString.copyFromUtf8(group));

@@ -83,7 +83,7 @@ public final class Rejoins {
         var notice =
             Request.Barrier.newBuilder()
                 .setBehindWritesAt(node)
-                .setPlaceOf(name)
+                .setConsumer(name)
                 .setWillRejoin(true);
         mirror.call(
             partition, Request.newBuilder().setBarrier(notice).build(), gather.part(_ -> {}));

@@ -25,6 +25,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
+import dev.baton.sim.client.Committer;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
@@ -59,6 +60,22 @@ class AbandonStoriesTest extends Stories {
     assertThat(scenario.readAll(partition)).hasSize(21);
     realm.retired(NEW);
     scenario.recover();
+  }
+
+  @Test
+  void aMovedPartitionKeepsItsCommitsWhenTheGroupShardsAreLostWithTheSource() {
+    start(3, 3);
+    scenario.write(partition, 10);
+    var request = new MoveRequest(OLD, NEW, List.of("orders"), 0, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    scenario.runUntil("it is released", () -> isOn(NEW) && !route().getUnreleased());
+    var committer = new Committer(scenario.clients(), partition, 0);
+    long committed = scenario.insist("commit", committer::commit, Committer.Result::isOk).offset();
+
+    loseAndAbandon(OLD, NEW);
+
+    assertThat(scenario.insist("fetch", committer::fetch, Committer.Result::isOk).offset())
+        .isEqualTo(committed);
   }
 
   @Test
