@@ -163,8 +163,29 @@ class ConnectionTest extends OnFakeRealm {
 
     assertThat(client.isClosedByBroker()).isTrue();
     try (var late = new RawClient(realm.old)) {
-      assertThat(late.isClosedByBroker()).isTrue();
+      late.send(new ApiVersionsRequestData(), 0);
+      assertThat(late.isEndedByBroker()).isTrue();
     }
+  }
+
+  @Test
+  void aShortCutClosesNoProducerThatARetryHarms() throws IOException {
+    try (var unharmed = new RawClient(realm.old);
+        var kafkajs = new RawClient(realm.old, "kafkajs")) {
+      client.call(produce(0, batch(1)), BY_NAME, ProduceResponseData.class);
+      unharmed.call(produce(0, Samples.idempotentBatch(0)), BY_NAME, ProduceResponseData.class);
+      realm.run(() -> realm.old.cutOff = true);
+      assertThat(unharmed.isEndedByBroker()).as("after a second").isTrue();
+
+      client.call(produce(0, batch(1)), BY_NAME, ProduceResponseData.class);
+      kafkajs.call(produce(0, Samples.idempotentBatch(1)), 7, ProduceResponseData.class);
+      assertThat(realm.get(() -> realm.old.lastRequest).getRetryHarms()).isTrue();
+      try (var dialledInASend = new RawClient(realm.old)) {
+        dialledInASend.call(produce(0, batch(1)), 7, ProduceResponseData.class);
+      }
+    }
+
+    assertThat(endOffset(0)).isEqualTo(5);
   }
 
   @Test
@@ -235,7 +256,7 @@ class ConnectionTest extends OnFakeRealm {
   /** {@link FakeRealm#run} would tell the client loops, as a real node does only of urgent news. */
   @Test
   void clientLoopsFindOutByThemselvesThatTheNodeIsCutOff() throws IOException {
-    client.call(produce(0, batch(1)), BY_NAME, ProduceResponseData.class);
+    client.call(produce(0, Samples.idempotentBatch(0)), BY_NAME, ProduceResponseData.class);
 
     realm.get(() -> realm.old.cutOff = true);
 

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -62,6 +64,18 @@ class ScheduledTest extends OnFakeRealm {
     assertThat(entry.getScheduledList())
         .map(message -> read(message.getPayload()))
         .containsExactly(List.of(small), List.of(large));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"apache-kafka-java, -1", "kafka-python, -1", "librdkafka, -3", "kgo, -3"})
+  void noLibraryWorksOutAnOffsetForTheRecordsBesideAScheduledOne(String library, long baseOffset)
+      throws IOException {
+    client.call(Samples.hello(library), 3, ApiVersionsResponseData.class);
+    var batch =
+        MemoryRecords.withRecords(
+            Compression.NONE, record(1, null, due("5")), record(1, null), record(1, null));
+
+    assertThat(write(client, 0, batch).baseOffset()).isEqualTo(baseOffset);
   }
 
   @Test

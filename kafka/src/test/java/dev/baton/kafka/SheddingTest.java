@@ -426,6 +426,22 @@ class SheddingTest extends OnFakeRealm {
     assertThat(listedBrokers()).hasSize(listed);
   }
 
+  @Test
+  void alsoOnAConnectionOnWhichItHasOnlyListedOffsets() throws IOException {
+    client.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    client.call(Samples.listOffsets(0, -1), 7, ListOffsetsResponseData.class);
+    realm.run(
+        () -> {
+          realm.fresh.serving = false;
+          realm.fresh.stalled = true;
+        });
+    assertThat(listedBrokers()).hasSize(2);
+
+    client.call(Samples.fetch(0).setMaxWaitMs(0), 12, FetchResponseData.class);
+
+    assertThat(listedBrokers()).as("to a consumer").hasSize(1);
+  }
+
   private List<Integer> listedBrokers() throws IOException {
     var response = client.call(metadata(TOPIC), 13, MetadataResponseData.class);
     return response.brokers().stream().map(MetadataResponseBroker::nodeId).toList();

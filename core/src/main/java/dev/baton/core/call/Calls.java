@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>This is why a handoff gives clients no error. From the seal on, the old leader holds requests
  * and then forwards them in order, and the new leader holds those that come early.
+ *
+ * <p>Most callers are best off trying another node soon. But a producer without idempotence
+ * reorders its batches when it retries, so those are held through any short cut or stall.
  */
 public final class Calls {
   public static final int MAX_HOLD_MS = 2_000;
@@ -56,7 +59,7 @@ public final class Calls {
     final Request request;
     final Consumer<Reply> done;
     long minRouteVersion;
-    long holdLeftMs = MAX_HOLD_MS;
+    long holdLeftMs;
     long heldSinceMs;
     long heldForMs;
     boolean mayHaveRun;
@@ -82,6 +85,11 @@ public final class Calls {
       this.partition = partition;
       this.request = request;
       this.done = done;
+      holdLeftMs = isHarmedByRetry() ? NodeDirectory.STALL_MS : MAX_HOLD_MS;
+    }
+
+    boolean isHarmedByRetry() {
+      return request.getRetryHarms() || UnsequencedWrites.isUnsequenced(request);
     }
   }
 
@@ -284,7 +292,7 @@ public final class Calls {
 
   private void admit(Pending pending) {
     if (held.containsKey(pending.partition) || !dispatch(pending)) {
-      if (pending.producedAtMs >= 0 && dead.refuses(pending.partition)) {
+      if (pending.producedAtMs >= 0 && dead.refuses(pending.partition, pending.isHarmedByRetry())) {
         pending.done.accept(noLeader(pending.partition));
       } else if (heldCalls >= MAX_HELD_CALLS
           || (heldBytes >= maxHeldBytes && Requests.isProduce(pending.request))) {
@@ -528,7 +536,7 @@ public final class Calls {
     for (Pending pending : expired) {
       host.observer().on(Observer.Event.CALL_TIMED_OUT, partition);
       if (pending.producedAtMs >= 0) {
-        dead.onTimedOut(partition);
+        dead.onTimedOut(partition, pending.isHarmedByRetry());
       }
       finish(pending, noLeader(partition));
     }

@@ -2,6 +2,7 @@ package dev.baton.core.leg;
 
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.Replies;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Status;
@@ -13,14 +14,15 @@ import java.util.function.Consumer;
 /**
  * Batches without sequence numbers that were appended in a term that has ended. The next leader
  * mostly commits them, and a producer that is told "unknown" stores them again. So their answers
- * wait a little for this replica to fold in their places. One whose place has gone to another entry
- * has had no effect, and is sent on to that leader.
+ * wait, through a short cut too, for this replica to fold in their places. One whose place has gone
+ * to another entry has had no effect, and is sent on to that leader.
  */
 final class UnsettledWrites {
-  private static final long WAIT_MS = 1_000;
+  private static final long CHECK_MS = 1_000;
 
   /**
-   * For a slow or starved node, which reads the next leader's entries late. Clients wait for 30 s.
+   * For a slow or starved node, which reads the next leader's entries late. Most clients wait for
+   * 30 s. kafka-go gives up after 10 s and retries, which an earlier answer would not prevent.
    */
   private static final long STARVED_WAIT_MS = 20_000;
 
@@ -77,13 +79,13 @@ final class UnsettledWrites {
   private void expireLater() {
     if (!expiryDue && !writes.isEmpty()) {
       expiryDue = true;
-      host.scheduler().after(WAIT_MS, this::expire);
+      host.scheduler().after(CHECK_MS, this::expire);
     }
   }
 
   private void expire() {
     expiryDue = false;
-    long waitMs = isBehind() ? STARVED_WAIT_MS : WAIT_MS;
+    long waitMs = isBehind() ? STARVED_WAIT_MS : NodeDirectory.STALL_MS;
     while (!writes.isEmpty() && host.scheduler().nowMs() - writes.getFirst().sinceMs() >= waitMs) {
       answerFirst(UNKNOWN);
     }

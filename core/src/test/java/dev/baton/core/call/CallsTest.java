@@ -92,6 +92,25 @@ class CallsTest {
   }
 
   @Test
+  void aBatchThatARetryHarmsIsHeldForTenSecondsThoughOthersAreRefused() {
+    call(idempotent(1));
+    realm.scheduler.runFor(Calls.MAX_HOLD_MS + 100);
+    answers.clear();
+
+    call(idempotent(1).clearProducerId());
+    caller.calls.call(
+        PARTITION,
+        request(idempotent(1)).toBuilder().setRetryHarms(true).build(),
+        reply -> answers.add(reply.getStatus()));
+    realm.scheduler.runFor(NodeDirectory.STALL_MS - 1);
+    assertThat(answers).isEmpty();
+
+    realm.scheduler.runFor(100);
+    call(idempotent(2).clearProducerId());
+    assertThat(answers).containsExactly(Status.NO_LEADER, Status.NO_LEADER, Status.NO_LEADER);
+  }
+
+  @Test
   void writesAreHeldOnlyUpToAnEighthOfTheHeap() {
     var payload = ByteString.copyFrom(new byte[32 << 20]);
     for (int sequence = 0; sequence < 5; sequence++) {

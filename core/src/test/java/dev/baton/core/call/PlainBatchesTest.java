@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches without sequence numbers, between an old leader and a new one whose link fails. */
 class PlainBatchesTest {
@@ -99,9 +98,6 @@ class PlainBatchesTest {
 
   /** Its producer would send it again behind later ones. */
   @Test
-  @ExpectedToFail(
-      value = "a longer hold would stall its connection's other partitions as long",
-      withExceptions = AssertionError.class)
   void noneIsRefusedWhileItsPartitionIsBrieflyWithoutALeader() {
     realm.setWeather(SILENCE);
     realm.settle();

@@ -220,6 +220,13 @@ public final class ClientProfile {
         || (library == ClientLibrary.UNKNOWN && apiVersionsVersion == 0);
   }
 
+  /** kafkajs asks only its first node for versions, so it shows nothing else before it sends. */
+  public boolean mayBeKafkajsBeforeItsFirstSend() {
+    return !doneWork
+        && (library == ClientLibrary.KAFKAJS
+            || (library == ClientLibrary.UNKNOWN && apiVersionsVersion < 0));
+  }
+
   /** A batch with a producer id does not show which library wrote it. */
   public boolean mayBeKafkajsProducer() {
     return isOldProducer()

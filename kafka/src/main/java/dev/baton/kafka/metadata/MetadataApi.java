@@ -13,6 +13,7 @@ import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
+import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
 import java.util.HashSet;
@@ -147,6 +148,13 @@ public final class MetadataApi {
     return profile.hasProducedWithoutIdempotence() || !profile.hasDoneWork();
   }
 
+  /** A producer refreshes over any connection, also one on which it has only listed offsets. */
+  private static boolean gainsByUnlisting(Client client) {
+    ClientProfile profile = client.profile();
+    return !profile.hasProducedWithoutIdempotence()
+        && (profile.isIdempotentProducer() || client.resident() != null || profile.usesGroups());
+  }
+
   private void goOn(Exchange exchange, Runnable step) {
     mirror.scheduler().soon(() -> exchange.guard(step));
   }
@@ -172,7 +180,7 @@ public final class MetadataApi {
     if (!profile.has(Trait.KEEPS_UNLISTED_BROKERS)) {
       alsoListed.addAll(metadataCache.shedding());
     }
-    if (profile.has(Trait.DROPS_UNLISTED_BROKERS) && mayBePlainProducer(profile)) {
+    if (profile.has(Trait.DROPS_UNLISTED_BROKERS) && !gainsByUnlisting(exchange.client())) {
       mirror.stalledBrokers().forEach(node -> alsoListed.add(Endpoint.of(node)));
     }
     if (wantsAll) {

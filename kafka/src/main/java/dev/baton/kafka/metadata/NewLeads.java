@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * producer that left that one now would overtake the plain batches which it holds for this node.
  */
 final class NewLeads {
-  /** No other leader is elected within twice this time after a quorum was asked. */
+  /**
+   * Members wait twice this long before they replace a leader that is silent. If its links close
+   * they stand at once, and an answer can then be out of date by this much.
+   */
   private static final long VALID_MS = 250;
 
   /** The answers to the client's later requests wait too. */

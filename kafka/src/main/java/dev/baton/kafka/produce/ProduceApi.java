@@ -342,7 +342,9 @@ public final class ProduceApi {
     private void call(PartitionWrite write, PartitionId partition, Request request) {
       mirror.call(
           partition,
-          request,
+          write.records().hasProducerId() && exchange.client().isHarmedByRetry()
+              ? request.toBuilder().setRetryHarms(true).build()
+              : request,
           reply -> {
             if (reply.getStatus() == Status.SEQUENCE_GAP && isRealGap(partition, write.records())) {
               refuseForGap(write, partition, request.getWrite().getRecords());
@@ -429,11 +431,13 @@ public final class ProduceApi {
       RefusedBatches refused = exchange.client().refusedBatches();
       if (Replies.isOk(reply)) {
         refused.onStored(partition, write.records());
-        // Clients can rely on -1 here, though a batch whose times are all past has an offset.
-        write.baseOffset = write.records().getScheduledCount() > 0 ? -1 : reply.getOffset();
+        // Clients can rely on getting none here, though a batch whose times are all past has one.
+        boolean hasOffset = write.records().getScheduledCount() == 0 && reply.getOffset() >= 0;
+        write.baseOffset = hasOffset ? reply.getOffset() : noOffset(write.records());
         write.logStartOffset = reply.getStartOffset();
       } else if (reply.getStatus() == Status.SEQUENCE_TAKEN) {
         refused.onStored(partition, write.records());
+        write.baseOffset = noOffset(write.records());
         write.fail(errorOf(reply.getStatus()), reply.getReason());
       } else if (reply.getTooLarge()) {
         if (!leavesGaps(write.records())) {
@@ -456,6 +460,17 @@ public final class ProduceApi {
         }
       }
       partDone();
+    }
+
+    /**
+     * Most libraries add each record's place in its batch to the base offset, even to -1, and would
+     * report other records' offsets. They get a base that keeps every sum negative.
+     */
+    private long noOffset(Records batch) {
+      return switch (exchange.client().profile().library()) {
+        case JAVA, KAFKA_PYTHON, AIOKAFKA, KAFKAJS -> -1;
+        default -> -batch.getCount();
+      };
     }
 
     private void hint(PartitionWrite write, PartitionId partition, Redirect redirect) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.model.BrokenInvariant;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
+import dev.baton.kafka.clients.ClientLibrary;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.memory.AnswerTurns;
 import dev.baton.kafka.mirror.TaskQueue;
@@ -66,6 +67,7 @@ public final class Client {
 
   boolean closing;
   boolean itsCloseIsAwaited;
+  boolean dialledInCut;
 
   private @Nullable List<Exchange> held;
   private @Nullable Resident resident;
@@ -136,6 +138,16 @@ public final class Client {
   /** This client's own part of a span of time, which keeps clients from all acting at once. */
   public long jitterMs(long spanMs) {
     return (long) (pace * spanMs);
+  }
+
+  /**
+   * Whether a refusal, a close or an unknown outcome can make this producer lose, repeat or reorder
+   * messages. kafkajs and old Sarama can do so even with idempotence.
+   */
+  public boolean isHarmedByRetry() {
+    return profile.hasProducedWithoutIdempotence()
+        || profile.mayBeKafkajsProducer()
+        || profile.library() == ClientLibrary.OLD_IDEMPOTENT_SARAMA;
   }
 
   public RefusedBatches refusedBatches() {
@@ -261,6 +273,10 @@ public final class Client {
     ApiKeys key = exchange.header().apiKey();
     if (key != ApiKeys.API_VERSIONS) {
       profile.sent(key, exchange.version(), exchange.header().clientId());
+    }
+    if (clients.turnsAway(this, key)) {
+      barred = true;
+      hangUp();
     }
     if (resident != null && key != ApiKeys.FETCH) {
       resident.hurry();

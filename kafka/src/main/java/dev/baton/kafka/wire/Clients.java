@@ -1,5 +1,6 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.request.Moment;
 import dev.baton.kafka.clients.ClientLibrary;
@@ -11,11 +12,11 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /** The clients that are connected to one client loop. */
 public final class Clients {
   private static final long RELINK_MS = 1_000;
-  private static final long STARVED_RELINK_MS = 10_000;
 
   /** Of a longer time between two looks, the rest was a stall, in which no link could come up. */
   private static final long LOOK_MS = 250;
@@ -45,24 +46,39 @@ public final class Clients {
   }
 
   /**
-   * While the node is cut off it has no clients. But a node that has stalled loses its links for a
-   * moment, so producers that a close would harm are kept until that has lasted.
+   * A node that is cut off closes its clients, so that they turn to others. But a stall or a short
+   * cut passes, so each producer is kept for as long as a close would cost it more than time.
    */
   public void followCutOff() {
     long nowMs = scheduler.nowMs();
     isolatedMs = mirror.isIsolated() ? isolatedMs + Math.min(nowMs - lookedAtMs, LOOK_MS) : 0;
     lookedAtMs = nowMs;
     if (mirror.isCutOff()) {
-      boolean lasting = isolatedMs > (mirror.wasStarved() ? STARVED_RELINK_MS : RELINK_MS);
-      for (Client client : connected) {
-        // A producer's first batches on this connection may have lain through the stall.
-        boolean mayProduce =
-            !mirror.wasStarved() && client.profile().produceVersion() < 0 && client.hasBacklog();
-        if (lasting || (losesOnlyTime(client) && !mayProduce)) {
-          client.hangUp();
-        }
-      }
+      connected.stream().filter(client -> !outlastsCut(client)).forEach(Client::hangUp);
     }
+  }
+
+  private boolean outlastsCut(Client client) {
+    boolean isShort = isolatedMs <= NodeDirectory.STALL_MS;
+    if (mirror.wasStarved()) {
+      return isShort && !losesOnlyTime(client);
+    }
+    ClientProfile profile = client.profile();
+    if (profile.produceVersion() >= 0) {
+      return client.isHarmedByRetry() ? isShort : isolatedMs <= RELINK_MS && !losesOnlyTime(client);
+    }
+    // kafkajs dials a node in the middle of a send, and retries the whole send if that fails. And
+    // any producer's first batches on this connection may have lain through a stall.
+    return (isShort && profile.mayBeKafkajsBeforeItsFirstSend())
+        || (isolatedMs <= RELINK_MS && client.hasBacklog());
+  }
+
+  /** A client that has dialled in a cut must not take this node's word for where to go. */
+  boolean turnsAway(Client client, ApiKeys key) {
+    return client.dialledInCut
+        && (key == ApiKeys.API_VERSIONS || key == ApiKeys.METADATA)
+        && client.profile().produceVersion() < 0
+        && mirror.isCutOff();
   }
 
   boolean isTooStarvedFor(Client client) {
@@ -113,7 +129,8 @@ public final class Clients {
     client.opened(accepted, scheduler.wallClockMs());
     connected.add(client);
     connectListener.accept(client);
-    if (mirror.isCutOff()) {
+    client.dialledInCut = mirror.isCutOff();
+    if (client.dialledInCut && !outlastsCut(client)) {
       client.hangUp();
     }
     barIfUnprotected(client);

@@ -68,6 +68,26 @@ class BatchesInDoubtStoriesTest extends Stories {
         .isSorted();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 8_000})
+  void andThroughACutOfTheirLeader(int cutMs) {
+    start(3, 0);
+    Machine cutOff = leader();
+    List<Reply> replies = new ArrayList<>();
+    var batches = new ScriptedProducer(scenario, partition);
+    Wires.Mend cut = isolate(cutOff);
+    for (int i = 0; i < 10; i++) {
+      batches.postPlain(i, cutOff, replies::add);
+      scenario.runFor(cutMs / 10);
+    }
+
+    cut.mend();
+    scenario.runFor(5_000);
+
+    assertThat(replies).allMatch(Replies::isOk).extracting(Reply::getOffset).isSorted().hasSize(10);
+    assertThat(scenario.readAll(partition)).hasSize(10);
+  }
+
   @Test
   void aReplacedLeaderAcknowledgesAPlainBatchThatItsSuccessorHasCommitted() {
     demandAnAcknowledgementAfterAReplacement(() -> {});
