@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFutureListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,14 @@ final class Port {
 
   InetSocketAddress address() {
     return address;
+  }
+
+  /** For the protocol loop. Tells the realm from now on how full the port is. */
+  synchronized void keepReporting(IntSupplier connectionsPercent) {
+    broker.setConnectionsPercent(closed ? 0 : connectionsPercent.getAsInt());
+    if (!closed) {
+      broker.scheduler().after(CHECK_MS, () -> keepReporting(connectionsPercent));
+    }
   }
 
   /** For the protocol loop. The port listens again once the node is no longer starved. */

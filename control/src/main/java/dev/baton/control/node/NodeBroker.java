@@ -294,6 +294,20 @@ record NodeBroker(
   }
 
   @Override
+  public void setConnectionsPercent(int percent) {
+    NodeState own = host.directory().nodeState();
+    if (percent != own.getConnectionsPercent()) {
+      host.directory().setNodeState(own.toBuilder().setConnectionsPercent(percent));
+    }
+  }
+
+  @Override
+  public double backlog() {
+    return Math.max(
+        host.journal().backlog(), host.directory().usualNearby(NodeState::getBacklogPercent).orElse(0) / 100.0);
+  }
+
+  @Override
   public void setLeaseLapsed(boolean lapsed) {
     if (lapsed != host.directory().nodeState().getLeaseLapsed()) {
       host.directory()

@@ -1,16 +1,14 @@
 package dev.baton.control.node;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.peer.NodeDirectory;
-import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.model.Headroom;
 import dev.baton.core.proto.NodeState;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
  * Puts the longest recent wait of this node's producers in its state, to steer moves by, and
- * whether its own load is the lasting cause.
+ * whether it has lacked {@link Headroom} for long enough to give some leaders away.
  */
 final class WriteWaits {
   private static final long INTERVAL_MS = 250;
@@ -21,7 +19,6 @@ final class WriteWaits {
   /** Nearly every turn of the loop takes over 100 ms, and a request needs several. */
   private static final int LONG_LAG_MS = 80;
 
-  private static final int FULL_PERCENT = 70;
 
   // A loop that shares its cores is full at any share of CPU. That shows beside its neighbours.
   private static final int WEAK_LAG_MS = 2;
@@ -54,26 +51,20 @@ final class WriteWaits {
       host.directory().setNodeState(nodeState.toBuilder().setWriteWaitMs(waitMs));
     }
     boolean weak =
-        !host.directory().isSlow(host.node())
-            && !host.directory().starvation().isOn()
+        !host.directory().starvation().isOn()
             && nodeState.getLagMs() >= WEAK_LAG_MS
             && waitMs >= WEAK_WAIT_MS
             && waitMs >= TIMES_THE_USUAL * neighboursWaitMs();
-    noteOverload(weak || (suffers && nodeState.getBusyPercent() >= FULL_PERCENT));
+    // Requests that the port holds back or refuses wait where nothing times them.
+    Headroom room = Headroom.of(nodeState);
+    boolean pushesBack = room.connections() == 0 || (room.disk() == 0 && nodeState.getBacklogPercent() > 0);
+    boolean inCharge = !host.directory().isSlow(host.node()) && host.directory().nearPeers().anyMatch(host.directory()::isUp);
+ noteOverload(inCharge && (weak || pushesBack || (suffers && room.cpu() <= Headroom.RESERVE)));
   }
 
   /** The median, or else so long that no wait stands out. */
   private long neighboursWaitMs() {
-    NodeDirectory directory = host.directory();
-    int[] waits =
-        directory.nodesOf(host.cluster()).stream()
-            .map(NodeInfo::getId)
-            .filter(node -> node != host.node() && directory.neighbours().contains(node))
-            .flatMap(node -> Stream.ofNullable(directory.nodeState(node)))
-            .mapToInt(NodeState::getWriteWaitMs)
-            .sorted()
-            .toArray();
-    return waits.length == 0 ? Integer.MAX_VALUE : waits[waits.length / 2];
+    return host.directory().usualNearby(NodeState::getWriteWaitMs).orElse(Integer.MAX_VALUE);
   }
 
   private void noteOverload(boolean struggles) {

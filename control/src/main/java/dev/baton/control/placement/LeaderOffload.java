@@ -1,10 +1,13 @@
 package dev.baton.control.placement;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Headroom;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
@@ -18,11 +21,13 @@ public final class LeaderOffload {
   /** The balancer would otherwise hand everything straight back. */
   private static final long SPARED_MS = 60_000;
 
-  private static final int PARTS = 8;
-  private static final int FULL_PERCENT = 85;
+  private static final int LEAST_PART_PERCENT = 12;
 
   private final Host host;
   private final Map<Integer, Long> overloadedAtMs = new HashMap<>();
+
+  /** Those that had no room for more leaders or their clients as the round began. */
+  private final Set<Integer> full = new HashSet<>();
 
   // The weight that each node has given or taken of this part.
   private final Int2IntCounterMap given = new Int2IntCounterMap(0);
@@ -37,12 +42,18 @@ public final class LeaderOffload {
   public void beginRound(Placer placer) {
     long nowMs = host.scheduler().nowMs();
     overloadedAtMs.values().removeIf(atMs -> nowMs - atMs > SPARED_MS);
+    full.clear();
     for (NodeInfo node : host.directory().nodesOf(host.cluster())) {
+      Headroom room = host.directory().headroom(node.getId());
+      if (host.directory().isUp(node.getId()) && Math.min(room.cpu(), room.connections()) <= Headroom.RESERVE) {
+        full.add(node.getId());
+      }
       if (isOverloaded(node.getId())) {
         overloadedAtMs.put(node.getId(), nowMs);
       }
     }
     overloadedAtMs.keySet().forEach(placer::spare);
+    full.stream().filter(node -> host.directory().headroom(node).connections() <= Headroom.RESERVE).forEach(placer::spare);
     if (nowMs >= nextPartMs) {
       nextPartMs = nowMs + BETWEEN_PARTS_MS;
       given.clear();
@@ -57,12 +68,12 @@ public final class LeaderOffload {
   /** Whether things will change as time passes. */
   public boolean isUnderWay() {
     long nowMs = host.scheduler().nowMs();
-    return overloadedAtMs.values().stream().anyMatch(atMs -> nowMs - atMs <= SPARED_MS);
+    return !full.isEmpty() || overloadedAtMs.values().stream().anyMatch(atMs -> nowMs - atMs <= SPARED_MS);
   }
 
   /** Whether the node is to be given no more for now. */
   boolean spares(int node) {
-    return overloadedAtMs.containsKey(node);
+    return overloadedAtMs.containsKey(node) || full.contains(node);
   }
 
   boolean isOverloaded(int node) {
@@ -70,13 +81,25 @@ public final class LeaderOffload {
     return nodeState != null && nodeState.getOverloaded();
   }
 
-  /** All that the giver leads is taken to fill one loop. */
+  /** All that the giver leads is taken to fill one node. */
   boolean allows(int giver, int taker, int weight, Placer placer) {
-    NodeState heir = host.directory().nodeState(taker);
     long load = (long) placer.leads(giver) + given.get(giver);
-    return heir != null
-        && given.get(giver) * (long) PARTS < load
-        && (taken.get(taker) + weight) * 100L <= load * (FULL_PERCENT - heir.getBusyPercent());
+    int roomPercent = host.directory().headroom(taker).least() - Headroom.RESERVE;
+    return given.get(giver) * 100L < load * partPercent(giver, taker)
+        && (taken.get(taker) + weight) * 100L <= load * roomPercent;
+  }
+
+  /**
+   * A giver that waits for a CPU, and gets less of one than its heir needs for the same work, can
+   * keep only that share. Its writes would wait for many parts before they had come to it.
+   */
+  private int partPercent(int giver, int taker) {
+    NodeState from = host.directory().nodeState(giver);
+    NodeState to = host.directory().nodeState(taker);
+    if (from == null || to == null || Headroom.of(from).cpu() > 0) {
+      return LEAST_PART_PERCENT;
+    }
+    return Math.max(LEAST_PART_PERCENT, 100 - 100 * (from.getBusyPercent() + 1) / (to.getBusyPercent() + 1));
   }
 
   void count(int giver, int taker, int weight) {

@@ -190,6 +190,17 @@ public interface Broker extends RealmView {
   /** Reports how many client connections would suffer if this node went away for good. */
   void setDependentClients(int connections);
 
+  /** Reports how full the Kafka port is, so that a full one is given no more leaders. */
+  default void setConnectionsPercent(int percent) {}
+
+  /**
+   * How far behind the stores are that this node's writes need: its own, or most of its
+   * neighbours'. See {@link dev.baton.core.port.Journal#backlog}.
+   */
+  default double backlog() {
+    return 0;
+  }
+
   /** Reports whether this node turns clients away because it cannot confirm its users and ACLs. */
   void setLeaseLapsed(boolean lapsed);
 }

@@ -20,7 +20,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  *
  * <p>So an overdue commit is sent again through another member, which its token makes harmless. If
  * that way is answered first, the leader's other commits take it for a while. One copy is tried for
- * a leader in each sweep, so a leader that is itself slow gets little more to do.
+ * a leader in each sweep, and none where load is the cause of the wait.
  */
 public final class HedgedCommits {
   private static final long OVERDUE_MS = 200;
@@ -29,10 +29,16 @@ public final class HedgedCommits {
 
   /** The calls to one leader. */
   private static final class Destination {
+    final int leader;
+
     /** Those that have no copy yet, the oldest first. */
     final List<Trip> trips = new ArrayList<>();
 
     long detourUntilMs = Long.MIN_VALUE;
+
+    Destination(int leader) {
+      this.leader = leader;
+    }
   }
 
   private static final class Trip implements Consumer<Reply> {
@@ -101,7 +107,7 @@ public final class HedgedCommits {
   private Destination destination(int leader) {
     Destination destination = byLeader.get(leader);
     if (destination == null) {
-      destination = new Destination();
+      destination = new Destination(leader);
       byLeader.put(leader, destination);
       destinations.add(destination);
     }
@@ -123,7 +129,8 @@ public final class HedgedCommits {
       trips.removeIf(trip -> trip.answered);
       if (!trips.isEmpty()) {
         sweepLater();
-        if (trips.getFirst().sentAtMs <= dueMs) {
+        if (trips.getFirst().sentAtMs <= dueMs
+ && host.directory().budget().allowsHedging(destinations.get(i).leader)) {
           sendCopy(destinations.get(i), trips.removeFirst());
         }
       }

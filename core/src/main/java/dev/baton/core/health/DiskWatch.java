@@ -29,6 +29,8 @@ public final class DiskWatch {
   /** Counted in checks rather than time, so that a paused process does not blame its disk. */
   private int checksWaited;
 
+  private boolean aside;
+
   public DiskWatch(
       Scheduler scheduler,
       Journal journal,
@@ -53,7 +55,10 @@ public final class DiskWatch {
     if (checksWaited++ == 0) {
       long position = journal.position();
       journal.whenDurable(() -> onAnswered(position));
-    } else if (checksWaited == CHECKS_UNTIL_STALLED + 1) {
+    } else if (checksWaited > CHECKS_UNTIL_STALLED
+        && !aside
+        && directory.budget().allowsStandingAside((checksWaited - 1) * CHECK_MS)) {
+      aside = true;
       observer.warn("the disk has stalled, so this node stands aside until it answers");
       peers.setAside(true);
     }
@@ -95,6 +100,7 @@ public final class DiskWatch {
   private void onAnswered(long position) {
     turnBack.setDurablePosition(position);
     checksWaited = 0;
+    aside = false;
     peers.setAside(false);
   }
 }

@@ -1,9 +1,9 @@
 package dev.baton.core.health;
 
-import dev.baton.core.peer.Crowding;
 import dev.baton.core.peer.Link;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
+import dev.baton.core.peer.ReactionBudget;
 import dev.baton.core.peer.SlowNodes;
 import dev.baton.core.peer.Starvation;
 import dev.baton.core.peer.Throttle;
@@ -15,7 +15,6 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Probe;
 import dev.baton.core.proto.ProbeReply;
 import dev.baton.core.proto.Suspect;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,20 +27,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A probe takes the way of an entry: the link, the peer's queues and loop, and back. Its reply
  * adds the time of a sync. A peer is late only beside the others, so a node that is slow itself, or
- * whose peers all are, suspects nobody. An idle node sends no probes.
+ * whose peers all are, suspects nobody. Nor does one whose {@link ReactionBudget} is spent. An idle node sends no probes.
  */
 public final class PeerLatencyProbes {
   public static final long INTERVAL_MS = 100;
 
-  /** A shorter wait harms nobody, and a collector's pause may last that long. */
-  private static final long MIN_LATE_MS = 80;
-
-  /** A sync is timed from the next probe on, so one of 200 ms may show as no more than this. */
-  private static final long SLOW_DISK_MS = 200 - INTERVAL_MS;
-
-  private static final int TIMES_THE_USUAL = 4;
   private static final long ACTIVE_FOR_MS = 3_000;
-  private static final int LAG_OF_A_STARVED_LOOP_MS = 20;
   private static final long OVERDUE_WHEN_BEHIND_MS = 500;
 
   /** The largest record takes a little less on a link of 100 Mbit/s. */
@@ -72,13 +63,9 @@ public final class PeerLatencyProbes {
   private final Peers peers;
   private final Scheduler scheduler;
   private final Journal journal;
+  private final SyncTimer disk;
   private final Map<Integer, Peer> probed = new TreeMap<>();
-  private final Crowding crowding;
-  private long journalPosition;
-  private long wroteAtMs;
   private long activeUntilMs;
-  private long syncingSinceMs = Long.MAX_VALUE;
-  private long lastSyncMs;
 
   public PeerLatencyProbes(
       NodeDirectory directory, Peers peers, Scheduler scheduler, Journal journal) {
@@ -86,35 +73,30 @@ public final class PeerLatencyProbes {
     this.peers = peers;
     this.scheduler = scheduler;
     this.journal = journal;
-    this.crowding = directory.starvation().crowding();
+    this.disk = new SyncTimer(journal, scheduler);
   }
 
   public void start() {
     scheduler.after(INTERVAL_MS, this::start);
     long nowMs = scheduler.nowMs();
-    if (journalPosition != journal.position()) {
-      journalPosition = journal.position();
+    if (disk.sample(ACTIVE_FOR_MS)) {
       activeUntilMs = nowMs + ACTIVE_FOR_MS;
-      wroteAtMs = nowMs;
-      timeSync(nowMs);
-    } else if (nowMs - wroteAtMs > ACTIVE_FOR_MS) {
-      lastSyncMs = 0;
     }
     if (nowMs < activeUntilMs) {
       followNeighbours();
-      crowding.update(directory, neighbourhood(), nowMs);
       judge(nowMs);
-      publish();
-      directory.starvation().setBehind(isBehindAll(nowMs));
+      publishAccusations();
+      directory.starvation().setBehindAllPeers(isBehindAll(nowMs));
       probed.values().forEach(peer -> probe(peer, nowMs));
     } else {
       probed.values().forEach(peer -> peer.trips.forget());
     }
+    publishOwnWaits();
   }
 
   public void onProbe(Member from, Probe probe) {
     ProbeReply.Builder reply =
-        ProbeReply.newBuilder().setSentAtMs(probe.getSentAtMs()).setDiskMs((int) ownDiskMs());
+        ProbeReply.newBuilder().setSentAtMs(probe.getSentAtMs()).setDiskMs(disk.waitMs());
     peers.send(from, PeerMessage.newBuilder().setProbeReply(reply).build());
   }
 
@@ -127,23 +109,8 @@ public final class PeerLatencyProbes {
     long roundTripMs = scheduler.nowMs() - reply.getSentAtMs();
     if (peer.suspicion.hasDoubts()) {
       peer.link.throttle.grant(reply.getSentAtMs(), scheduler.nowMs());
-    } else if (roundTripMs < MIN_LATE_MS) {
+    } else if (roundTripMs < Evidence.MIN_LATE_MS) {
       peer.link.throttle.open();
-    }
-  }
-
-  private long ownDiskMs() {
-    return Math.max(lastSyncMs, scheduler.nowMs() - syncingSinceMs);
-  }
-
-  private void timeSync(long nowMs) {
-    if (syncingSinceMs == Long.MAX_VALUE) {
-      syncingSinceMs = nowMs;
-      journal.whenDurable(
-          () -> {
-            lastSyncMs = scheduler.nowMs() - syncingSinceMs;
-            syncingSinceMs = Long.MAX_VALUE;
-          });
     }
   }
 
@@ -166,12 +133,6 @@ public final class PeerLatencyProbes {
     }
   }
 
-  private List<Integer> neighbourhood() {
-    var nodes = new ArrayList<>(probed.keySet());
-    nodes.add(directory.self().getNode());
-    return nodes;
-  }
-
   private void judge(long nowMs) {
     for (Peer peer : probed.values()) {
       // A link that goes down and up again has not answered any sooner for that.
@@ -184,28 +145,24 @@ public final class PeerLatencyProbes {
       peer.trips.sample(nowMs);
     }
     for (Peer peer : probed.values()) {
-      long limitMs = Math.max(MIN_LATE_MS, TIMES_THE_USUAL * usualMs(peer, RoundTrips::recentMs));
+      long limitMs =
+          Math.max(
+              Evidence.MIN_LATE_MS,
+              ReactionBudget.TIMES_THE_USUAL * usualMs(peer, RoundTrips::recentMs));
       Throttle throttle = peer.link.throttle;
       Evidence evidence =
-          isExcused(peer)
-              ? Evidence.LOADED
-              : Evidence.against(
-                  peer.link.nodeState,
-                  directory.nodeState(),
-                  peer.trips.diskMs(),
-                  mayHaveInherited(peer));
+          Evidence.against(
+              peer.link.nodeState, directory.nodeState(), peer.trips.roundTripMs(), peer.trips.diskMs());
       boolean plain = isPlainlyStarved(peer);
-      // Slow disks stall at different times, and this node's would do no better for long.
-      long waitMs = ownDiskMs() >= SLOW_DISK_MS ? peer.trips.roundTripMs() : peer.trips.waitMs();
-      if (waitMs > Math.max(plain ? 0 : limitMs, evidence.allowedMs)) {
+      if (evidence.points() > 0
+          && (plain || peer.trips.waitMs() > limitMs)
+          && mayAccuse(peer, evidence.cause())) {
         // While the others are late too there is less to gain.
         peer.suspicion.onLate(
             peer.heardSequence != peer.link.receivedSequence || isTrickling(peer, nowMs),
-            plain || usualMs(peer, RoundTrips::waitMs) <= MIN_LATE_MS
-                ? evidence.points(peer.trips.waitMs())
-                : 1,
+            plain || usualMs(peer, RoundTrips::waitMs) <= Evidence.MIN_LATE_MS ? evidence.points() : 1,
             nowMs);
-        accuse(peer);
+        accuse(peer, evidence.cause());
       } else if (!isFlapping(peer)) {
         peer.suspicion.onPrompt(!answers(peer) || !throttle.isHoldingBack(), nowMs);
       }
@@ -233,56 +190,39 @@ public final class PeerLatencyProbes {
 
   /** Busy peers make waits of 100 ms or more, and four times theirs would be found out too late. */
   private boolean isPlainlyStarved(Peer peer) {
-    return Starvation.isDire(peer.link.nodeState)
+    return Starvation.hasAlmostNoCpu(peer.link.nodeState)
         && !Starvation.isShortOfCpu(directory.nodeState())
-        && Starvation.isFarShorterOfCpu(peer.link.nodeState, directory.nodeState())
         && (peer.suspicion.isSuspected() || peer.trips.waitMs() >= Evidence.FALLING_BEHIND_MS);
   }
 
-  private boolean isExcused(Peer peer) {
+  /** A verdict that stands costs nothing more, and to lift it would bring the leaders back. */
+  private boolean mayAccuse(Peer peer, Suspect.Cause cause) {
+    int node = peer.link.node();
     NodeState stands = peer.link.nodeState;
-    return crowding.isOn()
-        ? !(Starvation.isDire(stands) && Starvation.isLasting(stands))
-        : isHeir(peer) && Evidence.mayComeFromLoad(stands, peer.trips.diskMs());
-  }
-
-  /**
-   * Whether the peer has been given a slow node's leaders. If they fill its network, they would
-   * fill the next heir's too. The slow node need not be a neighbour of this one, so the peer says.
-   */
-  private boolean isHeir(Peer peer) {
-    return peer.link.nodeState.getHeir() && !directory.isSlow(peer.link.node());
-  }
-
-  private boolean mayHaveInherited(Peer heir) {
-    for (Peer peer : probed.values()) {
-      int node = peer.link.node();
-      if (peer != heir && (!peer.link.up || directory.isSlow(node) || directory.isDraining(node))) {
-        return true;
-      }
+    ReactionBudget budget = directory.budget();
+    if (directory.isSlow(node)) {
+      return true;
     }
-    return false;
+    // Inherited leaders that fill its loop or its network would fill the next heir's too.
+    if (stands.getHeir() && cause != Suspect.Cause.DISK && !Starvation.isShortOfCpu(stands)) {
+      return false;
+    }
+    // So would leaders that go to heirs whose own packets already queue.
+    if (cause == Suspect.Cause.LINK && usualMs(peer, RoundTrips::recentRoundTripMs) > Evidence.MIN_LATE_MS) {
+      return false;
+    }
+    return budget.allowsEvacuating(node) || (budget.allowsRescuing(node)
+        && probed.values().stream().allMatch(it -> it == peer || !it.suspicion.isSuspected()));
   }
 
-  /** Whether this node is behind all of its peers, and far shorter of CPU than most of them. */
   private boolean isBehindAll(long nowMs) {
-    int others = 0;
-    int betterOff = 0;
-    for (Peer peer : probed.values()) {
-      if (answers(peer) || isFlapping(peer)) {
-        if (peer.trips.overdueMs(nowMs) <= OVERDUE_WHEN_BEHIND_MS) {
-          return false;
-        }
-        others++;
-        betterOff +=
-            Starvation.isFarShorterOfCpu(directory.nodeState(), peer.link.nodeState) ? 1 : 0;
-      }
-    }
-    return others > 1 && betterOff > others / 2;
+    List<Peer> asked = probed.values().stream().filter(it -> answers(it) || isFlapping(it)).toList();
+    return !asked.isEmpty()
+        && asked.stream().allMatch(peer -> peer.trips.overdueMs(nowMs) > OVERDUE_WHEN_BEHIND_MS);
   }
 
   /** The median of the other peers. With none to compare, it is so long that nobody is late. */
-  private long usualMs(Peer judged, ToLongFunction<RoundTrips> measure) {
+  private long usualMs(@Nullable Peer judged, ToLongFunction<RoundTrips> measure) {
     long[] others =
         probed.values().stream()
             .filter(peer -> peer != judged && answers(peer))
@@ -292,15 +232,9 @@ public final class PeerLatencyProbes {
     return others.length == 0 ? Integer.MAX_VALUE : others[(others.length - 1) / 2];
   }
 
-  /** A starved loop is late with syncs and replies too, so it is the first to be blamed. */
-  private static void accuse(Peer peer) {
-    RoundTrips trips = peer.trips;
-    Suspect.Cause cause =
-        peer.link.nodeState.getLagMs() >= LAG_OF_A_STARVED_LOOP_MS
-            ? Suspect.Cause.CPU
-            : trips.diskMs() > trips.roundTripMs() ? Suspect.Cause.DISK : Suspect.Cause.LINK;
+  private static void accuse(Peer peer, Suspect.Cause cause) {
     Suspect last = peer.accusation;
-    long waitMs = trips.recentMs();
+    long waitMs = peer.trips.recentMs();
     // Each change makes every node count the accusations again.
     if (last == null
         || last.getCause() != cause
@@ -314,7 +248,24 @@ public final class PeerLatencyProbes {
     }
   }
 
-  private void publish() {
+  /** One peer alone may be the late one, so its round trips say nothing of this node's link. */
+  private void publishOwnWaits() {
+    boolean comparable = probed.values().stream().filter(PeerLatencyProbes::answers).count() > 1;
+    int roundTripMs = comparable ? (int) usualMs(null, RoundTrips::recentRoundTripMs) : 0;
+    int backlogPercent = (int) (100 * journal.backlog());
+    NodeState own = directory.nodeState();
+    if (own.getRoundTripMs() != roundTripMs
+        || own.getSyncMs() != disk.syncMs()
+        || own.getBacklogPercent() != backlogPercent) {
+      directory.setNodeState(
+          own.toBuilder()
+              .setRoundTripMs(roundTripMs)
+              .setSyncMs(disk.syncMs())
+              .setBacklogPercent(backlogPercent));
+    }
+  }
+
+  private void publishAccusations() {
     boolean heir = directory.slowNodes().all().stream().anyMatch(probed::containsKey);
     if (heir != directory.nodeState().getHeir()) {
       directory.setNodeState(directory.nodeState().toBuilder().setHeir(heir));

@@ -13,6 +13,7 @@ final class RoundTrips {
   private long roundTripMs;
   private int diskMs;
   private double recentMs;
+  private double recentRoundTripMs;
 
   void onSent(long nowMs) {
     lastSentMs = nowMs;
@@ -33,6 +34,7 @@ final class RoundTrips {
     longestMs = 0;
     diskMs = 0;
     recentMs = 0;
+    recentRoundTripMs = 0;
   }
 
   /** Ends an interval. A probe that is still out counts with its age, so a stall shows at once. */
@@ -40,6 +42,7 @@ final class RoundTrips {
     roundTripMs = Math.max(longestMs, overdueMs(nowMs));
     longestMs = 0;
     recentMs = Math.max((double) waitMs(), recentMs * DECAY);
+    recentRoundTripMs = Math.max((double) roundTripMs, recentRoundTripMs * DECAY);
   }
 
   /** The age of the oldest probe that is still out, or less than zero. */
@@ -64,5 +67,10 @@ final class RoundTrips {
   /** The longest wait of the last second or so. */
   long recentMs() {
     return (long) recentMs;
+  }
+
+  /** The same without the peer's disk. */
+  long recentRoundTripMs() {
+    return (long) recentRoundTripMs;
   }
 }

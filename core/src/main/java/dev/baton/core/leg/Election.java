@@ -10,12 +10,14 @@ import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Ack;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Resign;
 import dev.baton.core.proto.VoteReply;
 import dev.baton.core.proto.VoteRequest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -239,7 +241,7 @@ final class Election {
     }
     if (logOrder > 0 || rank(from.getNode()) < rank(host.node())) {
       campaign = null;
-      awaitTurn(retryMs);
+      awaitTurn(patienceMs());
     }
     return true;
   }
@@ -283,11 +285,12 @@ final class Election {
 
   /**
    * Many partitions have the same members in the same order, so each turns its followers round by a
-   * hash of its id. They then share a dead leader's work.
+   * hash of its id. They then share a dead leader's work. One that is full of connections comes last, as it would refuse the partition's clients.
    */
   private List<Integer> line() {
     var line = new ArrayList<>(Routes.nodes(persistent.leg()));
     Collections.rotate(line.subList(1, line.size()), Hashing.hash(replica.id().packed()));
+    line.sort(Comparator.comparing(node -> host.directory().headroom(node).connections() == 0));
     return line;
   }
 
@@ -316,9 +319,18 @@ final class Election {
         && host.peers().missesAnyNode();
   }
 
+  /**
+   * A campaign that is given up before its votes can arrive never wins, and on full nodes thousands
+   * of them would add to the load that delays the votes.
+   */
+  private long patienceMs() {
+    NodeState own = host.directory().nodeState();
+    return retryMs + 2L * (own.getRoundTripMs() + own.getSyncMs());
+  }
+
   private void canvass(Campaign next) {
     campaign = next;
-    awaitTurn(retryMs);
+    awaitTurn(patienceMs());
     retryMs = Math.min(retryMs * 2, LAST_RETRY_MS);
     Ballot last = persistent.lastBallot();
     VoteRequest.Builder request =

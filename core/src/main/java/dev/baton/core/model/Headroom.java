@@ -19,19 +19,22 @@ public record Headroom(int cpu, int disk, int link, int connections) {
   public static final int RESERVE = 15;
 
   /** A disk whose syncs take this long, or a link whose round trips do, has no room. */
-  private static final int FULL_SYNC_MS = 150;
+  private static final int FULL_SYNC_MS = 100;
 
   private static final int FULL_ROUND_TRIP_MS = 400;
+
+  /** From here on the Kafka port holds back a good part of the writes. */
+  private static final int FULL_BACKLOG_PERCENT = 50;
 
   /** A loop that is this late with no work of its own waits for a CPU. */
   private static final int IDLE_LAG_MS = 10;
 
   public static Headroom of(NodeState node) {
     return new Headroom(
-        isLate(node) ? 0 : free(node.getBusyPercent()),
-        free(Math.max(node.getBacklogPercent(), 100L * node.getSyncMs() / FULL_SYNC_MS)),
-        free(100L * node.getRoundTripMs() / FULL_ROUND_TRIP_MS),
-        free(node.getConnectionsPercent()));
+        isLate(node) ? 0 : free(Math.max(node.getBusyPercent(), node.getOccupiedPercent()), 100),
+        Math.min(free(node.getBacklogPercent(), FULL_BACKLOG_PERCENT), free(realSyncMs(node), FULL_SYNC_MS)),
+        free(node.getRoundTripMs(), FULL_ROUND_TRIP_MS),
+        free(node.getConnectionsPercent(), 100));
   }
 
   /** The room in the scarcest resource. */
@@ -50,14 +53,19 @@ public record Headroom(int cpu, int disk, int link, int connections) {
   }
 
   /**
-   * A loop that shares its cores is full at any share of CPU, which only its lateness shows. A busy
-   * loop's own turns also make it somewhat late.
+   * A loop that must wait to be woken may seem idle, and only its lateness shows that it is full. A
+   * busy loop's own turns also make it somewhat late.
    */
   private static boolean isLate(NodeState node) {
     return node.getLagMs() >= IDLE_LAG_MS + node.getBusyPercent() / 3;
   }
 
-  private static int free(long usedPercent) {
-    return Math.clamp(100 - usedPercent, 0, 100);
+  /** The loop times a sync, which adds up to two of its turns. It is late by half a turn. */
+  private static int realSyncMs(NodeState node) {
+    return node.getSyncMs() - 4 * node.getLagMs();
+  }
+
+  private static int free(long used, int full) {
+    return Math.clamp(100 - 100 * used / full, 0, 100);
   }
 }

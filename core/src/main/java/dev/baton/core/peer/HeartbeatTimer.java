@@ -29,6 +29,7 @@ final class HeartbeatTimer {
   private int ownRestBeats;
   private int beatsInUse;
   private boolean needed;
+  private boolean excused;
   private boolean watchedByPeer;
 
   boolean isHeard() {
@@ -73,15 +74,21 @@ final class HeartbeatTimer {
     ownRestBeats = Math.max(ownRestBeats - missedBeats, 0);
   }
 
+  /** The next beat is not to count towards the peer's silence. */
+  void excuseBeat() {
+    excused = true;
+  }
+
   /** Returns whether a heartbeat is due. */
   boolean beat(boolean needsPeer) {
     needed = needsPeer;
     beatsInUse = Math.max(beatsInUse - 1, 0);
     if (peerRestBeats > 0 && !watches()) {
       peerRestBeats--;
-    } else if (beatsUntilDown > 0) {
+    } else if (beatsUntilDown > 0 && !excused) {
       beatsUntilDown--;
     }
+    excused = false;
     return watches() || watchedByPeer || ownRestBeats-- <= 0;
   }
 

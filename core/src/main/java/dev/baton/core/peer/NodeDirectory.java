@@ -20,8 +20,10 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +52,7 @@ public final class NodeDirectory {
   private final Duties duties;
   private final SlowNodes slowNodes;
   private final Starvation starvation;
+  private final ReactionBudget budget;
   private final Throttle neverOn = new Throttle();
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
   private WriterPool outboxBuffers = new WriterPool(0);
@@ -75,7 +78,8 @@ public final class NodeDirectory {
     this.observer = observer;
     this.startedAtMs = scheduler.nowMs();
     this.duties = new Duties(scheduler);
-    this.starvation = new Starvation(self.getNode(), scheduler);
+    this.starvation = new Starvation(this, scheduler);
+    this.budget = new ReactionBudget(this, scheduler);
     this.slowNodes = new SlowNodes(this, scheduler, observer);
   }
 
@@ -182,6 +186,10 @@ public final class NodeDirectory {
     return starvation;
   }
 
+  public ReactionBudget budget() {
+    return budget;
+  }
+
   public Throttle throttle(int node) {
     Link link = links.get(node);
     return link == null ? neverOn : link.throttle;
@@ -190,6 +198,23 @@ public final class NodeDirectory {
   /** The nodes that keep, or are about to keep, a partition together with this one. */
   public Set<Integer> neighbours() {
     return neighbours;
+  }
+
+  /** The neighbours in this node's cluster, but for those that have been down for a while. */
+  public Stream<Integer> nearPeers() {
+    return neighbours.stream()
+        .filter(
+            node -> {
+              Link link = links.get((int) node);
+              return link != null && link.peer != null && downForMs(node) < SlowNodes.FLAP_MS && isInOwnCluster(link);
+            });
+  }
+
+  /** What over half of the {@link #nearPeers} that are up have at least, if there are any. */
+  public OptionalInt usualNearby(ToIntFunction<NodeState> figure) {
+    int[] figures =
+        nearPeers().flatMap(node -> Stream.ofNullable(nodeState(node))).mapToInt(figure).sorted().toArray();
+    return figures.length == 0 ? OptionalInt.empty() : OptionalInt.of(figures[(figures.length - 1) / 2]);
   }
 
   public void setNeighbours(Set<Integer> nodes) {
@@ -413,6 +438,9 @@ public final class NodeDirectory {
     if (from.getNode() == self.getNode()) {
       return from.equals(self) ? null : ignore(from, "it has this node's id");
     }
+    if (envelope.getToNode() != 0 && envelope.getToNode() != self.getNode()) {
+      return ignore(from, "it takes this node's address for that of node " + envelope.getToNode());
+    }
     if (isForgotten(from.getNode(), envelope.getNodeState())) {
       return ignore(
           from,
@@ -560,7 +588,7 @@ public final class NodeDirectory {
     }
     if (before.getSuspectsCount() + after.getSuspectsCount() > 0
         && !before.getSuspectsList().equals(after.getSuspectsList())) {
-      starvation.onAccusations(nodeState, before, after);
+      starvation.onAccusations(before, after);
       recountSoon();
     }
   }

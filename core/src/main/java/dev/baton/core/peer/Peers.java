@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.MessageReader;
 import dev.baton.core.codec.ReplicaMessage;
+import dev.baton.core.model.Headroom;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
-import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,13 +53,18 @@ public final class Peers {
    */
   private static final int SENTINELS = 2;
 
+  /**
+   * How many times as long a full peer may be silent while most nodes are full. Its elections and
+   * its clients' reconnects would make the others fall silent in turn.
+   */
+  private static final int PATIENCE_IN_AN_OVERLOAD = 3;
+
   private final Member self;
   private final Network network;
   private final Scheduler scheduler;
   private final NodeDirectory directory;
   private final Introductions introductions;
-  private final BusyShare busyShare = new BusyShare();
-  private final HeartbeatLag heartbeatLag = new HeartbeatLag();
+  private final LoopLoad loopLoad = new LoopLoad();
   private final MessageReader reader;
   private final Reassembler.Parser piecesParser;
   private final Listener listener;
@@ -70,7 +75,6 @@ public final class Peers {
   private LongConsumer onEarlierPosition = _ -> {};
 
   private boolean aside;
-  private boolean dire;
 
   public Peers(
       NodeDirectory directory,
@@ -90,7 +94,7 @@ public final class Peers {
 
   public void start() {
     startedAtMs = scheduler.nowMs();
-    heartbeatLag.start(startedAtMs);
+    loopLoad.start(startedAtMs);
     beat();
   }
 
@@ -334,8 +338,10 @@ public final class Peers {
   }
 
   private void beat() {
-    int missedBeats = Math.min(heartbeatLag.onBeat(scheduler.nowMs()), MAX_REST_BEATS);
+    int missedBeats = Math.min(loopLoad.onBeat(scheduler.nowMs()), MAX_REST_BEATS);
     publishLoad();
+    directory.budget().onBeat();
+    boolean overloaded = directory.budget().isSpent();
     boolean greet = beats++ % BEATS_BETWEEN_GREETINGS == 0;
     // A node that has lost all its neighbours must find out quickly whether it is cut off.
     var sentinels = new IntHashSet();
@@ -349,6 +355,9 @@ public final class Peers {
       link.gapsInBeat = 0;
       boolean wasHeard = link.isHeard();
       link.heartbeatTimer.skip(missedBeats);
+      if (overloaded && beats % PATIENCE_IN_AN_OVERLOAD != 0 && !Headroom.of(link.nodeState).hasRoom()) {
+        link.heartbeatTimer.excuseBeat();
+      }
       boolean due =
           link.heartbeatTimer.beat(
               isNeeded(link, sentinels) || (alone && directory.isInOwnCluster(link)));
@@ -369,21 +378,13 @@ public final class Peers {
   }
 
   private void publishLoad() {
-    directory.setNodeState(
-        directory.nodeState().toBuilder()
-            .setLagMs(heartbeatLag.lagMs())
-            .setBusyPercent(busyShare.percent(scheduler.nowMs(), scheduler.cpuMs())));
-    NodeState own = directory.nodeState();
-    boolean wasDire = dire;
-    dire = Starvation.isDire(own) && (heartbeatLag.isStuckInATurn() || Starvation.isLasting(own));
-    if (dire && !wasDire && !directory.isSlow(self.getNode()) && areNeighboursBetterOff()) {
-      directory.starvation().begin();
-    }
+    directory.setNodeState(loopLoad.describe(directory.nodeState().toBuilder(), scheduler));
+    directory.starvation().onOwnLoad(loopLoad.isStuckInATurn());
   }
 
   /** A turn may last for seconds. Neighbours must hear meanwhile whether it is busy or starved. */
   private void publishLoadIfOverdue() {
-    if (!heartbeatLag.sampleIfOverdue(scheduler.nowMs())) {
+    if (!loopLoad.sampleIfOverdue(scheduler.nowMs())) {
       return;
     }
     publishLoad();
@@ -393,23 +394,6 @@ public final class Peers {
         transmit(link);
       }
     }
-  }
-
-  /** It takes two of them to find this node slow, and so to lead in its place. */
-  private boolean areNeighboursBetterOff() {
-    List<Link> peers =
-        directory.links().stream()
-            .filter(
-                link ->
-                    link.up
-                        && directory.isInOwnCluster(link)
-                        && directory.neighbours().contains(link.node()))
-            .toList();
-    return peers.size() > 1
-        && peers.stream()
-                .filter(link -> Starvation.isFarShorterOfCpu(directory.nodeState(), link.nodeState))
-                .count()
-            > peers.size() / 2;
   }
 
   private boolean isNeeded(Link link, IntHashSet sentinels) {
@@ -450,6 +434,7 @@ public final class Peers {
   private Envelope.Builder envelopeFor(Link link) {
     Envelope.Builder envelope =
         header()
+            .setToNode(link.node())
             .setToIncarnation(link.peer == null ? 0 : link.peer.getIncarnation())
             .setSequence(++link.sentSequence)
             .setResets(link.resets)

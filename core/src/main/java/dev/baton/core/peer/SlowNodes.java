@@ -28,7 +28,7 @@ public final class SlowNodes {
           .thenComparingInt(accusation -> -accusation.getWaitMs());
 
   /** One peer alone may have a bad link, or be the slow one. */
-  private static final int MIN_ACCUSERS = 2;
+  static final int MIN_ACCUSERS = 2;
 
   /** A link that is this far behind is full, and forwarding clients' requests would keep it so. */
   private static final int CHOKED_MS = 700;
@@ -107,7 +107,8 @@ public final class SlowNodes {
     Map<Integer, Suspect> before = slow;
     slow = verdicts();
     int self = directory.self().getNode();
-    if (isChoked(slow.get(self)) && !isChoked(before.get(self))) {
+    boolean foundStarved = isStarved(self) && !before.containsKey(self) && !directory.starvation().isOn();
+    if (foundStarved || (isChoked(slow.get(self)) && !isChoked(before.get(self)))) {
       directory.starvation().begin();
     }
     for (int node : slow.keySet()) {

@@ -18,6 +18,11 @@ public interface Scheduler {
     return 0;
   }
 
+  /** The time in which the loop has had work. On a crowded host it is far more than that. */
+  default long occupiedMs() {
+    return cpuMs();
+  }
+
   Timer after(long delayMs, Runnable action);
 
   /** Runs the action after the events that are ready now, so that their output is batched. */

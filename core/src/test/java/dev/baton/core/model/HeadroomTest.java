@@ -18,7 +18,7 @@ class HeadroomTest {
 
   @Test
   void theScarcestResourceDecides() {
-    var node = NodeState.newBuilder().setBusyPercent(30).setRoundTripMs(100).setSyncMs(15);
+    var node = NodeState.newBuilder().setBusyPercent(30).setRoundTripMs(100).setSyncMs(10);
     assertThat(Headroom.of(node.build())).isEqualTo(new Headroom(70, 90, 75, 100));
     assertThat(Headroom.of(node.build()).hasRoom()).isTrue();
 

@@ -31,8 +31,17 @@ public final class ConnectionQuotas {
     return limit;
   }
 
+  /** At 100, the addresses that have many connections get no more. */
+  public synchronized int usedPercent() {
+    return Math.ceilDiv(100 * total, unreserved());
+  }
+
+  private int unreserved() {
+    return limit - limit / Limits.RESERVED_CONNECTIONS_DIVISOR;
+  }
+
   public synchronized boolean enter(InetAddress address) {
-    boolean crowded = total >= limit - limit / Limits.RESERVED_CONNECTIONS_DIVISOR;
+    boolean crowded = total >= unreserved();
     if (total >= limit
         || (crowded && byAddress.getOrDefault(address, 0) >= Limits.CROWDED_ADDRESS_CONNECTIONS)) {
       return false;

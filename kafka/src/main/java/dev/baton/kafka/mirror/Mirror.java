@@ -156,6 +156,11 @@ public final class Mirror implements RealmView {
     return subscriber.isStarved();
   }
 
+  /** See {@link Broker#backlog}. */
+  public double backlog() {
+    return subscriber.backlog();
+  }
+
   /** The one listener hears as soon as the node is cut off. */
   public void onCutOff(Runnable listener) {
     cutOffListener = listener;

@@ -84,6 +84,11 @@ public final class Publisher implements AutoCloseable {
       return starved;
     }
 
+    /** For the client loop. */
+    double backlog() {
+      return backlog;
+    }
+
     void setDependentClients(int connections) {
       dependentClients = connections;
       broker.setDependentClients(subscribers.stream().mapToInt(it -> it.dependentClients).sum());
@@ -122,6 +127,7 @@ public final class Publisher implements AutoCloseable {
   private boolean due;
   private volatile long published;
   private volatile boolean starved;
+  private volatile double backlog;
 
   public Publisher(Broker broker, Executor protocolLoop, ReadRoom readRoom) {
     this.readRoom = readRoom;
@@ -188,6 +194,7 @@ public final class Publisher implements AutoCloseable {
   /** Publishes at once, as a starved loop's turn can last for seconds. */
   private void look() {
     starved = broker.isStarved();
+    backlog = broker.backlog();
     long nowMs = broker.scheduler().nowMs();
     Set<Integer> silent = suspectedAtMs.keySet().stream().filter(broker::isSilent).collect(toSet());
     suspectedAtMs

@@ -1,6 +1,7 @@
 package dev.baton.kafka.wire;
 
 import dev.baton.groups.request.Moment;
+import dev.baton.kafka.memory.ConnectionQuotas;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.memory.NodeRoom;
 import dev.baton.kafka.mirror.Mirror;
@@ -53,12 +54,17 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
               loop.equals(protocolLoop)
                   ? Limits.SHARED_LOOP_QUEUED_WORK
                   : Limits.QUEUED_WORK / shares;
-          loops.add(ClientLoop.of(loop, own, queuedWork, Limits.WRITING_WORK / shares, room));
+          loops.add(ClientLoop.of(loop, own, queuedWork, shares, room));
         });
   }
 
   public long deferredRequests() {
     return loops.stream().mapToLong(loop -> loop.admission().deferrals()).sum();
+  }
+
+  /** See {@link ConnectionQuotas#usedPercent}. Any loop may ask. */
+  public int connectionsPercent() {
+    return room.quotas.usedPercent();
   }
 
   /** Call it off the event loops, once the port is closed. */

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * and where it can still be put in a fair order. That order is start-time fair queueing: whoever
  * has had least goes first, so a quiet client or a new one passes those that flood the node.
  *
+ * <p>Writes also wait while the stores are behind ({@link WritePace}). Nothing is refused or closed.
+ *
  * <p>Work is counted in small requests. See {@link #workOf}.
  */
 final class Admission {
@@ -50,6 +52,8 @@ final class Admission {
   private final Executor loop;
   private final int maxQueuedWork;
   private final int maxWritingWork;
+  private final WritePace pace;
+  private final Runnable onPaceAllows = this::giveTurnsSoon;
   private final Runnable onReceipt = this::onReceipt;
 
   /** Writes wait apart, so that a stalled disk holds up no heartbeat, fetch or Metadata. */
@@ -78,7 +82,8 @@ final class Admission {
    * @param loop runs a task on the client loop, later
    * @param afterProtocol does so once the protocol loop has taken up the requests started so far
    */
-  Admission(Executor loop, Executor afterProtocol, int maxQueuedWork, int maxWritingWork) {
+  Admission(Executor loop, Executor afterProtocol, int maxQueuedWork, int maxWritingWork, WritePace pace) {
+    this.pace = pace;
     this.loop = loop;
     this.afterProtocol = afterProtocol;
     this.maxQueuedWork = maxQueuedWork;
@@ -114,7 +119,10 @@ final class Admission {
   /** The request that was last admitted has been handed to the protocol loop. */
   void started(int work, boolean write) {
     queuedWork += work;
-    writingWork += write ? work : 0;
+    if (write) {
+      writingWork += work;
+      pace.spend(work);
+    }
     workSinceReceiptAsked += work;
     while (workSinceReceiptAsked >= RECEIPT_WORK) {
       workSinceReceiptAsked -= RECEIPT_WORK;
@@ -130,6 +138,10 @@ final class Admission {
 
   void writeAnswered(int work) {
     writingWork -= work;
+    giveTurnsSoon();
+  }
+
+  private void giveTurnsSoon() {
     if (!turnsDue && !writers.isEmpty()) {
       turnsDue = true;
       loop.execute(this::giveDueTurns);
@@ -141,7 +153,7 @@ final class Admission {
   }
 
   private boolean hasRoomToWrite() {
-    return writingWork < maxWritingWork;
+    return writingWork < maxWritingWork && pace.allows(onPaceAllows);
   }
 
   private void onReceipt() {

@@ -1,5 +1,6 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.memory.NodeRoom;
 import dev.baton.kafka.memory.SharedBytes;
 import dev.baton.kafka.mirror.Mirror;
@@ -32,7 +33,7 @@ record ClientLoop(
       EventLoop loop,
       Acceptor.Handlers handlers,
       int maxQueuedWork,
-      int maxWritingWork,
+      int shares,
       NodeRoom room) {
     Mirror mirror = handlers.mirror();
     var toHandlers =
@@ -48,7 +49,8 @@ record ClientLoop(
             loop,
             task -> toHandlers.execute(() -> mirror.afterRoundTrip(task)),
             maxQueuedWork,
-            maxWritingWork);
+            Limits.WRITING_WORK / shares,
+            new WritePace(mirror.scheduler(), mirror::backlog, shares));
     return new ClientLoop(
         loop,
         new SocketLoop((IoEventLoop) loop),

@@ -2,11 +2,15 @@ package dev.baton.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.port.Scheduler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
   private static final int QUEUED = 64;
@@ -15,9 +19,11 @@ class AdmissionTest {
 
   private final Queue<Runnable> clientLoop = new ArrayDeque<>();
   private final Queue<Runnable> protocolLoop = new ArrayDeque<>();
+  private final Clock clock = new Clock();
+  private double backlog;
   private final Admission admission =
       new Admission(
-          clientLoop::add, task -> protocolLoop.add(() -> clientLoop.add(task)), QUEUED, WRITING);
+          clientLoop::add, task -> protocolLoop.add(() -> clientLoop.add(task)), QUEUED, WRITING, new WritePace(clock, () -> backlog, 1));
   private int started;
 
   @Test
@@ -105,6 +111,31 @@ class AdmissionTest {
     assertThat(writer.served).isBetween(WRITING + 20, WRITING + 25);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10, 30})
+  void writesSettleAtWhatTheStoreTakesBeforeItStopsThemAll(int storedPerMs) {
+    var writers = Stream.generate(() -> new Sender(true, 1)).limit(50).toList();
+    var reader = new Sender(false, 1);
+    double limit = 20_000;
+    long unstored = 0;
+    int answered = 0;
+    for (int ms = 1; ms <= 10_000; ms++) {
+      writers.forEach(each -> each.send(4));
+      reader.send(1);
+      clock.tick();
+      turn();
+      int written = writers.stream().mapToInt(each -> each.served).sum() - answered;
+      admission.writeAnswered(written);
+      answered += written;
+      unstored = Math.max(unstored + written - storedPerMs, 0);
+      backlog = unstored / limit;
+      assertThat(backlog).isLessThan(1);
+    }
+
+    assertThat(answered).as("the store never ran dry").isGreaterThanOrEqualTo(10_000 * storedPerMs);
+    assertThat(reader.served).as("other requests pass").isGreaterThan(9_900);
+  }
+
   private List<Sender> flood(int connections, int work) {
     var senders = Stream.generate(() -> new Sender(false, work)).limit(connections).toList();
     senders.forEach(each -> each.send(ENDLESS));
@@ -116,6 +147,40 @@ class AdmissionTest {
       while (!loop.isEmpty()) {
         loop.remove().run();
       }
+    }
+  }
+
+  /** Its timers all fire at the next tick. */
+  private static final class Clock implements Scheduler {
+    private final List<Runnable> timers = new ArrayList<>();
+    private long nowMs;
+
+    void tick() {
+      nowMs++;
+      List<Runnable> due = List.copyOf(timers);
+      timers.clear();
+      due.forEach(Runnable::run);
+    }
+
+    @Override
+    public long nowMs() {
+      return nowMs;
+    }
+
+    @Override
+    public long wallClockMs() {
+      return nowMs;
+    }
+
+    @Override
+    public Timer after(long delayMs, Runnable action) {
+      timers.add(action);
+      return () -> timers.remove(action);
+    }
+
+    @Override
+    public void soon(Runnable action) {
+      timers.add(action);
     }
   }
 

@@ -37,6 +37,7 @@ public class PacedLoop extends SingleThreadIoEventLoop {
   private long turnNanos = beatNanos;
 
   private long socketNanos;
+  private long occupiedNanos;
   private int events;
   private int samplesUntilAttempt;
   private boolean pacing;
@@ -48,6 +49,11 @@ public class PacedLoop extends SingleThreadIoEventLoop {
   /** The longest that sockets have had to wait for this loop since the last call. */
   public long takeLongestTurnNanos() {
     return longestTurnNanos.getAndSet(0);
+  }
+
+  /** For the loop itself. The time that its finished turns have taken. */
+  protected long occupiedNanos() {
+    return occupiedNanos;
   }
 
   /**
@@ -65,6 +71,7 @@ public class PacedLoop extends SingleThreadIoEventLoop {
       runScheduledAndExecutorTasks(1);
     }
     long nowNanos = System.nanoTime();
+    occupiedNanos += nowNanos - turnNanos;
     if (nowNanos - turnNanos > longestTurnNanos.get()) {
       longestTurnNanos.set(nowNanos - turnNanos);
     }

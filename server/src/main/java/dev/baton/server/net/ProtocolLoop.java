@@ -74,6 +74,11 @@ public final class ProtocolLoop extends PacedLoop implements Scheduler {
   }
 
   @Override
+  public long occupiedMs() {
+    return occupiedNanos() / 1_000_000;
+  }
+
+  @Override
   public Timer after(long delayMs, Runnable action) {
     var scheduled = schedule(() -> guard(action), delayMs, MILLISECONDS);
     return () -> scheduled.cancel(false);

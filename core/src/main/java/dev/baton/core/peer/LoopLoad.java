@@ -2,13 +2,31 @@ package dev.baton.core.peer;
 
 import static dev.baton.core.peer.Peers.HEARTBEAT_MS;
 
-/** How late this node's heartbeats are, which shows whether it is short of CPU. */
-final class HeartbeatLag {
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.NodeState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * How late this node's heartbeats are, and how much of a CPU its protocol loop uses. Together they
+ * tell a busy loop from one that waits for a CPU.
+ */
+final class LoopLoad {
   private static final int BEATS_IN_LAG = 4;
+
+  /** Longer than most pauses, yet a node that has lost its CPU says so within two of its turns. */
+  private static final long BUSY_WINDOW_MS = 350;
+
+  private record Reading(long atMs, long cpuMs, long occupiedMs) {}
+
+  private final Deque<Reading> readings = new ArrayDeque<>();
 
   private long beatDueMs;
   private long behindMs;
+
+  /** A moving average, in which one pause of the collector or the process counts for little. */
   private double lagMs;
+
   private long sampledAtMs;
   private int samplesSinceBeat;
 
@@ -59,8 +77,21 @@ final class HeartbeatLag {
         (Math.clamp(nowMs - sampledAtMs - HEARTBEAT_MS, 0, HEARTBEAT_MS) - lagMs) / BEATS_IN_LAG;
   }
 
-  /** A moving average, in which one pause of the collector or the process counts for little. */
-  int lagMs() {
-    return (int) lagMs;
+  /** Sets the lag, and the shares of recent time in which the loop has run and has had work. */
+  NodeState.Builder describe(NodeState.Builder state, Scheduler loop) {
+    long nowMs = loop.nowMs();
+    var to = new Reading(nowMs, loop.cpuMs(), loop.occupiedMs());
+    readings.addLast(to);
+    Reading from = readings.removeFirst();
+    while (!readings.isEmpty() && nowMs - readings.getFirst().atMs() >= BUSY_WINDOW_MS) {
+      from = readings.removeFirst();
+    }
+    readings.addFirst(from);
+    long spanMs = Math.max(nowMs - from.atMs(), 1);
+    return state
+        .setLagMs((int) lagMs)
+        .setBusyPercent(Math.clamp(100 * (to.cpuMs() - from.cpuMs()) / spanMs, 0, 100))
+        .setOccupiedPercent(
+            Math.clamp(Math.ceilDiv(100 * (to.occupiedMs() - from.occupiedMs()), spanMs), 0, 100));
   }
 }
