@@ -304,7 +304,8 @@ record NodeBroker(
   @Override
   public double backlog() {
     return Math.max(
-        host.journal().backlog(), host.directory().usualNearby(NodeState::getBacklogPercent).orElse(0) / 100.0);
+        host.journal().backlog(),
+        host.directory().usualNearby(NodeState::getBacklogPercent).orElse(0) / 100.0);
   }
 
   @Override

@@ -19,7 +19,6 @@ final class WriteWaits {
   /** Nearly every turn of the loop takes over 100 ms, and a request needs several. */
   private static final int LONG_LAG_MS = 80;
 
-
   // A loop that shares its cores is full at any share of CPU. That shows beside its neighbours.
   private static final int WEAK_LAG_MS = 2;
   private static final int WEAK_WAIT_MS = 150;
@@ -57,9 +56,12 @@ final class WriteWaits {
             && waitMs >= TIMES_THE_USUAL * neighboursWaitMs();
     // Requests that the port holds back or refuses wait where nothing times them.
     Headroom room = Headroom.of(nodeState);
-    boolean pushesBack = room.connections() == 0 || (room.disk() == 0 && nodeState.getBacklogPercent() > 0);
-    boolean inCharge = !host.directory().isSlow(host.node()) && host.directory().nearPeers().anyMatch(host.directory()::isUp);
- noteOverload(inCharge && (weak || pushesBack || (suffers && room.cpu() <= Headroom.RESERVE)));
+    boolean pushesBack =
+        room.connections() == 0 || (room.disk() == 0 && nodeState.getBacklogPercent() > 0);
+    boolean inCharge =
+        !host.directory().isSlow(host.node())
+            && host.directory().nearPeers().anyMatch(host.directory()::isUp);
+    noteOverload(inCharge && (weak || pushesBack || (suffers && room.cpu() <= Headroom.RESERVE)));
   }
 
   /** The median, or else so long that no wait stands out. */

@@ -45,7 +45,8 @@ public final class LeaderOffload {
     full.clear();
     for (NodeInfo node : host.directory().nodesOf(host.cluster())) {
       Headroom room = host.directory().headroom(node.getId());
-      if (host.directory().isUp(node.getId()) && Math.min(room.cpu(), room.connections()) <= Headroom.RESERVE) {
+      if (host.directory().isUp(node.getId())
+          && Math.min(room.cpu(), room.connections()) <= Headroom.RESERVE) {
         full.add(node.getId());
       }
       if (isOverloaded(node.getId())) {
@@ -53,7 +54,9 @@ public final class LeaderOffload {
       }
     }
     overloadedAtMs.keySet().forEach(placer::spare);
-    full.stream().filter(node -> host.directory().headroom(node).connections() <= Headroom.RESERVE).forEach(placer::spare);
+    full.stream()
+        .filter(node -> host.directory().headroom(node).connections() <= Headroom.RESERVE)
+        .forEach(placer::spare);
     if (nowMs >= nextPartMs) {
       nextPartMs = nowMs + BETWEEN_PARTS_MS;
       given.clear();
@@ -68,7 +71,8 @@ public final class LeaderOffload {
   /** Whether things will change as time passes. */
   public boolean isUnderWay() {
     long nowMs = host.scheduler().nowMs();
-    return !full.isEmpty() || overloadedAtMs.values().stream().anyMatch(atMs -> nowMs - atMs <= SPARED_MS);
+    return !full.isEmpty()
+        || overloadedAtMs.values().stream().anyMatch(atMs -> nowMs - atMs <= SPARED_MS);
   }
 
   /** Whether the node is to be given no more for now. */
@@ -99,7 +103,8 @@ public final class LeaderOffload {
     if (from == null || to == null || Headroom.of(from).cpu() > 0) {
       return LEAST_PART_PERCENT;
     }
-    return Math.max(LEAST_PART_PERCENT, 100 - 100 * (from.getBusyPercent() + 1) / (to.getBusyPercent() + 1));
+    return Math.max(
+        LEAST_PART_PERCENT, 100 - 100 * (from.getBusyPercent() + 1) / (to.getBusyPercent() + 1));
   }
 
   void count(int giver, int taker, int weight) {

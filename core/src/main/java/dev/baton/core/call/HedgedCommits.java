@@ -130,7 +130,7 @@ public final class HedgedCommits {
       if (!trips.isEmpty()) {
         sweepLater();
         if (trips.getFirst().sentAtMs <= dueMs
- && host.directory().budget().allowsHedging(destinations.get(i).leader)) {
+            && host.directory().budget().allowsHedging(destinations.get(i).leader)) {
           sendCopy(destinations.get(i), trips.removeFirst());
         }
       }

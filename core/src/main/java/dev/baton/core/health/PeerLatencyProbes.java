@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A probe takes the way of an entry: the link, the peer's queues and loop, and back. Its reply
  * adds the time of a sync. A peer is late only beside the others, so a node that is slow itself, or
- * whose peers all are, suspects nobody. Nor does one whose {@link ReactionBudget} is spent. An idle node sends no probes.
+ * whose peers all are, suspects nobody. Nor does one whose {@link ReactionBudget} is spent. An idle
+ * node sends no probes.
  */
 public final class PeerLatencyProbes {
   public static final long INTERVAL_MS = 100;
@@ -152,7 +153,10 @@ public final class PeerLatencyProbes {
       Throttle throttle = peer.link.throttle;
       Evidence evidence =
           Evidence.against(
-              peer.link.nodeState, directory.nodeState(), peer.trips.roundTripMs(), peer.trips.diskMs());
+              peer.link.nodeState,
+              directory.nodeState(),
+              peer.trips.roundTripMs(),
+              peer.trips.diskMs());
       boolean plain = isPlainlyStarved(peer);
       if (evidence.points() > 0
           && (plain || peer.trips.waitMs() > limitMs)
@@ -160,7 +164,9 @@ public final class PeerLatencyProbes {
         // While the others are late too there is less to gain.
         peer.suspicion.onLate(
             peer.heardSequence != peer.link.receivedSequence || isTrickling(peer, nowMs),
-            plain || usualMs(peer, RoundTrips::waitMs) <= Evidence.MIN_LATE_MS ? evidence.points() : 1,
+            plain || usualMs(peer, RoundTrips::waitMs) <= Evidence.MIN_LATE_MS
+                ? evidence.points()
+                : 1,
             nowMs);
         accuse(peer, evidence.cause());
       } else if (!isFlapping(peer)) {
@@ -208,15 +214,18 @@ public final class PeerLatencyProbes {
       return false;
     }
     // So would leaders that go to heirs whose own packets already queue.
-    if (cause == Suspect.Cause.LINK && usualMs(peer, RoundTrips::recentRoundTripMs) > Evidence.MIN_LATE_MS) {
+    if (cause == Suspect.Cause.LINK
+        && usualMs(peer, RoundTrips::recentRoundTripMs) > Evidence.MIN_LATE_MS) {
       return false;
     }
-    return budget.allowsEvacuating(node) || (budget.allowsRescuing(node)
-        && probed.values().stream().allMatch(it -> it == peer || !it.suspicion.isSuspected()));
+    return budget.allowsEvacuating(node)
+        || (budget.allowsRescuing(node)
+            && probed.values().stream().allMatch(it -> it == peer || !it.suspicion.isSuspected()));
   }
 
   private boolean isBehindAll(long nowMs) {
-    List<Peer> asked = probed.values().stream().filter(it -> answers(it) || isFlapping(it)).toList();
+    List<Peer> asked =
+        probed.values().stream().filter(it -> answers(it) || isFlapping(it)).toList();
     return !asked.isEmpty()
         && asked.stream().allMatch(peer -> peer.trips.overdueMs(nowMs) > OVERDUE_WHEN_BEHIND_MS);
   }

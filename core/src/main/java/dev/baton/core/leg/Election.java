@@ -285,7 +285,8 @@ final class Election {
 
   /**
    * Many partitions have the same members in the same order, so each turns its followers round by a
-   * hash of its id. They then share a dead leader's work. One that is full of connections comes last, as it would refuse the partition's clients.
+   * hash of its id. They then share a dead leader's work. One that is full of connections comes
+   * last, as it would refuse the partition's clients.
    */
   private List<Integer> line() {
     var line = new ArrayList<>(Routes.nodes(persistent.leg()));

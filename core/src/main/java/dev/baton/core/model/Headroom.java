@@ -32,7 +32,9 @@ public record Headroom(int cpu, int disk, int link, int connections) {
   public static Headroom of(NodeState node) {
     return new Headroom(
         isLate(node) ? 0 : free(Math.max(node.getBusyPercent(), node.getOccupiedPercent()), 100),
-        Math.min(free(node.getBacklogPercent(), FULL_BACKLOG_PERCENT), free(realSyncMs(node), FULL_SYNC_MS)),
+        Math.min(
+            free(node.getBacklogPercent(), FULL_BACKLOG_PERCENT),
+            free(realSyncMs(node), FULL_SYNC_MS)),
         free(node.getRoundTripMs(), FULL_ROUND_TRIP_MS),
         free(node.getConnectionsPercent(), 100));
   }

@@ -206,15 +206,24 @@ public final class NodeDirectory {
         .filter(
             node -> {
               Link link = links.get((int) node);
-              return link != null && link.peer != null && downForMs(node) < SlowNodes.FLAP_MS && isInOwnCluster(link);
+              return link != null
+                  && link.peer != null
+                  && downForMs(node) < SlowNodes.FLAP_MS
+                  && isInOwnCluster(link);
             });
   }
 
   /** What over half of the {@link #nearPeers} that are up have at least, if there are any. */
   public OptionalInt usualNearby(ToIntFunction<NodeState> figure) {
     int[] figures =
-        nearPeers().flatMap(node -> Stream.ofNullable(nodeState(node))).mapToInt(figure).sorted().toArray();
-    return figures.length == 0 ? OptionalInt.empty() : OptionalInt.of(figures[(figures.length - 1) / 2]);
+        nearPeers()
+            .flatMap(node -> Stream.ofNullable(nodeState(node)))
+            .mapToInt(figure)
+            .sorted()
+            .toArray();
+    return figures.length == 0
+        ? OptionalInt.empty()
+        : OptionalInt.of(figures[(figures.length - 1) / 2]);
   }
 
   public void setNeighbours(Set<Integer> nodes) {

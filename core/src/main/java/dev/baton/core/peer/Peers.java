@@ -355,7 +355,9 @@ public final class Peers {
       link.gapsInBeat = 0;
       boolean wasHeard = link.isHeard();
       link.heartbeatTimer.skip(missedBeats);
-      if (overloaded && beats % PATIENCE_IN_AN_OVERLOAD != 0 && !Headroom.of(link.nodeState).hasRoom()) {
+      if (overloaded
+          && beats % PATIENCE_IN_AN_OVERLOAD != 0
+          && !Headroom.of(link.nodeState).hasRoom()) {
         link.heartbeatTimer.excuseBeat();
       }
       boolean due =

@@ -45,8 +45,8 @@ public final class ReactionBudget {
   }
 
   /**
-   * Whether the node gets so little CPU that it serves nobody, and even full heirs do better.
-   * But they are given only one such node's work at a time.
+   * Whether the node gets so little CPU that it serves nobody, and even full heirs do better. But
+   * they are given only one such node's work at a time.
    */
   public boolean allowsRescuing(int node) {
     NodeState starved = stateOf(node);

@@ -107,7 +107,8 @@ public final class SlowNodes {
     Map<Integer, Suspect> before = slow;
     slow = verdicts();
     int self = directory.self().getNode();
-    boolean foundStarved = isStarved(self) && !before.containsKey(self) && !directory.starvation().isOn();
+    boolean foundStarved =
+        isStarved(self) && !before.containsKey(self) && !directory.starvation().isOn();
     if (foundStarved || (isChoked(slow.get(self)) && !isChoked(before.get(self)))) {
       directory.starvation().begin();
     }

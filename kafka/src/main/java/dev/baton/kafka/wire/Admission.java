@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * and where it can still be put in a fair order. That order is start-time fair queueing: whoever
  * has had least goes first, so a quiet client or a new one passes those that flood the node.
  *
- * <p>Writes also wait while the stores are behind ({@link WritePace}). Nothing is refused or closed.
+ * <p>Writes also wait while the stores are behind ({@link WritePace}). Nothing is refused or
+ * closed.
  *
  * <p>Work is counted in small requests. See {@link #workOf}.
  */
@@ -82,7 +83,12 @@ final class Admission {
    * @param loop runs a task on the client loop, later
    * @param afterProtocol does so once the protocol loop has taken up the requests started so far
    */
-  Admission(Executor loop, Executor afterProtocol, int maxQueuedWork, int maxWritingWork, WritePace pace) {
+  Admission(
+      Executor loop,
+      Executor afterProtocol,
+      int maxQueuedWork,
+      int maxWritingWork,
+      WritePace pace) {
     this.pace = pace;
     this.loop = loop;
     this.afterProtocol = afterProtocol;

@@ -30,11 +30,7 @@ record ClientLoop(
   private static final RefusalLog LOG = new RefusalLog(ClientLoop.class);
 
   static ClientLoop of(
-      EventLoop loop,
-      Acceptor.Handlers handlers,
-      int maxQueuedWork,
-      int shares,
-      NodeRoom room) {
+      EventLoop loop, Acceptor.Handlers handlers, int maxQueuedWork, int shares, NodeRoom room) {
     Mirror mirror = handlers.mirror();
     var toHandlers =
         new TaskQueue(

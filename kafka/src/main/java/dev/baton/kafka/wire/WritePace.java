@@ -11,7 +11,9 @@ import java.util.function.DoubleSupplier;
  * acknowledgement at once. Producers meanwhile gather larger batches, which cost less to store.
  */
 final class WritePace {
-  /** Below this nothing is held back, so that a burst which the store soon absorbs costs nothing. */
+  /**
+   * Below this nothing is held back, so that a burst which the store soon absorbs costs nothing.
+   */
   private static final double FREE_BACKLOG = 0.25;
 
   /** A node's rate there, in {@link Admission#workOf}. It is more than any node can take. */

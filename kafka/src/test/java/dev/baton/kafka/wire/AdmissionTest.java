@@ -23,7 +23,11 @@ class AdmissionTest {
   private double backlog;
   private final Admission admission =
       new Admission(
-          clientLoop::add, task -> protocolLoop.add(() -> clientLoop.add(task)), QUEUED, WRITING, new WritePace(clock, () -> backlog, 1));
+          clientLoop::add,
+          task -> protocolLoop.add(() -> clientLoop.add(task)),
+          QUEUED,
+          WRITING,
+          new WritePace(clock, () -> backlog, 1));
   private int started;
 
   @Test

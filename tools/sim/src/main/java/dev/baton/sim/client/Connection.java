@@ -80,7 +80,7 @@ public final class Connection {
       stall(clients.dice().spread(50, MAX_STALL_MS));
     }
     long wayMicros = Math.max(delayMicros, stalledUntilMicros - timeline.nowMicros());
-    timeline.afterMicros(wayMicros, () -> server.run(() -> call.run(server, exchange::answer)));
+    timeline.afterMicros(wayMicros, () -> server.admit(() -> call.run(server, exchange::answer)));
     timeline.afterMs(server.isAlive() ? timeoutMs : 1, () -> exchange.finish(Optional.empty()));
   }
 

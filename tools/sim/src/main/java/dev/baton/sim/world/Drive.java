@@ -17,6 +17,8 @@ public final class Drive {
   private MemoryDisk contents;
   private int maxStallMs;
   private int delayMs;
+  private long microsPerTask;
+  private long busyUntilMicros;
   private boolean failing;
   private boolean corrupt;
   private boolean exhausted;
@@ -44,6 +46,12 @@ public final class Drive {
   public void slowDownEvenly(int delayMs) {
     trace.headline("slow " + name + " by " + delayMs + " ms");
     this.delayMs = delayMs;
+  }
+
+  /** The journal's and the store's pieces of work queue for a disk that does only so many. */
+  public void limitTasks(int perSecond) {
+    trace.headline("limit " + name + " to " + perSecond + " tasks a second");
+    microsPerTask = 1_000_000 / perSecond;
   }
 
   /** Fails in the middle of some piece of work, such as between a write and its sync. */
@@ -106,6 +114,7 @@ public final class Drive {
     contents.limitTo(capacityBytes);
     maxStallMs = 0;
     delayMs = 0;
+    microsPerTask = 0;
     contents.heal();
   }
 
@@ -184,6 +193,9 @@ public final class Drive {
 
   long workMicros() {
     long stallMicros = maxStallMs == 0 ? 0 : dice.spread(100, maxStallMs * 1000);
-    return dice.between(leastMicros, 2 * leastMicros) + stallMicros + delayMs * 1000L;
+    long nowMicros = realm.timeline().nowMicros();
+    busyUntilMicros = Math.max(busyUntilMicros, nowMicros) + microsPerTask;
+    long queueMicros = busyUntilMicros - nowMicros;
+    return dice.between(leastMicros, 2 * leastMicros) + stallMicros + delayMs * 1000L + queueMicros;
   }
 }

@@ -20,6 +20,7 @@ import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeState.Stage;
+import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.TransferRequest;
 import dev.baton.groups.Coordinators;
 import dev.baton.groups.GroupApi;
@@ -166,6 +167,11 @@ public final class Incarnation {
     loop.run(action);
   }
 
+  /** The same for a client's request, which on a full loop waits behind its peers' messages. */
+  public void admit(Runnable request) {
+    loop.admit(request);
+  }
+
   /** Wires carry whole envelopes, so it is for a story to say that part of one has come. */
   public void stillReceiving(Member peer) {
     loop.run(() -> node.stillReceiving(peer));
@@ -245,6 +251,10 @@ public final class Incarnation {
         () -> {
           realm.trace().envelope(id(), envelope, "");
           realm.witnesses().forEach(witness -> witness.received(id(), envelope));
+          loop.charge(1);
+          for (PeerMessage message : envelope.getMessagesList()) {
+            loop.charge(1 + message.getAppend().getEntriesCount());
+          }
           node.receive(EncodedEnvelope.of(envelope));
         });
   }

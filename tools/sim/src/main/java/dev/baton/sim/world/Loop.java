@@ -1,14 +1,22 @@
 package dev.baton.sim.world;
 
 import dev.baton.core.port.Scheduler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /** The protocol loop of one process. It can be frozen, and once stopped it runs nothing more. */
 final class Loop implements Scheduler {
   private static final int MAX_TIMER_LATENESS_MICROS = 500;
+
+  /** As the Kafka port's admission does, it gives a loop only so many requests for one turn. */
+  private static final int REQUESTS_PER_TURN = 32;
+
+  /** Time passes within a long turn too, so that a loop can notice that its beat is overdue. */
+  private static final int SLICE_MICROS = 5_000;
 
   private static final class Task implements Timer, Runnable {
     private final Runnable action;
@@ -36,13 +44,18 @@ final class Loop implements Scheduler {
   private final Dice dice;
   private final LongSupplier wallClockMs;
   private final List<Runnable> backlog = new ArrayList<>();
+  private final Queue<Runnable> requests = new ArrayDeque<>();
   private final long originMicros;
   private Executor wrapper = Runnable::run;
   private boolean paused;
   private boolean descheduled;
   private boolean stopped;
   private boolean working;
-  private long cpuMs;
+  private boolean inTurn;
+  private Cpu cpu = Cpu.BOUNDLESS;
+  private long owedMicros;
+  private long cpuMicros;
+  private long occupiedMicros;
 
   Loop(int node, Timeline timeline, Dice dice, LongSupplier wallClockMs) {
     this.node = node;
@@ -64,7 +77,12 @@ final class Loop implements Scheduler {
 
   @Override
   public long cpuMs() {
-    return cpuMs;
+    return cpuMicros / 1000;
+  }
+
+  @Override
+  public long occupiedMs() {
+    return occupiedMicros / 1000;
   }
 
   @Override
@@ -85,7 +103,7 @@ final class Loop implements Scheduler {
     if (stopped) {
       return;
     }
-    if (paused || descheduled || working) {
+    if (paused || descheduled || working || owedMicros >= SLICE_MICROS) {
       backlog.add(action);
       return;
     }
@@ -94,6 +112,30 @@ final class Loop implements Scheduler {
     } catch (RuntimeException | StackOverflowError e) {
       throw new Violation("NoException", "node " + node + " threw " + e, e);
     }
+    payIfDue();
+  }
+
+  /** Runs a client's request, once a loop with a finite CPU has time for it. */
+  void admit(Runnable request) {
+    Runnable charged =
+        () -> {
+          charge(1);
+          request.run();
+        };
+    if (!stopped && (!requests.isEmpty() || (working && cpu.stepMicros() > 0))) {
+      requests.add(charged);
+    } else {
+      run(charged);
+    }
+  }
+
+  void setCpu(Cpu cpu) {
+    this.cpu = cpu;
+  }
+
+  /** The present task has taken so many steps, for which all else will wait once its turn ends. */
+  void charge(int steps) {
+    owedMicros += (long) steps * cpu.stepMicros();
   }
 
   void wrapTasks(Executor wrapper) {
@@ -116,22 +158,35 @@ final class Loop implements Scheduler {
   /** Takes the CPU away or gives it back, whether or not the loop is paused as well. */
   void setDescheduled(boolean descheduled) {
     this.descheduled = descheduled;
-    if (!descheduled && !backlog.isEmpty()) {
+    if (!descheduled && !(backlog.isEmpty() && requests.isEmpty())) {
       catchUp();
     }
   }
 
-  /** Spends that long on the CPU, in which all else waits. Tasks themselves take no time. */
+  /** Spends that long on the CPU, in which all else waits. */
   void work(long ms, Runnable done) {
+    work(ms * 1000, ms * 1000, done);
+  }
+
+  private void work(long micros, long onCpuMicros, Runnable done) {
     working = true;
-    timeline.afterMs(
-        ms,
+    timeline.afterMicros(
+        micros,
         () -> {
           working = false;
-          cpuMs += ms;
+          cpuMicros += onCpuMicros;
+          occupiedMicros += micros;
           catchUp();
           done.run();
         });
+  }
+
+  private void payIfDue() {
+    if (owedMicros > 0 && !inTurn && !working) {
+      long micros = owedMicros;
+      owedMicros = 0;
+      work(micros * 100 / cpu.sharePercent(), micros, () -> {});
+    }
   }
 
   /** A woken loop may see its timers before its sockets, or after them. */
@@ -139,8 +194,15 @@ final class Loop implements Scheduler {
     boolean timersFirst = dice.nextBoolean();
     List<Runnable> due = List.copyOf(backlog);
     backlog.clear();
+    inTurn = true;
     due.stream().filter(action -> action instanceof Task == timersFirst).forEach(this::run);
     due.stream().filter(action -> action instanceof Task != timersFirst).forEach(this::run);
+    int admitted = cpu.stepMicros() > 0 ? REQUESTS_PER_TURN : Integer.MAX_VALUE;
+    for (; admitted > 0 && !requests.isEmpty() && backlog.isEmpty(); admitted--) {
+      run(requests.remove());
+    }
+    inTurn = false;
+    payIfDue();
   }
 
   boolean isStopped() {
@@ -149,6 +211,7 @@ final class Loop implements Scheduler {
 
   void stop() {
     stopped = true;
+    requests.clear();
     backlog.clear();
   }
 }

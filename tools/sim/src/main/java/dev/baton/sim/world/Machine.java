@@ -149,7 +149,18 @@ public final class Machine {
     requireNonNull(process()).loop().work(ms, done);
   }
 
+  /** Makes this process's work take time, until {@link #feed}. */
+  public void limitCpu(Cpu cpu) {
+    realm.trace().headline("give " + this + " " + cpu);
+    if (process != null) {
+      process.loop().setCpu(cpu);
+    }
+  }
+
   public void feed() {
+    if (process != null) {
+      process.loop().setCpu(Cpu.BOUNDLESS);
+    }
     starvations++;
     setDescheduled(false);
   }

@@ -7,6 +7,7 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Piece;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ public final class Wires {
     final List<Object> cuts = new ArrayList<>();
     final List<PeerMessage> stowaways = new ArrayList<>();
     long lastArrivalMicros;
+    long sentByMicros;
     double resendChance;
 
     /** Zero for no limit. */
@@ -49,6 +51,18 @@ public final class Wires {
     }
   }
 
+  /** A machine's network card, for which all its wires queue. */
+  private static final class Card {
+    final int packetsPerSecond;
+    long busyUntilMicros;
+
+    Card(int packetsPerSecond) {
+      this.packetsPerSecond = packetsPerSecond;
+    }
+  }
+
+  private static final int PACKET_BYTES = 1_500;
+
   /** Linux's shortest retransmission timeout. */
   private static final long RESEND_MICROS = 200_000;
 
@@ -57,6 +71,7 @@ public final class Wires {
   private final Dice dice;
   private final Layout layout;
   private final Long2ObjectHashMap<Wire> wires = new Long2ObjectHashMap<>();
+  private final Map<Integer, Card> cards = new HashMap<>();
   private final List<Filter> filters = new ArrayList<>();
   private final Map<Filter, UnaryOperator<PeerMessage>> alterations = new LinkedHashMap<>();
   private Weather weather = Weather.CLEAR;
@@ -138,6 +153,13 @@ public final class Wires {
     return () -> narrow.forEach(wire -> wire.bytesPerSecond = 0);
   }
 
+  /** The machine sends only so many packets a second to all its peers, and the rest queues up. */
+  public Mend limitPackets(Machine machine, int perSecond) {
+    trace.headline("let " + machine + " send " + perSecond + " packets a second");
+    cards.put(machine.id(), new Card(perSecond));
+    return () -> cards.remove(machine.id());
+  }
+
   /** Loses every envelope that holds a matching message, since no real network loses less. */
   public Mend drop(Filter filter) {
     filters.add(filter);
@@ -162,6 +184,7 @@ public final class Wires {
       wire.resendChance = 0;
       wire.bytesPerSecond = 0;
     }
+    cards.clear();
     filters.clear();
     alterations.clear();
     weather = Weather.CLEAR;
@@ -193,6 +216,7 @@ public final class Wires {
           Math.max(wire.lastArrivalMicros, timeline.nowMicros())
               + envelope.getSerializedSize() * 1_000_000L / wire.bytesPerSecond;
     }
+    queueForCard(wire, envelope);
     long transitMicros = transitMicros(wire, from, to);
     Runnable arrival =
         () -> to.receive(alterations.isEmpty() ? envelope : altered(from, to, envelope));
@@ -215,6 +239,21 @@ public final class Wires {
             + (wire.bytesPerSecond > 0 ? bytes * 1_000_000L / wire.bytesPerSecond : 0)
             + (dice.chance(weather.late) ? lateMicros() : 0);
     timeline.afterMicros(micros, lost ? failure : arrival);
+  }
+
+  /** As in TCP, what joins a wire that is already waiting shares its packets. */
+  private void queueForCard(Wire wire, Envelope envelope) {
+    Card card = cards.get(wire.from);
+    if (card != null) {
+      long nowMicros = timeline.nowMicros();
+      int bytes = envelope.getSerializedSize();
+      long sentBytes = wire.sentByMicros > nowMicros ? bytes : Math.max(bytes, PACKET_BYTES);
+      card.busyUntilMicros =
+          Math.max(card.busyUntilMicros, nowMicros)
+              + sentBytes * 1_000_000 / PACKET_BYTES / card.packetsPerSecond;
+      wire.sentByMicros = card.busyUntilMicros;
+      wire.lastArrivalMicros = Math.max(wire.lastArrivalMicros, card.busyUntilMicros);
+    }
   }
 
   private Envelope altered(Machine from, Machine to, Envelope envelope) {
