@@ -28,7 +28,10 @@ public record HostSample(long epochMs, HostCounters counters) {
               Long.parseLong(fields[4]),
               Long.parseLong(fields[5]),
               Long.parseLong(fields[6]),
-              Long.parseLong(fields[7])));
+              Long.parseLong(fields[7]),
+              Long.parseLong(fields[8]),
+              Long.parseLong(fields[9]),
+              Long.parseLong(fields[10])));
     } catch (NumberFormatException | ArrayIndexOutOfBoundsException _) {
       throw new Failure("'" + line + "' is not a line of 'baton fleet usage'");
     }
@@ -50,14 +53,17 @@ public record HostSample(long epochMs, HostCounters counters) {
   @Override
   public String toString() {
     return PREFIX
-        + "%s %s %s %s %s %s %s"
+        + "%s %s %s %s %s %s %s %s %s %s"
             .formatted(
                 epochMs,
                 counters.host(),
+                counters.millis(),
                 counters.ticks(),
                 counters.stolenTicks(),
                 counters.synRetransmits(),
                 counters.listenOverflows(),
-                counters.retransmits());
+                counters.retransmits(),
+                counters.packetsIn(),
+                counters.packetsOut());
   }
 }

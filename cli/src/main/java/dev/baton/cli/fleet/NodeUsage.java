@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
@@ -31,6 +32,22 @@ public record NodeUsage(
         .values()
         .forEach(ofOneNode -> add(ofOneNode, nodes));
     return nodes;
+  }
+
+  /** One row for each node, with the light producers' messages that it acknowledged. */
+  public static Table table(List<NodeUsage> nodes, Map<Integer, Long> messages, double seconds) {
+    Table table =
+        new Table("NODE", "CLUSTER", "MESSAGES/S", "CORES", "PEAK CORES", "PEAK RESIDENT MB");
+    for (NodeUsage each : nodes) {
+      table.add(
+          each.node,
+          each.cluster,
+          Math.round(messages.getOrDefault(each.node, 0L) / seconds),
+          String.format(Locale.ROOT, "%.2f", each.cores),
+          String.format(Locale.ROOT, "%.2f", each.peakCores),
+          Math.round(each.peakResidentMb));
+    }
+    return table;
   }
 
   /** One row for each cluster, with its median node and its highest. */

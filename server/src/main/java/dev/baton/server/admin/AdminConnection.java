@@ -110,6 +110,7 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
     var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, answer.code());
     response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     response.headers().set(HttpCall.CENSUS_HEADER, "1");
+    response.headers().set(WallClock.HEADER, System.currentTimeMillis());
     if (answer.body() instanceof Document document) {
       response.content().writeBytes(document.bytes());
       response

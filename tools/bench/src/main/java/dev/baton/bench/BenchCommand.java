@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.bench.load.Load;
 import dev.baton.bench.load.Share;
+import dev.baton.bench.report.ClockOffsets;
 import dev.baton.bench.report.Progress;
 import dev.baton.bench.report.ReportText;
 import dev.baton.bench.report.Results;
@@ -18,11 +19,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -139,6 +142,11 @@ public class BenchCommand implements Callable<Integer> {
     return bootstrap;
   }
 
+  /** How the brokers' clocks differ from this host's, if a subclass can tell. */
+  protected Optional<ClockOffsets> measureClocks() throws IOException, InterruptedException {
+    return Optional.empty();
+  }
+
   /** The load that the flags describe. */
   protected Load load() {
     try {
@@ -153,26 +161,41 @@ public class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Load load = load();
+    Load asked = load();
     String brokers = bootstrap();
     prepareFiles();
+    Optional<ClockOffsets> clocks = measureClocks();
+    Load load = clocks.map(offsets -> allowFor(offsets, asked)).orElse(asked);
     note(
         load.backlog().bytes() > 0 ? "creating topics and filling the backlog" : "creating topics");
     try (Bench bench = Bench.start(load, share(), brokers, patience, startFile == null);
         StopSignal signal = new StopSignal()) {
       Results results =
           runAndCheck(
-              bench, () -> signal.received() || (stopFile != null && Files.exists(stopFile)));
+              bench,
+              clocks,
+              () -> signal.received() || (stopFile != null && Files.exists(stopFile)));
       int exitCode = verdict.pronounce(results.report(), spec.commandLine());
       signal.exitWith(exitCode);
       return exitCode;
     }
   }
 
+  private Load allowFor(ClockOffsets clocks, Load load) {
+    note("the brokers' clocks are " + clocks + " ahead of this host's");
+    try {
+      return load.with(load.scheduling().allowing(clocks.mostMs()));
+    } catch (IllegalArgumentException e) {
+      throw BenchException.of("cannot check scheduled messages", e);
+    }
+  }
+
   /** However the run ends, what it has found so far is kept. */
-  private Results runAndCheck(Bench bench, BooleanSupplier stopped)
+  private Results runAndCheck(Bench bench, Optional<ClockOffsets> clocks, BooleanSupplier stopped)
       throws IOException, InterruptedException {
-    try (ResultsFile file = new ResultsFile(resultsFile, bench::snapshot, this::note)) {
+    Supplier<Optional<Results>> snapshots =
+        () -> bench.snapshot().map(soFar -> clocks.map(soFar::with).orElse(soFar));
+    try (ResultsFile file = new ResultsFile(resultsFile, snapshots, this::note)) {
       Results results;
       try {
         run(bench, stopped);
@@ -182,6 +205,9 @@ public class BenchCommand implements Callable<Integer> {
       } catch (BenchException e) {
         note(String.valueOf(e.getMessage()));
         results = bench.snapshot().orElseThrow(() -> e).unchecked(String.valueOf(e.getMessage()));
+      }
+      if (clocks.isPresent()) { // They may have drifted or been stepped.
+        results = results.with(measureClocks().map(clocks.get()::and).orElse(clocks.get()));
       }
       file.finish(results);
       return results;

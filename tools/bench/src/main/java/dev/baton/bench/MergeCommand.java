@@ -34,13 +34,7 @@ public class MergeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Results whole = Results.merge(files.stream().map(MergeCommand::read).toList());
-    try {
-      whole.requireWhole();
-    } catch (IllegalArgumentException e) {
-      throw BenchException.of("cannot merge", e);
-    }
-    Report report = whole.report();
+    Report report = readAll().report();
     String appendix = appendix(report);
     int exitCode = verdict.pronounce(report, spec.commandLine());
     if (!appendix.isEmpty()) {
@@ -49,11 +43,28 @@ public class MergeCommand implements Callable<Integer> {
     return exitCode;
   }
 
-  private static Results read(Path file) {
+  /** A file that is missing or damaged fails the run, but does not hide what the others found. */
+  private Results readAll() {
+    List<Results> read = new ArrayList<>();
+    List<String> failures = new ArrayList<>();
+    for (Path file : files) {
+      try {
+        read.add(Worker.JSON.readValue(file.toFile(), Results.class));
+      } catch (IOException e) {
+        failures.add("cannot read results from " + file + ": " + BenchException.reasonFor(e));
+      }
+    }
+    if (read.isEmpty()) {
+      throw new BenchException(failures.getFirst());
+    }
     try {
-      return Worker.JSON.readValue(file.toFile(), Results.class);
-    } catch (IOException e) {
-      throw BenchException.of("cannot read results from " + file, e);
+      Results whole = Results.merge(read).asWhole();
+      for (String failure : failures) {
+        whole = whole.unchecked(failure);
+      }
+      return whole;
+    } catch (IllegalArgumentException e) {
+      throw BenchException.of("cannot merge", e);
     }
   }
 }

@@ -139,8 +139,7 @@ class ReportTest {
     String json =
         Worker.JSON.writeValueAsString(results(other, new Share(1, 2), other.clock.nowNanos()));
     Results whole = Results.merge(List.of(first, Worker.JSON.readValue(json, Results.class)));
-    whole.requireWhole();
-    Report report = whole.report();
+    Report report = whole.asWhole().report();
 
     assertThat(report.ackWait().p50Ms()).isEqualTo(101);
     assertThat(report.ackWait().maxMs()).isInfinite();
@@ -148,9 +147,9 @@ class ReportTest {
     assertThat(report.latency().ack().maxMs()).isInfinite();
     assertThat(report.counts()).isEqualTo(Map.of("retries", 5L));
     assertThat(report.failures(Limits.NONE)).singleElement().asString().contains("broken 2 times");
-    assertThatThrownBy(first::requireWhole).hasMessageContaining("1 of 2");
-    assertThatThrownBy(Results.merge(List.of(first, first))::requireWhole)
-        .hasMessageContaining("twice");
+    assertThat(first.asWhole().report().failures(Limits.NONE))
+        .contains("Unchecked broken 1 times: there are no results from processes [2] of 2");
+    assertThatThrownBy(Results.merge(List.of(first, first))::asWhole).hasMessageContaining("twice");
   }
 
   private Report report() {

@@ -3,15 +3,20 @@ package dev.baton.cli.command.fleet;
 import dev.baton.bench.BenchCommand;
 import dev.baton.bench.MergeCommand;
 import dev.baton.bench.load.Share;
+import dev.baton.bench.report.ClockOffsets;
 import dev.baton.bench.report.HostCounters;
 import dev.baton.bench.report.Report;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.fleet.FleetPlan;
 import dev.baton.cli.fleet.HostSample;
+import dev.baton.cli.fleet.NodeClocks;
 import dev.baton.cli.fleet.NodeUsage;
 import dev.baton.cli.fleet.Sample;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.RealmFolder;
+import dev.baton.server.AdminAccess;
+import dev.baton.server.admin.WallClock;
+import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -20,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,7 +58,25 @@ final class FleetLoadCommands {
         description = "All that share the load, in the same order on each.")
     List<String> hosts = new ArrayList<>();
 
+    @Option(
+        names = "--ca-file",
+        paramLabel = "FILE",
+        description = "Read the nodes' clocks over TLS, and trust these PEM certificates.")
+    @Nullable Path caFile;
+
     @Spec @Nullable CommandSpec command;
+
+    @Override
+    protected Optional<ClockOffsets> measureClocks() throws IOException, InterruptedException {
+      FleetPlan fleet = FleetPlan.existing(plan);
+      AdminAccess access = AdminAccess.read(fleet.folder().secretFile(), caFile);
+      List<NodeClocks.Clock> clocks = new ArrayList<>();
+      for (LocalNode node : fleet.folder().nodes()) {
+        Address admin = Address.parse(node.setting("admin.advertise"));
+        clocks.add(() -> WallClock.readEpochMs(admin, access.tls()));
+      }
+      return NodeClocks.measure(clocks);
+    }
 
     @Override
     protected String bootstrap() throws Exception {
@@ -114,7 +138,8 @@ final class FleetLoadCommands {
       List<Sample> samples = new ArrayList<>();
       List<HostSample> hosts = new ArrayList<>();
       for (Path file : usage) {
-        for (String line : Files.readAllLines(file)) {
+        String text = Files.readString(file); // A host that died may have left half a line.
+        for (String line : text.substring(0, text.lastIndexOf('\n') + 1).lines().toList()) {
           if (line.startsWith(HostSample.PREFIX)) {
             hosts.add(HostSample.parse(line));
           } else {
@@ -124,10 +149,13 @@ final class FleetLoadCommands {
       }
       long fromEpochMs = report.timedFromEpochMs();
       long toEpochMs = fromEpochMs + Math.round(report.timedSeconds() * 1e3);
+      List<NodeUsage> nodes = NodeUsage.between(fromEpochMs, toEpochMs, samples);
       return HostCounters.table(
               "Hosts of the nodes", HostSample.between(fromEpochMs, toEpochMs, hosts))
           + "\n"
-          + NodeUsage.table(NodeUsage.between(fromEpochMs, toEpochMs, samples));
+          + NodeUsage.table(nodes, report.acknowledgedByNode(), report.timedSeconds())
+          + "\n\n"
+          + NodeUsage.table(nodes);
     }
   }
 }

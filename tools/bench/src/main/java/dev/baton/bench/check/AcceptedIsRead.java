@@ -20,10 +20,11 @@ final class AcceptedIsRead implements Check {
             .filter(
                 message -> {
                   int offset = history.offsetOf(message);
-                  return offset == NearIndexTable.ABSENT || !group.hasRead(offset);
+                  return offset == NearIndexTable.ABSENT
+                      || !(group.hasRead(offset) || group.hasExpired(offset));
                 })
             .summaryStatistics();
-    if (unread.getCount() == 0) {
+    if (unread.getCount() <= group.expiredUnknown()) {
       return null;
     }
     return "%s never read %d messages that were acknowledged without an offset, from message %d on"

@@ -25,7 +25,8 @@ final class AcknowledgedIsRead implements Check {
             .filter(
                 message -> {
                   int offset = history.offsetOf(message);
-                  return !group.hasRead(offset) || history.messageAt(offset) != message;
+                  return !(group.hasRead(offset) || group.hasExpired(offset))
+                      || history.messageAt(offset) != message;
                 })
             .map(history::offsetOf)
             .summaryStatistics();

@@ -18,6 +18,16 @@ public sealed interface Event {
   /** A consumer got a record. The stamp is null if its checksum was wrong. */
   record Read(Reader reader, long offset, @Nullable Stamp stamp) implements Event {}
 
+  /**
+   * A consumer was told that its position is out of range, and went to the log's start.
+   *
+   * @param from its position until then
+   */
+  record Reset(Reader reader, long from, long start) implements Event {}
+
+  /** A broker has said that the log starts here. */
+  record StartAudited(long start) implements Event {}
+
   record CommitSent(String group, long offset) implements Event {}
 
   record CommitAcknowledged(String group, long offset) implements Event {}

@@ -1,6 +1,7 @@
 package dev.baton.bench.check;
 
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** What one group has read of one partition, and what it has committed there. */
@@ -8,7 +9,11 @@ final class GroupHistory {
   /** Ranges, from first offset to end, that the group jumped over. Empty in a sound run. */
   private final TreeMap<Long, Long> skipped = new TreeMap<>();
 
+  /** Ranges, likewise, that retention deleted before the group got to them. */
+  private final TreeMap<Long, Long> expired = new TreeMap<>();
+
   private long readEnd;
+  private int expiredUnknown;
   private long commitSent = Event.NO_COMMIT;
   private long commitAcknowledged = Event.NO_COMMIT;
 
@@ -18,8 +23,27 @@ final class GroupHistory {
   }
 
   boolean hasRead(long offset) {
-    Map.Entry<Long, Long> hole = skipped.floorEntry(offset);
-    return offset < readEnd && (hole == null || offset >= hole.getValue());
+    return offset < readEnd && !covers(skipped, offset) && !hasExpired(offset);
+  }
+
+  boolean hasExpired(long offset) {
+    return covers(expired, offset);
+  }
+
+  /** How many of the expired offsets held messages that no client could name. */
+  int expiredUnknown() {
+    return expiredUnknown;
+  }
+
+  long firstUnread() {
+    return skipped.isEmpty() ? readEnd : skipped.firstKey();
+  }
+
+  /** Retention has deleted the offsets from {@link #readEnd} up to a later start. */
+  void expireUntil(long start, int unknown) {
+    expired.put(readEnd, start);
+    expiredUnknown += unknown;
+    readEnd = start;
   }
 
   long highestCommitSent() {
@@ -50,6 +74,11 @@ final class GroupHistory {
 
   void commitAcknowledged(long offset) {
     commitAcknowledged = Math.max(commitAcknowledged, offset);
+  }
+
+  private static boolean covers(NavigableMap<Long, Long> ranges, long offset) {
+    Map.Entry<Long, Long> range = ranges.floorEntry(offset);
+    return range != null && offset < range.getValue();
   }
 
   private void skip(long first, long end) {

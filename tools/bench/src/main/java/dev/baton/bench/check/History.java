@@ -26,6 +26,7 @@ final class History {
   private final Map<String, GroupHistory> groups = new HashMap<>();
   private int sent;
   private int awaited;
+  private long start;
   private long end;
 
   History(int partition) {
@@ -49,6 +50,11 @@ final class History {
   /** The highest end offset that any acknowledgement, read or audit has shown. */
   long end() {
     return end;
+  }
+
+  /** The highest start offset that an audit has shown. */
+  long start() {
+    return start;
   }
 
   /** The message read at the offset, or else the one acknowledged there, or else ABSENT. */
@@ -104,7 +110,17 @@ final class History {
       case CommitSent(String group, long offset) -> group(group).commitSent(offset);
       case CommitAcknowledged(String group, long offset) -> group(group).commitAcknowledged(offset);
       case EndAudited(long offset) -> end = Math.max(end, offset);
+      case Event.StartAudited audit -> start = Math.max(start, audit.start());
+      case Event.Reset reset -> expire(group(reset.reader().group()), reset.start());
       default -> {}
+    }
+  }
+
+  /** A start beyond every message that was sent is false, and excuses nothing. */
+  private void expire(GroupHistory group, long until) {
+    if (until > group.readEnd() && until <= sent) {
+      var offsets = IntStream.range((int) group.readEnd(), (int) until);
+      group.expireUntil(until, (int) offsets.filter(offset -> messageAt(offset) == ABSENT).count());
     }
   }
 

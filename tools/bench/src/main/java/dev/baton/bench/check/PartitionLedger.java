@@ -1,7 +1,9 @@
 package dev.baton.bench.check;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** The record of one partition. Every event passes every check as it arrives. Thread-safe. */
 public final class PartitionLedger {
@@ -10,12 +12,15 @@ public final class PartitionLedger {
   private final int index;
   private final Violations violations;
   private final History history;
+  private final RetentionIsKept ages;
 
-  public PartitionLedger(TopicPartition name, int index, Violations violations, int clockSkewMs) {
+  public PartitionLedger(
+      TopicPartition name, int index, Violations violations, int clockSkewMs, Retention retention) {
     this.name = name;
     this.index = index;
     this.violations = violations;
     this.history = new History(index);
+    this.ages = new RetentionIsKept(retention);
     this.checks =
         List.of(
             new IntactPayloads(),
@@ -30,7 +35,10 @@ public final class PartitionLedger {
             new SteadyPositions(),
             new CommitsKept(),
             new EndNeverFalls(),
-            new GroupsReachTheEnd());
+            new GroupsReachTheEnd(),
+            ages,
+            new OutOfRangeIsTrue(),
+            new ReadBeforeExpiry());
   }
 
   public TopicPartition name() {
@@ -51,10 +59,26 @@ public final class PartitionLedger {
     for (Check check : checks) {
       String breach = check.inspect(event, history);
       if (breach != null) {
-        violations.add(check.getClass().getSimpleName(), name + ": " + breach);
+        violations.add(check.getClass().getSimpleName(), name + ": " + breach, disputeOver(event));
       }
     }
     history.apply(event);
+  }
+
+  /** Records the acknowledgement of a message that was sent no earlier than that time. */
+  public synchronized void acknowledged(int message, long offset, long sentEpochMs) {
+    record(new Event.Acknowledged(message, offset));
+    ages.sent(offset, sentEpochMs);
+  }
+
+  /** The highest start offset that any client has seen. */
+  public synchronized long start() {
+    return history.start();
+  }
+
+  /** The lowest offset that retention will not soon delete. */
+  public synchronized long safeOffset() {
+    return ages.safeOffset();
   }
 
   public synchronized int sent() {
@@ -73,11 +97,43 @@ public final class PartitionLedger {
 
   /** How many messages, known to exist or still to appear, lie beyond what the group has read. */
   public synchronized long lag(String group) {
-    return Math.max(0, history.end() - readEnd(group)) + history.awaited();
+    return Math.max(0, history.end() - readEnd(group))
+        + Math.max(0, history.awaited() - history.group(group).expiredUnknown());
   }
 
   /** Whether an acknowledgement or a reader has given the message an offset. */
   public synchronized boolean isPlaced(int message) {
     return history.offsetOf(message) != NearIndexTable.ABSENT;
+  }
+
+  /** The offsets that an event names, and those that the record had in their place. */
+  private Violations.Dispute disputeOver(Event event) {
+    return switch (event) {
+      case Event.Read(Reader reader, long offset, var _) ->
+          dispute(reader.group(), offset, earlierOffset(event), firstUnread(reader.group()));
+      case Event.Acknowledged(int _, long offset) -> dispute(null, offset, earlierOffset(event));
+      case Event.Reset(Reader reader, long from, long start) ->
+          dispute(reader.group(), from, start);
+      case Event.CommitAudited(String group, long offset) -> dispute(group, offset);
+      case Event.Finished(String group) -> dispute(group, firstUnread(group));
+      case Event.StartAudited(long start) -> dispute(null, start - 1);
+      default -> dispute(null, history.end() - 1);
+    };
+  }
+
+  private long firstUnread(String group) {
+    return history.group(group).firstUnread();
+  }
+
+  private long earlierOffset(Event event) {
+    History.Placement claim = history.placement(event);
+    return claim == null ? NearIndexTable.ABSENT : history.offsetOf(claim.message());
+  }
+
+  private Violations.Dispute dispute(@Nullable String group, long... offsets) {
+    return new Violations.Dispute(
+        name,
+        group,
+        LongStream.of(offsets).filter(it -> it >= 0).distinct().sorted().boxed().toList());
   }
 }

@@ -23,6 +23,8 @@ final class SteadyPositions implements Check {
     if (event instanceof Assigned(Reader reader)) {
       long committed = history.group(reader.group()).highestCommitAcknowledged();
       positions.put(reader, new Position(Math.max(0, committed), true));
+    } else if (event instanceof Event.Reset(Reader reader, long from, long start) && start > from) {
+      positions.put(reader, new Position(start, false));
     } else if (event instanceof Read(Reader reader, long offset, var _)) {
       Position expected = positions.getOrDefault(reader, START);
       positions.put(reader, new Position(offset + 1, false));

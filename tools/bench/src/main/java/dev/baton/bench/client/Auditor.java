@@ -30,6 +30,7 @@ public final class Auditor implements AutoCloseable {
   private final Admin admin;
   private final Recorder recorder;
   private final List<Question> questions;
+  private final Question starts = new Question(this::askStarts);
   private volatile boolean closed;
   private int turn;
 
@@ -54,9 +55,14 @@ public final class Auditor implements AutoCloseable {
     }
   }
 
+  /** Asks for all start offsets, unless it still awaits them. */
+  public synchronized void auditStarts() {
+    starts.askIfIdle();
+  }
+
   /** Whether every question, asked after this call began, got an answer in time. */
   public boolean auditAll(Duration timeout) throws InterruptedException {
-    return insist(questions, timeout);
+    return insist(Stream.concat(questions.stream(), Stream.of(starts)).toList(), timeout);
   }
 
   /** The same, for end offsets alone. */
@@ -98,6 +104,18 @@ public final class Auditor implements AutoCloseable {
             ends.forEach(
                 (name, end) ->
                     recorder.partition(name).record(new Event.EndAudited(end.offset()))));
+  }
+
+  private CompletableFuture<Boolean> askStarts() {
+    Map<TopicPartition, OffsetSpec> earliest = new HashMap<>();
+    recorder.partitions.forEach(partition -> earliest.put(partition.name(), OffsetSpec.earliest()));
+    return onAnswer(
+        "start offsets",
+        admin.listOffsets(earliest).all(),
+        found ->
+            found.forEach(
+                (name, start) ->
+                    recorder.partition(name).record(new Event.StartAudited(start.offset()))));
   }
 
   private CompletableFuture<Boolean> askCommits(List<Group> groups) {

@@ -7,6 +7,7 @@ import dev.baton.bench.check.Reader;
 import dev.baton.bench.check.Stamp;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -123,6 +124,32 @@ public final class Member {
     }
   }
 
+  /**
+   * A stock consumer resets its position in silence. So if its first record lies beyond all that
+   * its group has read, this asks whether the log's start had passed the others.
+   */
+  static void explainJump(
+      Consumer<?, ?> consumer,
+      Group group,
+      Reader reader,
+      PartitionLedger partition,
+      List<? extends ConsumerRecord<?, ?>> records,
+      Recorder recorder) {
+    long expected = partition.readEnd(group.name());
+    if (records.isEmpty() || records.getFirst().offset() <= expected) {
+      return;
+    }
+    long offset = records.getFirst().offset();
+    try {
+      var starts = consumer.beginningOffsets(List.of(partition.name()));
+      if (starts.getOrDefault(partition.name(), 0L) >= offset) {
+        recorder.reset(partition, group, reader, expected, offset);
+      }
+    } catch (KafkaException e) {
+      recorder.error("start offset", reader, e);
+    }
+  }
+
   /** A paused member still polls, so it stays in its group however far behind it is. */
   private void pace() {
     if (holdingBack && read >= allowance.getAsLong()) {
@@ -136,6 +163,7 @@ public final class Member {
     long nowNanos = recorder.clock.nowNanos();
     for (TopicPartition name : records.partitions()) {
       PartitionLedger partition = recorder.partition(name);
+      explainJump(consumer, group, reader, partition, records.records(name), recorder);
       for (ConsumerRecord<byte[], byte[]> record : records.records(name)) {
         Stamp stamp = Payloads.read(record.key(), record.value());
         recorder.delivered(partition, group, reader, record.offset(), stamp, null, nowNanos);

@@ -106,7 +106,7 @@ public final class Message {
   }
 
   public void acknowledged(long offset) {
-    send.partition().record(new Event.Acknowledged(stamp.message(), offset));
+    send.partition().acknowledged(stamp.message(), offset, dueEpochMs());
     succeeded();
   }
 

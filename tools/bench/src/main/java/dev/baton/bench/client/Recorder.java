@@ -3,6 +3,7 @@ package dev.baton.bench.client;
 import dev.baton.bench.check.Event;
 import dev.baton.bench.check.PartitionLedger;
 import dev.baton.bench.check.Reader;
+import dev.baton.bench.check.Retention;
 import dev.baton.bench.check.Stamp;
 import dev.baton.bench.check.Violations;
 import dev.baton.bench.timing.Incidents;
@@ -34,6 +35,7 @@ public final class Recorder {
   public final Incidents errors = new Incidents(clock);
   public final Incidents rebalances = new Incidents(clock);
   public final Meters meters = new Meters();
+  public final Retention retention;
   public final WaitMeter ackWaits;
   public final WaitMeter deliveryWaits;
 
@@ -64,6 +66,7 @@ public final class Recorder {
   public final List<PartitionLedger> partitions;
   private final Map<TopicPartition, PartitionLedger> byName = new HashMap<>();
   private final Map<Long, LongAdder> achievedBySecond = new ConcurrentHashMap<>();
+  private final Map<Integer, LongAdder> acknowledgedByNode = new ConcurrentHashMap<>();
   private final Map<Count, LongAdder> counts = new ConcurrentHashMap<>();
 
   /** For brokers that share this host's clock. */
@@ -73,6 +76,7 @@ public final class Recorder {
 
   /** Keeps the topics in the map's order. */
   public Recorder(Map<String, Integer> partitionsByTopic, int clockSkewMs) {
+    retention = new Retention(clockSkewMs);
     List<Topic> made = new ArrayList<>();
     for (var entry : partitionsByTopic.entrySet()) {
       String topic = entry.getKey();
@@ -80,7 +84,7 @@ public final class Recorder {
       List<PartitionLedger> ledgers = new ArrayList<>();
       for (int number = 0; number < count; number++) {
         var name = new TopicPartition(topic, number);
-        ledgers.add(new PartitionLedger(name, byName.size(), violations, clockSkewMs));
+        ledgers.add(new PartitionLedger(name, byName.size(), violations, clockSkewMs, retention));
         byName.put(name, ledgers.getLast());
       }
       made.add(new Topic(topic, List.copyOf(ledgers)));
@@ -134,11 +138,38 @@ public final class Recorder {
   /** Closes a group's account. What a caught-up group never got has waited for ever. */
   public void finished(Group group, long stoppedAtNanos) {
     for (PartitionLedger partition : group.partitions()) {
+      long readEnd = partition.readEnd(group.name());
+      if (partition.start() > readEnd) {
+        reset(partition, group, new Reader(group.name(), 0), readEnd, partition.start());
+      }
       partition.record(new Event.Finished(group.name()));
       if (!group.lagging() && partition.lag(group.name()) > 0) {
         deliveryWaits.record(partition.index(), stoppedAtNanos, Latencies.INFINITE);
       }
     }
+  }
+
+  /** A member went to the log's start. Any messages that it missed have waited for ever. */
+  public void reset(PartitionLedger partition, Group group, Reader reader, long from, long start) {
+    partition.record(new Event.StartAudited(start));
+    partition.record(new Event.Reset(reader, from, start));
+    if (!group.lagging() && start > from) {
+      deliveryWaits.record(partition.index(), clock.nowNanos(), Latencies.INFINITE);
+    }
+  }
+
+  /** A node has acknowledged so many messages of light producers. */
+  public void acknowledgedBy(int node, int messages) {
+    if (clock.isTimed(clock.nowNanos())) {
+      acknowledgedByNode.computeIfAbsent(node, _ -> new LongAdder()).add(messages);
+    }
+  }
+
+  /** Since the warm-up. */
+  public Map<Integer, Long> acknowledgedByNode() {
+    Map<Integer, Long> sums = new TreeMap<>();
+    acknowledgedByNode.forEach((node, sum) -> sums.put(node, sum.sum()));
+    return sums;
   }
 
   PartitionLedger partition(TopicPartition name) {

@@ -81,13 +81,14 @@ public final class Rewinder {
   /** A failure leaves the commit in doubt, but the next round starts by setting it. */
   private void tryRound() throws InterruptedException {
     long end = recorder.partition(partition).end();
-    if (end < 2) {
+    long first = recorder.partition(partition).safeOffset();
+    if (end < first + 2) {
       return;
     }
-    long resetTo = ThreadLocalRandom.current().nextLong(1, end);
+    long resetTo = ThreadLocalRandom.current().nextLong(first + 1, end);
     try {
       reset(resetTo);
-      rewind(resetTo, ThreadLocalRandom.current().nextLong(resetTo));
+      rewind(resetTo, ThreadLocalRandom.current().nextLong(first, resetTo));
       recorder.add(Count.REWINDS, 1);
       finishedARound = true;
     } catch (InterruptException e) {

@@ -124,7 +124,7 @@ final class Committer {
   }
 
   private boolean isNews(Position position) {
-    return position.next != position.committed;
+    return position.next != position.committed && position.next != Position.UNKNOWN;
   }
 
   private void send(Predicate<Position> chosen, Consumer<Errors> done) {

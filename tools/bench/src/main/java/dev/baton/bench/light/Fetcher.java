@@ -3,6 +3,7 @@ package dev.baton.bench.light;
 import dev.baton.bench.check.Payloads;
 import dev.baton.bench.check.Reader;
 import dev.baton.bench.client.Group;
+import dev.baton.bench.client.OffsetQuestion;
 import dev.baton.bench.client.Recorder;
 import dev.baton.bench.timing.Stage;
 import dev.baton.bench.timing.Trail;
@@ -10,10 +11,12 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
 /** One member's fetches: one in flight to each leader, in a session. */
@@ -176,10 +179,43 @@ final class Fetcher {
         return client.routes.hint(position.route, error, answer.hint());
       }
       case UNKNOWN_LEADER_EPOCH, UNKNOWN_SERVER_ERROR -> {}
-      case OFFSET_OUT_OF_RANGE -> position.next = 0; // A silent reset, which the checks then see.
+      case OFFSET_OUT_OF_RANGE -> {
+        long from = position.next;
+        position.next = Position.UNKNOWN;
+        resetToStart(position, from);
+      }
       default -> recorder.error("poll", reader, error.exception());
     }
     return false;
+  }
+
+  /** As the stock consumer does with {@code auto.offset.reset=earliest}. */
+  private void resetToStart(Position position, long from) {
+    Route route = position.route;
+    if (stopped || positions.get(route.name()) != position) {
+      return;
+    }
+    Runnable retry =
+        () -> client.after(Stock.RETRY_BACKOFF.backoff(0), () -> resetToStart(position, from));
+    Connection leader = client.leaderOf(route, position.trail);
+    if (leader == null) {
+      retry.run();
+      return;
+    }
+    leader.send(
+        OffsetQuestion.about(route.name(), ListOffsetsRequest.EARLIEST_TIMESTAMP),
+        ListOffsetsResponseData.class,
+        answer -> {
+          var start = answer == null ? null : answer.topics().getFirst().partitions().getFirst();
+          if (start == null || start.errorCode() != Errors.NONE.code()) {
+            client.refreshMetadata();
+            retry.run();
+          } else if (!stopped && positions.get(route.name()) == position) {
+            recorder.reset(route.partition, group, reader, from, start.offset());
+            position.next = start.offset();
+            resume();
+          }
+        });
   }
 
   private void deliver(Position position, RecordBatch batch) {

@@ -208,13 +208,15 @@ final class LightProducer {
       batch.trail.enter(Stage.IN_FLIGHT, leader.node.id(), nowNanos);
     }
     loop.produceRequests.increment();
-    leader.send(new Produce(batches));
+    leader.send(new Produce(leader.node.id(), batches));
   }
 
   private final class Produce implements Connection.Request {
+    private final int node;
     private final List<Batch> batches;
 
-    Produce(List<Batch> batches) {
+    Produce(int node, List<Batch> batches) {
+      this.node = node;
       this.batches = batches;
     }
 
@@ -244,18 +246,19 @@ final class LightProducer {
         ProduceCodec.Answer answer = ProduceCodec.read(bytes);
         answer.endpoints().forEach(client.routes::addBroker);
         for (Batch batch : batches) {
-          complete(batch, answer.outcomeOf(batch.lane.route));
+          complete(node, batch, answer.outcomeOf(batch.lane.route));
         }
       }
       client.changed();
     }
   }
 
-  private void complete(Batch batch, ProduceCodec.Outcome outcome) {
+  private void complete(int node, Batch batch, ProduceCodec.Outcome outcome) {
     Errors error = outcome.error();
     if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
       settle(batch, true);
       written = true;
+      loop.recorder.acknowledgedBy(node, batch.messages.size());
       batch.acknowledged(outcome.baseOffset());
       return;
     }

@@ -44,6 +44,7 @@ final class Stock {
               Map.entry(ApiKeys.INIT_PRODUCER_ID, 5),
               Map.entry(ApiKeys.PRODUCE, 13),
               Map.entry(ApiKeys.FETCH, 18),
+              Map.entry(ApiKeys.LIST_OFFSETS, 10),
               Map.entry(ApiKeys.FIND_COORDINATOR, 6),
               Map.entry(ApiKeys.JOIN_GROUP, 9),
               Map.entry(ApiKeys.SYNC_GROUP, 5),

@@ -24,7 +24,21 @@ public record Scheduling(
         "scheduled and distant messages must together be from 0 to 100 percent");
     requireRange("the shortest delay in ms", minDelayMs, 1, MAX_DELAY_MS);
     requireRange("the longest delay in ms", maxDelayMs, minDelayMs, MAX_DELAY_MS);
-    requireRange("the clock skew in ms", clockSkewMs, 0, minDelayMs - 1);
+    requireRange("the clock skew in ms", clockSkewMs, 0, MAX_DELAY_MS);
+    require(
+        percent == 0 || clockSkewMs < minDelayMs,
+        "a clock skew of %d ms would hide early messages unless the shortest delay is longer"
+            .formatted(clockSkewMs));
+  }
+
+  /** The same, allowing for at least so much skew. */
+  public Scheduling allowing(long skewMs) {
+    return new Scheduling(
+        percent,
+        minDelayMs,
+        maxDelayMs,
+        distantPercent,
+        Math.clamp(skewMs, clockSkewMs, MAX_DELAY_MS));
   }
 
   Delays delays() {

@@ -14,21 +14,28 @@ import java.util.stream.Collectors;
  * What a Linux host has counted that makes clients wait and is no broker's doing: since it started,
  * or between two readings.
  *
+ * @param millis the time that the counts cover
  * @param ticks of all its cores' time
  * @param stolenTicks those that a virtual machine's host gave to others
  * @param listenOverflows connections that were dropped because an accept queue was full
  */
 public record HostCounters(
     String host,
+    long millis,
     long ticks,
     long stolenTicks,
     long synRetransmits,
     long listenOverflows,
-    long retransmits) {
+    long retransmits,
+    long packetsIn,
+    long packetsOut) {
+  static final Comparator<HostCounters> MOST_STOLEN_FIRST =
+      Comparator.comparingDouble(HostCounters::stolenPercent).reversed();
+
   /** Of the first line of /proc/stat. Guests' time comes after it, and is counted twice. */
   private static final int STEAL_COLUMN = 8;
 
-  private static final String ROW = "%-26s %7s %16s %17s %12s%n";
+  private static final String CELLS = "%-26s %7s %12s %13s %11s %15s %16s";
 
   /**
    * Empty where there is no /proc.
@@ -47,11 +54,17 @@ public record HostCounters(
       return Optional.of(
           new HostCounters(
               Files.readString(proc.resolve("sys/kernel/hostname")).strip() + "/" + role,
+              Math.round(
+                  1e3
+                      * Double.parseDouble(
+                          Files.readString(proc.resolve("uptime")).split(" ", -1)[0])),
               Arrays.stream(cpu, 1, STEAL_COLUMN + 1).mapToLong(Long::parseLong).sum(),
               Long.parseLong(cpu[STEAL_COLUMN]),
               counter(extended, "TCPSynRetrans"),
               counter(extended, "ListenOverflows"),
-              counter(tcp, "RetransSegs")));
+              counter(tcp, "RetransSegs"),
+              counter(tcp, "InSegs"),
+              counter(tcp, "OutSegs")));
     } catch (IOException _) {
       return Optional.empty();
     }
@@ -59,30 +72,56 @@ public record HostCounters(
 
   /** One row for each, from the host that lost most of its cores. */
   public static String table(String heading, List<HostCounters> hosts) {
-    return ROW.formatted(heading, "stolen", "SYN retransmits", "listen overflows", "retransmits")
+    return headings(heading)
+        + "\n"
         + hosts.stream()
-            .sorted(Comparator.comparingDouble(HostCounters::stolenPercent).reversed())
-            .map(HostCounters::row)
+            .sorted(MOST_STOLEN_FIRST)
+            .map(each -> each.cells() + "\n")
             .collect(Collectors.joining());
+  }
+
+  static String headings(String first) {
+    return CELLS.formatted(
+        first,
+        "stolen",
+        "packets in/s",
+        "packets out/s",
+        "retransmits",
+        "SYN retransmits",
+        "listen overflows");
   }
 
   public HostCounters since(HostCounters earlier) {
     return new HostCounters(
         host,
+        millis - earlier.millis,
         ticks - earlier.ticks,
         stolenTicks - earlier.stolenTicks,
         synRetransmits - earlier.synRetransmits,
         listenOverflows - earlier.listenOverflows,
-        retransmits - earlier.retransmits);
+        retransmits - earlier.retransmits,
+        packetsIn - earlier.packetsIn,
+        packetsOut - earlier.packetsOut);
   }
 
   private double stolenPercent() {
     return 100.0 * stolenTicks / Math.max(1, ticks);
   }
 
-  private String row() {
+  String cells() {
     String stolen = String.format(Locale.ROOT, "%.1f%%", stolenPercent());
-    return ROW.formatted("  " + host, stolen, synRetransmits, listenOverflows, retransmits);
+    return CELLS.formatted(
+        "  " + host,
+        stolen,
+        perSecond(packetsIn),
+        perSecond(packetsOut),
+        retransmits,
+        synRetransmits,
+        listenOverflows);
+  }
+
+  private long perSecond(long count) {
+    return count * 1_000 / Math.max(1, millis);
   }
 
   /** In these files a line of names is followed by a line of their values. */

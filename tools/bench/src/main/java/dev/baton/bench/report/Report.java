@@ -24,7 +24,7 @@ import java.util.Map;
  * @param rebalances the times that a member was assigned or lost partitions after the warm-up
  * @param counts what only some runs have to tell, by the keys of {@link Count}
  * @param incidents errors and rebalances by kind
- * @param hosts what those of the load counted while it was timed
+ * @param acknowledgedByNode the light producers' messages after the warm-up, probes too
  */
 public record Report(
     String run,
@@ -40,7 +40,8 @@ public record Report(
     Map<String, Long> counts,
     List<Incident> incidents,
     List<Violation> violations,
-    List<HostCounters> hosts,
+    List<LoadHost> hosts,
+    Map<Integer, Long> acknowledgedByNode,
     List<Second> timeline) {
 
   /**

@@ -1,5 +1,6 @@
 package dev.baton.bench.report;
 
+import dev.baton.bench.check.Violations;
 import dev.baton.bench.check.Violations.Example;
 import dev.baton.bench.check.Violations.Violation;
 import dev.baton.bench.client.Count;
@@ -55,7 +56,7 @@ public final class ReportText {
       timeline("newcomer's", Second::newcomerMs);
     }
     if (!report.hosts().isEmpty()) {
-      out.printf("%n%s", HostCounters.table("Hosts of the load", report.hosts()));
+      out.printf("%n%s", LoadHost.table(report.hosts()));
     }
     incidents();
     out.println();
@@ -192,9 +193,15 @@ public final class ReportText {
           printable(each.firstDetail()));
     }
     for (Violation violation : report.violations()) {
-      out.printf("%nViolation of %s, %d times%n", violation.check(), violation.count());
+      out.printf(
+          "%nViolation of %s, %d times, on %d partitions%n",
+          violation.check(), violation.count(), violation.partitions());
       for (Example example : violation.examples()) {
         out.printf("  at %s: %s%n", when(example.atEpochMs()), printable(example.detail()));
+      }
+      for (Violations.Evidence evidence : violation.evidence()) {
+        out.printf("  Asked again about %s%n", printable(evidence.breach().detail()));
+        evidence.answers().forEach(answer -> out.printf("    %s%n", printable(answer)));
       }
     }
   }
@@ -208,7 +215,7 @@ public final class ReportText {
   }
 
   /** Details quote brokers' error messages, which must not steer the terminal. */
-  private static String printable(String detail) {
+  public static String printable(String detail) {
     return detail.replaceAll("\\p{Cc}", " ");
   }
 }

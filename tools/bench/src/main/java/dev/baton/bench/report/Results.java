@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -42,7 +43,8 @@ public record Results(
     List<Incident> errors,
     List<Incident> rebalances,
     List<Violation> violations,
-    List<HostCounters> hosts,
+    List<LoadHost> hosts,
+    Map<Integer, Long> acknowledgedByNode,
     List<Second> timeline) {
 
   /** How many of the longest waits a report names, with their stages. */
@@ -64,20 +66,26 @@ public record Results(
       Encoded newcomer) {}
 
   public static Results merge(List<Results> all) {
-    long fromEpochMs = all.stream().mapToLong(Results::timedFromEpochMs).min().orElseThrow();
-    Map<String, Long> counts = new TreeMap<>();
-    all.forEach(each -> each.counts.forEach((key, count) -> counts.merge(key, count, Long::sum)));
-    Map<String, HostCounters> hosts = new TreeMap<>(); // The workers of a host all tell of it.
-    joined(all, Results::hosts).forEach(each -> hosts.putIfAbsent(each.host(), each));
+    // A host that died early must not shift or shorten the time that the report covers.
+    long fromEpochMs =
+        all.stream()
+            .min(
+                Comparator.comparing((Results each) -> each.timedMs == 0)
+                    .thenComparingLong(Results::timedFromEpochMs))
+            .orElseThrow()
+            .timedFromEpochMs;
+    Map<String, LoadHost> hosts = new TreeMap<>();
+    joined(all, Results::hosts)
+        .forEach(each -> hosts.merge(each.counters().host(), each, LoadHost::plus));
     Function<Function<Distributions, Encoded>, Encoded> merged =
         kind -> Latencies.merge(all.stream().map(Results::latencies).map(kind).toList()).encode();
     return new Results(
         all.stream().map(Results::run).distinct().collect(Collectors.joining("+")),
         joined(all, Results::shares),
         fromEpochMs,
-        all.stream().mapToLong(Results::timedMs).min().orElseThrow(),
+        all.stream().mapToLong(Results::timedMs).max().orElseThrow(),
         all.stream().map(Results::traffic).reduce(Traffic::plus).orElseThrow(),
-        counts,
+        summed(all, Results::counts),
         joined(all, Results::partitions),
         new Distributions(
             merged.apply(Distributions::ack),
@@ -90,13 +98,45 @@ public record Results(
         Incidents.merge(joined(all, Results::rebalances)),
         Violations.merge(joined(all, Results::violations)),
         List.copyOf(hosts.values()),
+        summed(all, Results::acknowledgedByNode),
         mergeTimelines(all, fromEpochMs));
   }
 
   /** The same, but failing the run, as something could not be checked. */
   public Results unchecked(String reason) {
-    Violations all = new Violations();
-    all.add(Recorder.UNCHECKED, reason);
+    Violations more = new Violations();
+    more.add(Recorder.UNCHECKED, reason);
+    return with(
+        Violations.merge(Stream.concat(violations.stream(), more.list().stream()).toList()), hosts);
+  }
+
+  /** For the results of one host. */
+  public Results with(ClockOffsets clocks) {
+    return with(violations, hosts.stream().map(host -> host.with(clocks)).toList());
+  }
+
+  /**
+   * Fails the run if a share is missing, so that the others do not pass for the whole load. Throws
+   * {@link IllegalArgumentException} if the shares cannot be of one load.
+   */
+  public Results asWhole() {
+    int count = shares.getFirst().count();
+    require(
+        shares.stream().allMatch(share -> share.count() == count),
+        "these results come from loads that were split in different ways");
+    Set<Share> given = Set.copyOf(shares);
+    require(given.size() == shares.size(), "a part is given twice");
+    List<Integer> missing =
+        IntStream.rangeClosed(1, count)
+            .filter(number -> !given.contains(new Share(number - 1, count)))
+            .boxed()
+            .toList();
+    return missing.isEmpty()
+        ? this
+        : unchecked("there are no results from processes %s of %d".formatted(missing, count));
+  }
+
+  private Results with(List<Violation> otherViolations, List<LoadHost> otherHosts) {
     return new Results(
         run,
         shares,
@@ -108,22 +148,10 @@ public record Results(
         latencies,
         errors,
         rebalances,
-        Violations.merge(Stream.concat(violations.stream(), all.list().stream()).toList()),
-        hosts,
+        otherViolations,
+        otherHosts,
+        acknowledgedByNode,
         timeline);
-  }
-
-  /** A report that lacked a share, or had one twice, would pass for the whole load. */
-  public void requireWhole() {
-    int count = shares.getFirst().count();
-    require(
-        shares.stream().allMatch(share -> share.count() == count),
-        "these results come from loads that were split in different ways");
-    require(Set.copyOf(shares).size() == shares.size(), "a part is given twice");
-    require(
-        shares.size() == count,
-        "parts are missing: these results cover %d of %d processes"
-            .formatted(shares.size(), count));
   }
 
   public Report report() {
@@ -148,11 +176,19 @@ public record Results(
         Stream.concat(errors.stream(), rebalances.stream()).toList(),
         violations,
         hosts,
+        acknowledgedByNode,
         timeline);
   }
 
   private static <T> List<T> joined(List<Results> all, Function<Results, List<T>> items) {
     return all.stream().flatMap(each -> items.apply(each).stream()).toList();
+  }
+
+  private static <K extends Comparable<K>> Map<K, Long> summed(
+      List<Results> all, Function<Results, Map<K, Long>> counts) {
+    Map<K, Long> sums = new TreeMap<>();
+    all.forEach(each -> counts.apply(each).forEach((key, sum) -> sums.merge(key, sum, Long::sum)));
+    return sums;
   }
 
   /** Hosts end their warm-ups at different times, so seconds are matched by the wall clock. */

@@ -1,20 +1,34 @@
 package dev.baton.bench.run;
 
+import dev.baton.bench.check.Violations;
 import dev.baton.bench.client.Filler;
 import dev.baton.bench.client.Group;
+import dev.baton.bench.client.Recheck;
 import dev.baton.bench.load.Load;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
 
 /** Makes stock clients. Every setting that the bench changes is in this file. */
 record ClientFactory(Load load, String bootstrap) {
@@ -26,6 +40,30 @@ record ClientFactory(Load load, String bootstrap) {
     Map<String, Object> settings = settings(Map.of());
     settings.put(CommonClientConfigs.RETRIES_CONFIG, 0);
     return Admin.create(settings);
+  }
+
+  /** Asks the brokers about a violation, over connections of its own. */
+  List<String> recheck(Violations.Dispute dispute, Collection<Node> brokers) {
+    try (Metrics metrics = new Metrics();
+        NetworkClient network =
+            ClientUtils.createNetworkClient(
+                new AdminClientConfig(settings(Map.of())),
+                List.of(),
+                "baton-bench-recheck",
+                metrics,
+                "recheck",
+                new LogContext(),
+                new ApiVersions(),
+                Time.SYSTEM,
+                1,
+                Recheck.TIMEOUT_MS,
+                null,
+                new ManualMetadataUpdater(),
+                new DefaultHostResolver(),
+                null,
+                null)) {
+      return new Recheck(network).ask(dispute, brokers);
+    }
   }
 
   Producer<byte[], byte[]> producer() {

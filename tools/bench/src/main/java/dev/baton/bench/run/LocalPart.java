@@ -2,11 +2,13 @@ package dev.baton.bench.run;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.bench.check.Violations;
 import dev.baton.bench.client.Auditor;
 import dev.baton.bench.client.Count;
 import dev.baton.bench.client.Countdown;
 import dev.baton.bench.client.Filler;
 import dev.baton.bench.client.Group;
+import dev.baton.bench.client.Recheck;
 import dev.baton.bench.client.Recorder;
 import dev.baton.bench.client.Replay;
 import dev.baton.bench.light.Crowd;
@@ -22,14 +24,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +49,9 @@ final class LocalPart implements Part {
   private static final int LIGHT_QUESTIONS_A_ROUND = 5;
 
   private static final int LIGHT_GROUPS_A_QUESTION = 10;
+
+  /** Only in a run that sets a retention. In any other, the audits at the end suffice. */
+  private static final int ROUNDS_A_START_AUDIT = 5;
 
   private static final int MAX_FILLERS = 4;
   private static final int NAMED_GROUPS = 5;
@@ -58,7 +68,9 @@ final class LocalPart implements Part {
   private final Clients clients;
   private final @Nullable Crowd crowd;
   private final Auditor auditor;
+  private final ViolationLog violationLog;
   private volatile @Nullable Thread auditing;
+  private volatile Admin liveAdmin;
   private volatile boolean closed;
   private volatile @Nullable Long stoppedAtNanos;
   private volatile boolean checked;
@@ -75,6 +87,9 @@ final class LocalPart implements Part {
     recorder = new Recorder(plan.partitionsByTopic(), load.scheduling().clockSkewMs());
     factory = new ClientFactory(load, job.bootstrap());
     admin = factory.admin();
+    liveAdmin = admin;
+    violationLog = new ViolationLog(recorder.violations, this::recheck, System.err::println);
+    recorder.violations.listen(violationLog);
     clients = new Clients(recorder);
     stockGroups = plan.groups(recorder.topics);
     backlogGroup = plan.backlogGroup(recorder.topics);
@@ -99,6 +114,7 @@ final class LocalPart implements Part {
     if (!auditor.auditEnds(patience)) {
       throw new KafkaException("the new partitions have no leaders" + lastError());
     }
+    learnRetention();
     if (backlogGroup != null) {
       fill(backlogGroup);
     }
@@ -176,6 +192,7 @@ final class LocalPart implements Part {
       drain();
       groups.forEach(group -> recorder.finished(group, stopAtNanos));
       audit(auditor, "after the last commit");
+      violationLog.awaitEvidence();
       auditor.close();
     }
     if (closed) {
@@ -190,7 +207,8 @@ final class LocalPart implements Part {
     finish();
     checked = false;
     ClientFactory fresh = new ClientFactory(plan.load(), bootstrap);
-    try (Auditor freshAuditor = auditorOn(fresh.admin())) {
+    liveAdmin = fresh.admin();
+    try (Auditor freshAuditor = auditorOn(liveAdmin)) {
       audit(freshAuditor, "on " + bootstrap);
       var consumer = fresh.loneReader();
       try {
@@ -198,6 +216,7 @@ final class LocalPart implements Part {
       } finally {
         consumer.close(CloseOptions.timeout(Duration.ZERO));
       }
+      violationLog.awaitEvidence();
     } catch (KafkaException e) {
       throw BenchException.of("cannot read back from " + bootstrap, e);
     }
@@ -251,6 +270,26 @@ final class LocalPart implements Part {
     }
   }
 
+  /** All the topics have the same configs. */
+  private void learnRetention() throws InterruptedException {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, recorder.topics.getFirst().name());
+    try {
+      Config config = requireNonNull(admin.describeConfigs(List.of(topic)).all().get().get(topic));
+      recorder.retention.set(
+          Long.parseLong(config.get(TopicConfig.RETENTION_MS_CONFIG).value()),
+          Long.parseLong(config.get(TopicConfig.RETENTION_BYTES_CONFIG).value()));
+    } catch (ExecutionException e) {
+      // A user who may not describe configs can still run a load, but for the check of retention.
+      recorder.error("describe configs", topic.name(), e);
+    }
+  }
+
+  private List<String> recheck(Violations.Dispute dispute) {
+    var options = new DescribeClusterOptions().timeoutMs(Recheck.TIMEOUT_MS);
+    var brokers = liveAdmin.describeCluster(options).nodes().toCompletionStage();
+    return factory.recheck(dispute, brokers.toCompletableFuture().join());
+  }
+
   private void fill(Group slow) throws InterruptedException {
     int fillers = Math.ceilDiv(MAX_FILLERS, job.share().count());
     Filler filler = new Filler(slow.topics().getFirst(), plan.load().backlog().bytes(), recorder);
@@ -300,9 +339,14 @@ final class LocalPart implements Part {
   }
 
   private void keepAuditing() {
+    boolean expires = plan.load().topics().configs().containsKey(TopicConfig.RETENTION_MS_CONFIG);
+    int round = 0;
     try {
       while (!closed) {
         auditor.audit(crowd == null ? Integer.MAX_VALUE : LIGHT_QUESTIONS_A_ROUND);
+        if (expires && round++ % ROUNDS_A_START_AUDIT == 0) {
+          auditor.auditStarts();
+        }
         Thread.sleep(AUDIT_INTERVAL);
       }
     } catch (InterruptedException _) {

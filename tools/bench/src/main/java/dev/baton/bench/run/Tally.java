@@ -6,6 +6,7 @@ import dev.baton.bench.client.Recorder;
 import dev.baton.bench.load.Plan;
 import dev.baton.bench.load.Share;
 import dev.baton.bench.report.HostCounters;
+import dev.baton.bench.report.LoadHost;
 import dev.baton.bench.report.Progress;
 import dev.baton.bench.report.Report.Second;
 import dev.baton.bench.report.Report.Traffic;
@@ -36,6 +37,7 @@ public record Tally(Plan plan, Recorder recorder) {
 
   public Results results(String run, Share share, long stoppedAtNanos, List<HostCounters> hosts) {
     long timedNanos = recorder.clock.timedNanosAt(stoppedAtNanos);
+    Traffic traffic = traffic(timedNanos);
     List<Worst> acks = worstOnEach(recorder.ackWaits);
     List<Worst> deliveries = worstOnEach(recorder.deliveryWaits);
     return new Results(
@@ -43,7 +45,7 @@ public record Tally(Plan plan, Recorder recorder) {
         List.of(share),
         recorder.clock.toEpochMs(stoppedAtNanos - timedNanos),
         TimeUnit.NANOSECONDS.toMillis(timedNanos),
-        traffic(timedNanos),
+        traffic,
         recorder.counts(),
         IntStream.range(0, acks.size())
             .mapToObj(n -> new Results.Partition(acks.get(n), deliveries.get(n)))
@@ -58,7 +60,13 @@ public record Tally(Plan plan, Recorder recorder) {
         recorder.errors.list(),
         recorder.rebalances.list(),
         recorder.violations.list(),
-        hosts,
+        hosts.stream()
+            .map(
+                host ->
+                    new LoadHost(
+                        host, traffic.achievedPerSecond(), recorder.violations.count(), null))
+            .toList(),
+        recorder.acknowledgedByNode(),
         timeline(timedNanos));
   }
 

@@ -30,8 +30,9 @@ class ChecksTest {
   private static final Reader OTHER = new Reader("other", 0);
 
   private final Violations violations = new Violations();
+  private final Retention retention = new Retention(0);
   private final PartitionLedger ledger =
-      new PartitionLedger(new TopicPartition("t", 0), PARTITION, violations, 0);
+      new PartitionLedger(new TopicPartition("t", 0), PARTITION, violations, 0, retention);
 
   @BeforeEach
   void soundRecord() {
@@ -232,6 +233,67 @@ class ChecksTest {
       }
       assertThat(violations.count()).isEqualTo(100);
       assertThat(violations.list().getFirst().examples()).hasSize(5);
+    }
+  }
+
+  @Nested
+  class WithRetention {
+    private static final long RETENTION_MS = 600_000;
+
+    /** Offset 2 is older than the retention, and offset 3 half as old. */
+    @BeforeEach
+    void twoMoreAreAcknowledged() {
+      retention.set(RETENTION_MS, -1);
+      ledger.acknowledged(2, 2, System.currentTimeMillis() - RETENTION_MS);
+      ledger.acknowledged(3, 3, System.currentTimeMillis() - RETENTION_MS / 2);
+    }
+
+    @Test
+    void oldRecordsMayExpire() {
+      record(read(ANN, 2, 2), new Event.StartAudited(3), read(ANN, 3, 3), new Finished("g"));
+      assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void aYoungRecordThatIsDeletedIsLostEvenIfAllHaveReadIt() {
+      record(read(ANN, 2, 2), read(ANN, 3, 3), new Event.StartAudited(4));
+      assertThat(broken()).containsExactly("RetentionIsKept");
+    }
+
+    @Test
+    void aGroupThatIsOvertakenIsNotTakenForLoss() {
+      record(new Event.StartAudited(3), new Event.Reset(ANN, 2, 3), read(ANN, 3, 3));
+      record(new Finished("g"));
+      assertThat(broken()).containsExactly("ReadBeforeExpiry");
+    }
+
+    @Test
+    void aLossBesideExpiredRecordsStillShows() {
+      record(new Event.Reset(ANN, 2, 3), read(ANN, 4, 4), new Finished("g"));
+      assertThat(broken()).contains("NoGaps", "AcknowledgedIsRead");
+    }
+
+    @Test
+    void expiryExcusesOnlyAsManyScheduledMessagesAsItCanHaveTaken() {
+      record(new Event.Accepted(4), new Event.Reset(ANN, 2, 5), new Finished("g"));
+      assertThat(broken()).containsExactly("ReadBeforeExpiry");
+      assertThat(ledger.lag("g")).isZero();
+
+      record(new Event.Accepted(5), new Finished("g"));
+      assertThat(broken()).contains("AcceptedIsRead");
+    }
+
+    @Test
+    void anOffsetWithinTheLogIsNotOutOfRange() {
+      record(new Event.Reset(ANN, 2, 0));
+      assertThat(broken()).containsExactly("OutOfRangeIsTrue");
+    }
+
+    @Test
+    void aLimitOnBytesMayDeleteAnything() {
+      retention.set(RETENTION_MS, 1_000);
+      record(new Event.StartAudited(4));
+      assertThat(broken()).isEmpty();
     }
   }
 

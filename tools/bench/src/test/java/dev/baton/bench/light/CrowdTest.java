@@ -78,18 +78,32 @@ class CrowdTest {
     "ANSWERS_RETRIES_WITH_THE_END, false, true, NoDuplicates",
     "GIVES_NO_OFFSETS, false, false, AcknowledgedIsRead",
     "FORGETS_COMMITS, false, false, SteadyPositions",
+    "ONCE_CALLS_AN_OFFSET_OUT_OF_RANGE, false, false, OutOfRangeIsTrue",
+    "DELETES_UNREAD_RECORDS, false, false, RetentionIsKept",
     "DELIVERS_AT_ONCE, true, false, NeverEarly",
     "DELIVERS_DISTANT_ONES, true, false, NeverEarly",
     "DELIVERS_TWICE, true, false, NoDuplicates",
     "NEVER_DELIVERS, true, false, AcceptedIsRead",
   })
   void aFlawIsCaught(Flaw flaw, boolean scheduled, boolean storm, String check) throws Exception {
+    recorder.retention.set(-1, -1);
     run(flaw, scheduled ? SOME_SCHEDULED : Delays.NONE, storm);
 
     assertThat(recorder.violations.list())
         .extracting(Violation::check)
         .contains(check)
         .doesNotContain(Recorder.UNCHECKED);
+  }
+
+  @Test
+  void aGroupThatRetentionOvertakesGoesOnFromTheStartAndIsNotTakenForLoss() throws Exception {
+    recorder.retention.set(-1, 1);
+    run(Flaw.DELETES_UNREAD_RECORDS, Delays.NONE, false);
+
+    assertThat(recorder.violations.list())
+        .extracting(Violation::check)
+        .containsExactly("ReadBeforeExpiry");
+    assertThat(recorder.partitions.getFirst().lag("steady")).isZero();
   }
 
   @Test

@@ -31,6 +31,8 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -42,6 +44,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -61,7 +64,9 @@ final class ToyBroker implements AutoCloseable {
     DELIVERS_TWICE,
     NEVER_DELIVERS,
     GIVES_NO_OFFSETS,
-    FORGETS_COMMITS
+    FORGETS_COMMITS,
+    ONCE_CALLS_AN_OFFSET_OUT_OF_RANGE,
+    DELETES_UNREAD_RECORDS
   }
 
   static final String TOPIC = "t";
@@ -80,6 +85,8 @@ final class ToyBroker implements AutoCloseable {
   private final Map<String, Long> commits = new HashMap<>();
   private final AtomicBoolean ignoresNextProducer = new AtomicBoolean();
   private long producers;
+  private long start;
+  private boolean refusedAFetch;
 
   ToyBroker(Flaw flaw) throws IOException {
     this.flaw = flaw;
@@ -149,6 +156,7 @@ final class ToyBroker implements AutoCloseable {
       case ProduceRequestData produce -> produce(produce);
       case FetchRequestData fetch ->
           fetch(fetch.topics().getFirst().partitions().getFirst().fetchOffset());
+      case ListOffsetsRequestData _ -> startOffset();
       case FindCoordinatorRequestData _ ->
           new FindCoordinatorResponseData()
               .setCoordinators(
@@ -251,11 +259,31 @@ final class ToyBroker implements AutoCloseable {
     var partition =
         new FetchResponseData.PartitionData()
             .setRecords(MemoryRecords.withRecords(offset, Compression.NONE, rest));
+    if (offset >= 10 && rest.length > 0 && !refusedAFetch) {
+      refusedAFetch = true;
+      start = flaw == Flaw.DELETES_UNREAD_RECORDS ? offset + 1 : 0;
+      if (flaw == Flaw.ONCE_CALLS_AN_OFFSET_OUT_OF_RANGE) {
+        partition.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+      }
+    }
+    if (offset < start) {
+      partition.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+    }
     return new FetchResponseData()
         .setResponses(
             List.of(
                 new FetchResponseData.FetchableTopicResponse()
                     .setTopicId(TOPIC_ID)
+                    .setPartitions(List.of(partition))));
+  }
+
+  private ApiMessage startOffset() {
+    var partition = new ListOffsetsResponseData.ListOffsetsPartitionResponse().setOffset(start);
+    return new ListOffsetsResponseData()
+        .setTopics(
+            List.of(
+                new ListOffsetsResponseData.ListOffsetsTopicResponse()
+                    .setName(TOPIC)
                     .setPartitions(List.of(partition))));
   }
 

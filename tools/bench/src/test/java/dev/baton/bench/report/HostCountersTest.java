@@ -16,15 +16,18 @@ class HostCountersTest {
     Files.createDirectories(proc.resolve("net"));
     Files.createDirectories(proc.resolve("sys/kernel"));
     Files.writeString(proc.resolve("sys/kernel/hostname"), "a1\n");
+    Files.writeString(proc.resolve("uptime"), "2.50 9.00\n");
     Files.writeString(proc.resolve("stat"), "cpu  10 0 20 40 0 0 5 25 7 0\ncpu0 1 1 1\n");
-    Files.writeString(proc.resolve("net/snmp"), "Ip: A\nIp: 1\nTcp: B RetransSegs\nTcp: -1 9\n");
+    Files.writeString(
+        proc.resolve("net/snmp"),
+        "Ip: A\nIp: 1\nTcp: B InSegs OutSegs RetransSegs\nTcp: -1 500 750 9\n");
     Files.writeString(
         proc.resolve("net/netstat"), "TcpExt: ListenOverflows TCPSynRetrans\nTcpExt: 3 4\n");
 
     HostCounters counters = HostCounters.read(proc, "1001").orElseThrow();
 
-    assertThat(counters).isEqualTo(new HostCounters("a1/1001", 100, 25, 4, 3, 9));
+    assertThat(counters).isEqualTo(new HostCounters("a1/1001", 2_500, 100, 25, 4, 3, 9, 500, 750));
     assertThat(HostCounters.table("Hosts", List.of(counters)))
-        .containsPattern("a1/1001 +25.0% +4 +3 +9");
+        .containsPattern("a1/1001 +25.0% +200 +300 +9 +4 +3");
   }
 }
