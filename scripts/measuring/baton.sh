@@ -52,7 +52,7 @@ restart_node() {
 # admin PATH [CONFIG]: asks one node, by default the first that answers.
 admin() {
   local address addresses configs=("$work"/realm/*/*/node.properties)
-  mapfile -t addresses < <(sed -n 's/^admin.listen=//p' "${2:-${configs[@]}}")
+  mapfile -t addresses < <(sed -n 's/^admin.listen=//p' "${2:-${configs[@]}}" | tr -d '\\')
   for address in "${addresses[@]}"; do
     curl -sf -m 10 -H @<(printf 'Authorization: Bearer %s' "$(<"$work/realm/secret")") \
       ${SECURE:+--cacert "$work/realm/ca.pem"} "http${SECURE:+s}://$address$1" && return

@@ -34,18 +34,31 @@ await_exit() {
 # start_load NAME BENCH_OPTION...: returns once it is warm.
 # Kafka rewinds asynchronous commits when it is busy, so both systems get synchronous ones.
 start_load() {
-  local files=$work/$1 deadline=$((SECONDS + WARM_SECONDS))
+  launch_load "$1" bench --bootstrap "$bootstrap" --commit sync "${@:2}"
+  await_warm "$1"
+}
+
+# launch_load NAME COMMAND_WORD...
+launch_load() {
+  local files=$work/$1
   rm -f "$files".*
   BATON_JAVA_OPTS="${BATON_JAVA_OPTS:-} -Xlog:gc:file=$files.gc:timemillis" \
-    taskset -c "$CLIENT_CORES" "$load_baton" bench --bootstrap "$bootstrap" --commit sync --json \
+    taskset -c "$CLIENT_CORES" "$load_baton" "${@:2}" --json \
     ${SECURE:+--client-config "$work/realm/client.properties"} \
-    --ready-file "$files.ready" --start-file "$files.start" --stop-file "$files.stop" "${@:2}" \
+    --ready-file "$files.ready" --start-file "$files.start" --stop-file "$files.stop" \
     >"$files.json" 2>"$files.log" &
   load_pids[$1]=$!
-  until [[ -e $files.ready ]]; do
-    kill -0 "${load_pids[$1]}" 2>/dev/null || fail "$1 did not start: $(tail -n 4 "$files.log")"
-    ((SECONDS < deadline)) || fail "$1 was not warm after $WARM_SECONDS s: $(tail -n 2 "$files.log")"
-    sleep 0.2
+}
+
+# await_warm NAME...
+await_warm() {
+  local name deadline=$((SECONDS + WARM_SECONDS))
+  for name; do
+    until [[ -e $work/$name.ready ]]; do
+      kill -0 "${load_pids[$name]}" 2>/dev/null || fail "$name did not start: $(tail -n 4 "$work/$name.log")"
+      ((SECONDS < deadline)) || fail "$name was not warm after $WARM_SECONDS s: $(tail -n 2 "$work/$name.log")"
+      sleep 0.2
+    done
   done
 }
 

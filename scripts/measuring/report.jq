@@ -43,7 +43,8 @@ def keeps($limit_ms):
 # The load's part of a job's last line. Waits that had not ended are not in an unfinished report.
 def outcome:
   any(.violations[]; .check == "Unchecked") as $unchecked
-  | "worst wait \(if $unchecked then "at least " else "" end)\(.worstWait.maxMs | ms) ms (writes \(.ackWait.maxMs | ms)); \(.clientErrors) errors, \(.rebalances) rebalances, \([.violations[] | select(.check != "Unchecked") | .count] | add // 0) violations\(if $unchecked then ", NOT CHECKED TO THE END" else "" end); \(.counts.hangUps // 0) hang-ups, \(.counts.reconnects // 0) reconnects";
+  | [.violations[] | select(.check != "Unchecked")] as $broken
+  | "worst wait \(if $unchecked then "at least " else "" end)\(.worstWait.maxMs | ms) ms (writes \(.ackWait.maxMs | ms)); \(.clientErrors) errors, \(.rebalances) rebalances, \($broken | map(.count) | add // 0) violations\($broken | map(" \(.check) x\(.count)") | join(","))\(if $unchecked then ", NOT CHECKED TO THE END" else "" end); \(.counts.hangUps // 0) hang-ups, \(.counts.reconnects // 0) reconnects";
 
 # How a run came back from an overload of $lasted seconds, that followed $calm quiet ones.
 # The backlog could have been served by $servable, if the realm carried $fits messages a second.

@@ -15,7 +15,7 @@ stress_move() {
 # move_under_storms STEPS BENCH_OPTION...
 move_under_storms() {
   servers_up spare
-  watched "$1" --storm-file "$work/storm" --storm-every 60s "${@:2}"
+  watch_storms "$@"
   check_move load
 }
 

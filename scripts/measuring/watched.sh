@@ -1,15 +1,39 @@
 # Runs a load and an operator's steps against a realm that may collapse. Each stage has a time limit,
 # and the job's last line tells how far it got.
 
+storm_files=()
+beside=()
+
 # watched STEPS BENCH_OPTION...: runs the function STEPS under the load, and reports.
-# The servers must be up. Steps that fail or run out of time fail the job.
+# The servers must be up.
 watched() {
-  local steps
   last_words=print_result
   start_load load --drain-limit "${DRAIN_SECONDS}s" "${@:2}"
+  run_steps "$1" load "${beside[@]}"
+  report load 'summary, slowest, counts, timeline'
+  [[ ! ${beside[*]} ]] || report beside 'summary, slowest'
+}
+
+# watch_storms STEPS BENCH_OPTION...: the same, with a storm each minute and one in mid-move.
+watch_storms() {
+  storm_files+=("$work/storm")
+  watched "$1" --storm-file "$work/storm" --storm-every 60s "${@:2}"
+}
+
+# start_beside BENCH_OPTION...: a second load for `watched`, which has the same storms.
+start_beside() {
+  last_words=print_result beside=(beside)
+  storm_files+=("$work/storm-beside")
+  start_load beside --drain-limit "${DRAIN_SECONDS}s" --storm-file "$work/storm-beside" --storm-every 60s "$@"
+}
+
+# run_steps STEPS LOAD...: times these loads while the function runs, and stops them.
+# Steps that fail or run out of time fail the job.
+run_steps() {
+  local steps
   note_progress
   elections_before=$(elections)
-  begin load
+  begin "${@:2}"
   "$1" &
   steps=$!
   if await_exit "$steps" "$LIMIT_SECONDS"; then
@@ -19,8 +43,7 @@ watched() {
     status=1
   fi
   note_progress
-  finish_within=$((DRAIN_SECONDS + 30)) finish load
-  report load 'summary, slowest, counts, timeline'
+  finish_within=$((DRAIN_SECONDS + 30)) finish "${@:2}"
 }
 
 # Keeps each node's latest answer, as one that is switched off or stuck gives none.
@@ -41,7 +64,7 @@ keep_answer() {
 
 # A node that has restarted counts from its restart.
 elections() {
-  cat "$work"/progress/*.metrics 2>/dev/null |
+  { cat "$work"/progress/*.metrics 2>/dev/null || true; } |
     awk '/^baton_events_total{event="elected"}/ {sum += $NF} END {printf "%d\n", sum}'
 }
 
@@ -63,6 +86,7 @@ print_result() {
   [[ $1 == 0 ]] || verdict=FAILED
   [[ ${elections_before:-} ]] || note_progress
   [[ ! -s $work/load.json ]] || waits=$(report load outcome)
+  [[ ! -s $work/beside.json ]] || waits+="; beside it, $(report beside outcome)"
   echo "Result: $job $verdict; ${finding:+$finding; }$waits;" \
     "$(($(elections) - ${elections_before:-0})) elections; moved $(moved)"
 }
@@ -74,7 +98,7 @@ storm_in_move() {
   await_move >"$work/move-times" &
   local waiting=$!
   until [[ $(admin /v1/move | jq '.draining + .released > 0') == true || -s $work/move-times ]]; do sleep 0.2; done
-  touch "$work/storm"
+  touch "${storm_files[@]}"
   "$@"
   wait "$waiting"
   cat "$work/move-times"
