@@ -1,15 +1,9 @@
 package dev.baton.control.move;
 
-import dev.baton.control.placement.HealthGate;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Move;
-import dev.baton.core.proto.NodeInfo;
-import dev.baton.core.proto.NodeState;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
-/** How many handoffs a move may start, and when. */
+/** How many handoffs a whole move may start, and when. {@link NodePaces} slows some of them. */
 public final class MovePace {
   static final long STEP_MS = 50;
 
@@ -27,15 +21,7 @@ public final class MovePace {
 
   private static final double DOUBLING_MS = 3_000;
 
-  /**
-   * A move yields to live traffic: it slows down while writes wait more than twice as long as they
-   * did at its start. That mark stays within these bounds, as a realm may be idle or swamped then,
-   * and within half of the operator's limit.
-   */
-  private static final double MIN_EASY_WAIT_MS = 150;
-
-  private static final double MAX_EASY_WAIT_MS = 500;
-  private static final double SLOWEST_SHARE = 0.1;
+  static final double SLOWEST_SHARE = 0.1;
 
   /**
    * A group shard takes the members of a thirty-second of all groups with it, so it counts as one
@@ -49,8 +35,6 @@ public final class MovePace {
 
   /** The time for which the pace has been rising. It passes only as fast as the move may go. */
   private double rampMs;
-
-  private double easyWaitMs;
 
   /** How many plain handoffs this partition's counts as. */
   public static int costOf(PartitionId partition, int partitionsInRealm) {
@@ -67,54 +51,37 @@ public final class MovePace {
     return seconds;
   }
 
-  /** The source whose writes wait longest, among those that are not judged slow, or zero. */
-  static int busiestSource(NodeDirectory directory, Move move) {
-    return directory.nodesOf(move.getFrom()).stream()
-        .map(NodeInfo::getId)
-        .filter(node -> !directory.isSlow(node))
-        .max(Comparator.comparingInt(node -> waitMsOf(directory, node)))
-        .orElse(0);
+  /** The part of a pace that is left while writes wait so long. */
+  static double shareAt(int waitMs, double easyWaitMs) {
+    double ease = easyWaitMs / Math.max(easyWaitMs, waitMs);
+    return Math.max(SLOWEST_SHARE, ease * ease);
+  }
+
+  /** An allowance keeps no more than two steps' worth, so a pause is not followed by a burst. */
+  static double refilled(double allowance, double perSecond, long elapsedMs) {
+    return Math.min(
+        allowance + elapsedMs * perSecond / 1000, Math.max(1, 2 * STEP_MS * perSecond / 1000));
   }
 
   /**
-   * The longest recent wait of writes on any node but a slow source and the one that is left out.
-   * Only the operator's limit makes a move yield to those too.
+   * Returns the handoffs a second that it now allows.
+   *
+   * @param worstWaitMs of writes on any node, for the operator's limit. The move slows down from
+   *     half of that, and stops past it
+   * @param nodesShare the part of the pace that congested nodes allow
    */
-  static int waitToYieldTo(NodeDirectory directory, Move move, int leftOut) {
-    if (move.getMaxWaitMs() > 0) {
-      return HealthGate.worstWait(directory, move).ms();
-    }
-    return Stream.concat(
-            directory.nodesOf(move.getFrom()).stream().filter(it -> !directory.isSlow(it.getId())),
-            directory.nodesOf(move.getTo()).stream())
-        .mapToInt(NodeInfo::getId)
-        .filter(node -> node != leftOut)
-        .map(node -> waitMsOf(directory, node))
-        .max()
-        .orElse(0);
-  }
-
-  private static int waitMsOf(NodeDirectory directory, int node) {
-    NodeState stands = directory.nodeState(node);
-    return stands == null ? 0 : stands.getWriteWaitMs();
-  }
-
-  /** {@code waitMs} is the {@link #waitToYieldTo}. */
-  void refill(Move move, int targetNodes, long nowMs, int waitMs) {
-    boolean isNew = pacedMoveId != move.getFirstId();
-    if (isNew) {
-      pacedMoveId = move.getFirstId();
-      easyWaitMs = Math.clamp(2.0 * waitMs, MIN_EASY_WAIT_MS, MAX_EASY_WAIT_MS);
-    }
+  double refill(Move move, int targetNodes, long nowMs, int worstWaitMs, double nodesShare) {
     int limitMs = move.getMaxWaitMs() > 0 ? move.getMaxWaitMs() : Integer.MAX_VALUE;
-    double easyMs = Math.min(easyWaitMs, limitMs / 2.0);
-    double ease = easyMs / Math.max(easyMs, waitMs);
-    double share = Math.max(SLOWEST_SHARE, ease * ease);
-    rampMs = isNew ? 0 : rampMs + (nowMs - allowanceAtMs) * share;
-    double perMs = handoffsPerSecond(move, targetNodes, rampMs) * share / 1000.0;
-    double burst = Math.max(1, perMs * 2 * STEP_MS);
-    allowance = Math.min(allowance + (nowMs - allowanceAtMs) * perMs, waitMs > limitMs ? 0 : burst);
+    double share = shareAt(worstWaitMs, limitMs / 2.0);
+    long elapsedMs = nowMs - allowanceAtMs;
+    rampMs =
+        pacedMoveId == move.getFirstId() ? rampMs + elapsedMs * Math.min(share, nodesShare) : 0;
+    pacedMoveId = move.getFirstId();
+    double perSecond = handoffsPerSecond(move, targetNodes, rampMs) * share;
+    allowance =
+        worstWaitMs > limitMs ? Math.min(allowance, 0) : refilled(allowance, perSecond, elapsedMs);
     allowanceAtMs = nowMs;
+    return perSecond;
   }
 
   boolean allows() {

@@ -1,5 +1,7 @@
 package dev.baton.control.move;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.control.placement.HealthGate;
 import dev.baton.control.placement.PlacementClient;
 import dev.baton.control.placement.Placer;
@@ -23,6 +25,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +49,7 @@ public final class Mover {
   private final BiConsumer<Move, Consumer<Map<Integer, NodeCount>>> counter;
   private final Reservations reservations;
   private final MovePace pace = new MovePace();
-
-  /**
-   * The busiest source's waits hold back only the partitions that it leads. The others cost it
-   * little, and one congested node would otherwise slow them all.
-   */
-  private final MovePace busiestPace = new MovePace();
+  private final NodePaces nodePaces = new NodePaces();
 
   private Scheduler.@Nullable Timer nextStep;
 
@@ -78,7 +76,11 @@ public final class Mover {
   public final class Backlog {
     private final MoveScope scope;
     private final MoveQueue waiting = new MoveQueue();
-    private final Queue<Survey.Item> heldBack = new ArrayDeque<>();
+
+    /** The partitions that wait for each congested node. No queue is empty. */
+    private final Map<Integer, Queue<Survey.Item>> heldBack = new TreeMap<>();
+
+    private Survey.@Nullable Item catalog;
     private final List<Survey.Item> shadowing = new ArrayList<>();
     private final List<Survey.Item> withoutQuorum = new ArrayList<>();
     private boolean allReleased = true;
@@ -88,7 +90,29 @@ public final class Mover {
     }
 
     private boolean hasUnplanned() {
-      return !waiting.isEmpty() || !heldBack.isEmpty();
+      return !waiting.isEmpty() || !heldBack.isEmpty() || catalog != null;
+    }
+
+    /** Null if all that are left must wait. The catalog goes after all the others. */
+    private Survey.@Nullable Item next() {
+      Integer freed = heldBack.keySet().stream().filter(nodePaces::allows).findFirst().orElse(null);
+      if (freed != null) {
+        Queue<Survey.Item> held = requireNonNull(heldBack.get(freed));
+        if (held.size() == 1) {
+          heldBack.remove(freed);
+        }
+        return held.remove();
+      }
+      while (!waiting.isEmpty()) {
+        Survey.Item item = waiting.remove();
+        if (!item.id().equals(PartitionId.CATALOG)) {
+          return item;
+        }
+        catalog = item;
+      }
+      Survey.Item last = heldBack.isEmpty() ? catalog : null;
+      catalog = last == null ? catalog : null;
+      return last;
     }
 
     public void add(Survey.Item item, Placer placer) {
@@ -166,19 +190,20 @@ public final class Mover {
     MoveScope scope = left.scope;
     left.shadowing.removeIf(item -> !scope.isOnSource(afresh(item)));
     int nodes = host.directory().nodesOf(host.cluster()).size();
-    int busiest = MovePace.busiestSource(host.directory(), scope.move());
-    refill(pace, scope.move(), nodes, busiest);
-    refill(busiestPace, scope.move(), nodes, /* leftOut= */ 0);
+    long nowMs = host.scheduler().nowMs();
+    int worstWaitMs = HealthGate.worstWait(host.directory(), scope.move()).ms();
+    double perSecond = pace.refill(scope.move(), nodes, nowMs, worstWaitMs, nodePaces.share());
+    nodePaces.refill(host.directory(), scope.move(), nowMs, perSecond);
     int maxShadowing = Math.max(MIN_SHADOWING, SHADOWING_PER_NODE * nodes);
     int unplaced = 0;
     while (pace.allows()
         && left.shadowing.size() < maxShadowing
         && unplaced < MAX_UNPLACED_IN_A_STEP) {
-      boolean resumes = !left.heldBack.isEmpty() && busiestPace.allows();
-      if (!resumes && left.waiting.isEmpty()) {
+      Survey.Item next = left.next();
+      if (next == null) {
         break;
       }
-      Survey.Item item = afresh(resumes ? left.heldBack.remove() : left.waiting.remove());
+      Survey.Item item = afresh(next);
       if (!scope.isOnSource(item) || isUnderWay(item, scope.move())) {
         // The steps of the survey before went on while this one was taken, so it missed their
         // seats.
@@ -187,18 +212,12 @@ public final class Mover {
       if (!scope.isOnSource(item) || !isLed(item)) {
         continue;
       }
-      boolean ofBusiest = item.route().getLeader() == busiest;
+
       if (isUnderWay(item, scope.move())) {
         left.shadowing.add(item);
       } else if (item.id().equals(PartitionId.CATALOG) && placer.hasLeftAnyBehind()) {
         break;
-      } else if ((ofBusiest && !busiestPace.allows()) || isCatalogTooEarly(item, left)) {
-        left.heldBack.add(item);
-      } else if (plan(item, scope.move(), placer)) {
-        pace.spend(item.id(), host.routes().all().size());
-        if (ofBusiest) {
-          busiestPace.spend(item.id(), host.routes().all().size());
-        }
+      } else if (plan(item, left, placer)) {
         left.shadowing.add(item);
       } else {
         unplaced++;
@@ -208,15 +227,6 @@ public final class Mover {
         left.hasUnplanned()
             ? host.scheduler().after(MovePace.STEP_MS, () -> step(left, placer))
             : null;
-  }
-
-  private static boolean isCatalogTooEarly(Survey.Item item, Backlog left) {
-    return item.id().equals(PartitionId.CATALOG) && !left.heldBack.isEmpty();
-  }
-
-  private void refill(MovePace which, Move move, int nodes, int leftOut) {
-    int waitMs = MovePace.waitToYieldTo(host.directory(), move, leftOut);
-    which.refill(move, nodes, host.scheduler().nowMs(), waitMs);
   }
 
   private Survey.Item afresh(Survey.Item item) {
@@ -283,7 +293,8 @@ public final class Mover {
     return host.directory().isLed(item.route());
   }
 
-  private boolean plan(Survey.Item item, Move move, Placer placer) {
+  private boolean plan(Survey.Item item, Backlog left, Placer placer) {
+    Move move = left.scope.move();
     boolean copyFirst = move.getCopyFirst() && item.id().isData();
     // Any other plan is as quick as a repair on the source, and as good.
     if (copyFirst && Routes.isPlannedOn(item.route(), move.getFrom())) {
@@ -293,6 +304,17 @@ public final class Mover {
     if (nodes.isEmpty()) {
       return false;
     }
+    List<Integer> touched =
+        Stream.concat(Stream.of(item.route().getLeader()), nodes.stream()).toList();
+    for (int node : touched) {
+      if (!nodePaces.allows(node)) {
+        reservations.keep(item, nodes, placer);
+        left.heldBack.computeIfAbsent(node, _ -> new ArrayDeque<>()).add(item);
+        return false;
+      }
+    }
+    touched.forEach(nodePaces::spend);
+    pace.spend(item.id(), host.routes().all().size());
     placementClient.plan(
         item,
         Plan.newBuilder()

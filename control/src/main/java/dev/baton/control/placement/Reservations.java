@@ -40,7 +40,7 @@ public final class Reservations {
             .sorted(Comparator.comparingLong(placer::bytes).reversed())
             .toList();
     var renewed = new HashMap<PartitionId, List<Integer>>();
-    for (Survey.Item item : large) {
+    for (Survey.Item item : waiting) {
       List<Integer> earlier = seats.get(item.id());
       if (earlier != null && areStillFit(earlier, item, placer)) {
         reserve(item, earlier, placer, renewed);
@@ -57,6 +57,14 @@ public final class Reservations {
   public List<Integer> take(Survey.Item item, Placer placer) {
     List<Integer> reserved = giveBack(item, placer);
     return areStillFit(reserved, item, placer) ? reserved : placer.chooseForMove(item);
+  }
+
+  /**
+   * Keeps the seats that were taken for a partition whose handoff must wait. Otherwise a node that
+   * holds back its handoffs would seem the emptiest, and be chosen for all the others.
+   */
+  public void keep(Survey.Item item, List<Integer> nodes, Placer placer) {
+    reserve(item, nodes, placer, seats);
   }
 
   /** Counts the seats that a partition has got by now, in place of any that were reserved. */

@@ -8,8 +8,6 @@ import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 
@@ -91,13 +89,7 @@ public final class TemporaryMembers {
       stepsLeft--;
       var nodes = new LinkedHashSet<>(chosen);
       members.stream().takeWhile(_ -> nodes.size() < members.size()).forEach(nodes::add);
-      // A leader of a released build would let its controller give the seats back at once.
-      int leader =
-          Collections.min(
-              chosen,
-              Comparator.comparing(
-                      (Integer node) -> needed > majority && !directory.runsThisBuild(node))
-                  .thenComparing(node -> node != route.getLeader()));
+      int leader = chosen.contains(route.getLeader()) ? route.getLeader() : chosen.getFirst();
       host.observer().on(Observer.Event.RESEATED, item.id());
       placementClient.plan(
           item, route.getMoveId(), placer.reassign(route, List.copyOf(nodes), leader));

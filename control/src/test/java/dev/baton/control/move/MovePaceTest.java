@@ -21,18 +21,9 @@ class MovePaceTest {
   private Move move = MOVE;
 
   @ParameterizedTest
-  @CsvSource({
-    "0, 150, 400",
-    "0, 300, 100",
-    "0, 5000, 40",
-    "200, 400, 400",
-    "200, 800, 100",
-    "1000, 1000, 100"
-  })
-  void yieldsOnlyToWaitsThatAreWellAboveWhatItFound(int waitAtStartMs, int waitMs, int perSecond) {
-    pace.refill(MOVE, NODES, 0, waitAtStartMs);
-
-    assertThat(startedInASecond(DATA, 24_000, waitMs)).isBetween(perSecond - 1, perSecond);
+  @CsvSource({"0, 1", "150, 1", "300, 0.25", "5000, 0.1"})
+  void yieldsOnlyToWaitsAboveTheMarkAndNeverStops(int waitMs, double share) {
+    assertThat(MovePace.shareAt(waitMs, 150)).isEqualTo(share);
   }
 
   @ParameterizedTest
@@ -44,18 +35,18 @@ class MovePaceTest {
   }
 
   @Test
-  void theDefaultPaceHardlyRisesWhileWritesWait() {
+  void theDefaultPaceHardlyRisesWhileCongestedNodesHoldItBack() {
     move = MOVE.toBuilder().clearHandoffsPerSecond().build();
-    pace.refill(move, NODES, 0, 0);
+    pace.refill(move, NODES, 0, 0, 1);
 
     int started = 0;
     for (long nowMs = MovePace.STEP_MS; nowMs <= 20_000; nowMs += MovePace.STEP_MS) {
-      for (pace.refill(move, NODES, nowMs, 1_500); pace.allows(); started++) {
+      for (pace.refill(move, NODES, nowMs, 1_500, 0.1); pace.allows(); started++) {
         pace.spend(DATA, 24_000);
       }
     }
 
-    assertThat(started).isBetween(50, 80);
+    assertThat(started).isBetween(500, 800);
   }
 
   @Test
@@ -87,7 +78,7 @@ class MovePaceTest {
 
     long nowMs = 0;
     for (; !left.isEmpty(); nowMs += MovePace.STEP_MS) {
-      for (pace.refill(move, NODES, nowMs, 0); pace.allows() && !left.isEmpty(); ) {
+      for (pace.refill(move, NODES, nowMs, 0, 1); pace.allows() && !left.isEmpty(); ) {
         pace.spend(left.remove(), partitions);
       }
     }
@@ -98,7 +89,7 @@ class MovePaceTest {
   private int startedInASecond(PartitionId kind, int partitionsInRealm, int waitMs) {
     int started = 0;
     for (long nowMs = MovePace.STEP_MS; nowMs <= 1_000; nowMs += MovePace.STEP_MS) {
-      for (pace.refill(move, NODES, nowMs, waitMs); pace.allows(); started++) {
+      for (pace.refill(move, NODES, nowMs, waitMs, 1); pace.allows(); started++) {
         pace.spend(kind, partitionsInRealm);
       }
     }

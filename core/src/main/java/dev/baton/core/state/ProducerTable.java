@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * a batch adds one week at most. A producer goes after 26 idle weeks, or when a leader needs room
  * and has it forgotten. From then on its batches are refused, until it starts a new epoch.
  *
- * <p>Until its first entry of feature level 4 a table must store just what release 0.1.0 does,
- * which evicts by itself and keeps no record of whom. Only a leader can keep that from harm, by not
- * appending: see {@link #batchesBeforeUnsafeEviction} and {@link #hasUnrecordedLoss}.
+ * <p>Logs from below feature level 4 must replay as they were first folded. So until its first
+ * entry of that level a table evicts by itself, and keeps no record of whom: see {@link
+ * #hasUnrecordedLoss}.
  */
 public final class ProducerTable {
   public static final Reply FORGOTTEN =
@@ -90,17 +90,6 @@ public final class ProducerTable {
     return !unrecorded.isEmpty()
         && !rows.containsKey(id)
         && ProducerRanges.cover(unrecorded, id, epoch);
-  }
-
-  /**
-   * How many more batches the rules of release 0.1.0 are sure to take without evicting a producer
-   * that has been idle for less than {@code idleMs}. It reads the whole table.
-   */
-  public int batchesBeforeUnsafeEviction(long elapsedMs, long idleMs) {
-    long idleBefore = idleBefore(steadyMs + elapsedMs, idleMs);
-    long idle = rows.values().stream().filter(row -> lastActive(row) < idleBefore).count();
-    // Each batch may wake one of the idle, and bring the eviction of another closer.
-    return (int) Math.max((idle - LEGACY_EVICTED_AT_ONCE) / 2, 0);
   }
 
   /** Every entry of feature level 4 that concerns the table calls this first. */

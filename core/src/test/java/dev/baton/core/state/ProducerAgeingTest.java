@@ -113,12 +113,10 @@ class ProducerAgeingTest {
   }
 
   @Test
-  void belowLevelFourALeaderCanTellWhenAnEvictionIsSafeAndWhomItTook() {
+  void aLeaderCanTellWhomAnEvictionBelowLevelFourTook() {
     for (int producer = 0; producer < MAX_PRODUCERS; producer++) {
       sendAfter(table, producer, 0, producer == 6_000 ? HOUR_MS / 2 : 0, START_MS);
     }
-    assertThat(table.batchesBeforeUnsafeEviction(HOUR_MS / 2 - 1, HOUR_MS)).isZero();
-    assertThat(table.batchesBeforeUnsafeEviction(HOUR_MS / 2 + 1_000, HOUR_MS)).isEqualTo(500);
 
     sendAfter(table, MAX_PRODUCERS, 0, HOUR_MS, START_MS);
 

@@ -32,7 +32,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that run, but make others wait. Times are simulated. */
 class SlowNodeStoriesTest extends MaintenanceStories {
@@ -491,11 +490,28 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
-  @ExpectedToFail("The pace is the whole target's, as any handoff may seat that node")
-  void norDoesOneSuchTarget() {
+  void oneSuchTargetHoldsBackOnlyThePartitionsThatItWillKeep() {
     startBusy(3, 6, 120);
+    Machine busy = realm.cluster(NEW).getLast();
+    var request = new MoveRequest(OLD, NEW, List.of(), 20, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    scenario.runFor(500);
+    keepWorking(busy, () -> 400, 10);
 
-    assertThatAllButItMoveAtThePace(realm.cluster(NEW).getLast());
+    scenario.runFor(10_000);
+
+    List<List<Integer>> moved =
+        scenario.clients().partitions().stream()
+            .map(it -> scenario.route(it).getLeg())
+            .filter(leg -> leg.getCluster().equals(NEW))
+            .map(Routes::nodes)
+            .toList();
+    // It is to keep half of the 120 partitions and 32 group shards together, so 76 at most.
+    assertThat(moved)
+        .filteredOn(it -> !it.contains(busy.id()))
+        .hasSizeGreaterThanOrEqualTo(120 - 76);
+    assertThat(moved).filteredOn(it -> it.contains(busy.id())).hasSizeBetween(5, 30);
+    assertThat(isAnySlow()).isFalse();
   }
 
   @Test
