@@ -11,12 +11,14 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
+import dev.baton.core.model.Timelines;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.CatalogState;
 import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.ControlState;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.MaintenanceState;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
@@ -195,8 +197,9 @@ public final class ClusterBootstrap {
   private Snapshot.Builder ledFromHere(PartitionId partition) {
     var placer = new Placer(host.cluster(), host.directory());
     Seats seats = placer.seat(choose(placer, partition, List.of(host.node())), host.node());
+    Leg leg = Placer.firstLeg(seats, host.directory()::incarnation);
     return Snapshot.newBuilder()
-        .setRoute(Routes.first(partition, Placer.firstLeg(seats, host.directory()::incarnation)));
+        .setRoute(Routes.first(partition, leg).toBuilder().setTimeline(Timelines.newEra(leg)));
   }
 
   private List<Integer> choose(Placer placer, PartitionId partition, List<Integer> kept) {

@@ -36,6 +36,7 @@ import java.util.function.Consumer;
  * STARTING  --registered, and its copy of control has the floors-->  ADMITTED
  * ADMITTED  --its copy of the catalog and its routes are current-->  SERVING
  * any       --its catalog retires its cluster, or removes it-->      RETIRED
+ * running   --a node with a past that this one lacks runs too-->     RETIRED
  * </pre>
  */
 public final class Lifecycle {
@@ -125,6 +126,11 @@ public final class Lifecycle {
         || (removed && stage() == NodeState.Stage.SERVING)) {
       host.journal().whenDurable(() -> enter(NodeState.Stage.RETIRED));
     }
+  }
+
+  /** Nothing is saved, so an operator who stops the other side can start this one again. */
+  public void onSuperseded() {
+    enter(NodeState.Stage.RETIRED);
   }
 
   private void introduce(NodeInfo enlisted) {

@@ -55,6 +55,11 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.ReplicaListener;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.leg.SlowPeers;
+import dev.baton.core.lineage.DepartedSenders;
+import dev.baton.core.lineage.HandoffMarks;
+import dev.baton.core.lineage.LineageGate;
+import dev.baton.core.lineage.LineageStamps;
+import dev.baton.core.lineage.OwnLineage;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.peer.NodeDirectory;
@@ -144,6 +149,8 @@ public final class Node {
   private final PeerLatencyProbes probes;
   private final StaleRoutes staleRoutes;
   private final Lifecycle lifecycle;
+  private final OwnLineage ownLineage;
+  private final LineageGate lineage;
   private final LeaderServices services;
   private final Broker broker;
   private final Operator operator;
@@ -160,7 +167,9 @@ public final class Node {
     var directory = new NodeDirectory(config.self(), config.info(), scheduler, ports.observer());
     directory.setNodeState(NodeState.newBuilder().setBranches(true));
     List<String> greet = Stream.concat(config.seeds().stream(), config.link().stream()).toList();
-    var peers = new Peers(directory, greet, ports.network(), scheduler, new FromPeers());
+    var stamps = new LineageStamps(directory, ports.network());
+    var listener = new DepartedSenders(this::hasDeparted, new FromPeers());
+    var peers = new Peers(directory, greet, stamps, scheduler, listener);
     var routes = new RouteTable(directory, peers, scheduler);
     host =
         new Host(
@@ -217,6 +226,8 @@ public final class Node {
           controller.wake();
         });
     lifecycle = new Lifecycle(host, replicas, shared, catalog, this::onServing);
+    ownLineage = new OwnLineage(host, replicas);
+    lineage = new LineageGate(host, ownLineage, stamps, lifecycle::onSuperseded);
     var reader = new Reader(host, replicas, calls, historyPeers, historyRepair);
     broker =
         new NodeBroker(
@@ -251,13 +262,14 @@ public final class Node {
     upgradeWatch = new UpgradeWatch(host, catalog);
     maintenance = new NodeMaintenance(host, catalog, inquiries, drainer, upgradeWatch);
     var bootstrap = new ClusterBootstrap(host, replicas, calls, config.seeds(), linkCheck);
-    operator = new NodeOperator(host, replicas, catalog, calls, bootstrap, inquiries);
+    operator = new NodeOperator(host, replicas, catalog, calls, bootstrap, inquiries, lineage);
   }
 
   /** Takes the journal's next record. All come before {@link #start}. */
   public void recover(JournalRecord record) {
     if (gate.admits(record)) {
       replicas.replay(record);
+      ownLineage.replay(record);
     }
   }
 
@@ -267,7 +279,9 @@ public final class Node {
       turnBack.start();
       replicas.start();
       replicas.all().forEach(this::onAdvanced);
-      checkpointer.start();
+      lineage.start();
+      new HandoffMarks(host, replicas).start();
+      checkpointer.start(ownLineage::save);
       diskWatch.start();
       scrubber.start();
       leftovers.start();
@@ -279,7 +293,8 @@ public final class Node {
   }
 
   public void receive(EncodedEnvelope envelope) {
-    if (running && gate.admits(envelope.header()) && !isMisnamed(envelope.header())) {
+    Envelope header = envelope.header();
+    if (running && gate.admits(header) && !isMisnamed(header) && lineage.admits(header)) {
       host.peers().receive(envelope);
     }
   }
@@ -303,8 +318,12 @@ public final class Node {
     host.peers().connectionLost(peer);
   }
 
-  /** The Kafka addresses of the realm's nodes that are neither removed nor retired. */
+  /** The Kafka addresses of the realm's nodes that are not removed, retired or superseded. */
   public List<String> activeKafkaAddresses() {
+    List<String> successors = lineage.successors();
+    if (!successors.isEmpty()) {
+      return successors;
+    }
     return catalog.content().maintenance().activeNodes().stream()
         .map(NodeInfo::getKafkaAddress)
         .toList();
@@ -352,6 +371,10 @@ public final class Node {
     return replica != null && replica.leadership() != null;
   }
 
+  private boolean hasDeparted(Member sender) {
+    return lineage.hasDeparted(sender);
+  }
+
   private boolean isMisnamed(Envelope header) {
     return header.hasHello()
         && header.getNodeState().getRealmId() != 0
@@ -370,8 +393,10 @@ public final class Node {
   private void onAdvanced(Replica replica) {
     if (replica.id().isControl()) {
       lifecycle.onControlChanged();
+      lineage.onAdvanced();
       shared.onAdvanced();
     } else if (replica.id().equals(PartitionId.CATALOG)) {
+      lineage.onAdvanced();
       if (catalogVersion != catalog.version()) {
         catalogVersion = catalog.version();
         firstLegs.onCatalogChanged(catalog.content());

@@ -16,6 +16,8 @@ import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.lineage.LineageGate;
+import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Reply;
 import java.util.List;
@@ -30,6 +32,7 @@ public final class NodeOperator implements Operator {
   private final Calls calls;
   private final Inquiries inquiries;
   private final ClusterBootstrap bootstrap;
+  private final LineageGate lineage;
   private final Moves moves;
   private final MoveWatch moveWatch;
   private final Inspections inspections;
@@ -41,7 +44,9 @@ public final class NodeOperator implements Operator {
       CatalogCopy catalog,
       Calls calls,
       ClusterBootstrap bootstrap,
-      Inquiries inquiries) {
+      Inquiries inquiries,
+      LineageGate lineage) {
+    this.lineage = lineage;
     this.host = host;
     this.replicas = replicas;
     this.catalog = catalog;
@@ -56,6 +61,7 @@ public final class NodeOperator implements Operator {
 
   /** The parts that keep state, or listen to the node, exist once. */
   private NodeOperator(NodeOperator shared, Sender sender) {
+    this.lineage = shared.lineage;
     this.host = shared.host;
     this.replicas = shared.replicas;
     this.catalog = shared.catalog.onBehalfOf(sender);
@@ -80,7 +86,7 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void status(Consumer<RealmStatus> done) {
-    new StatusReport(host, catalog).build(done);
+    new StatusReport(host, catalog).build(status -> done.accept(status.ledBy(lineage.problems())));
   }
 
   @Override
@@ -141,7 +147,12 @@ public final class NodeOperator implements Operator {
   @Override
   public void inspect(
       Inspection.Request request, Consumer<Inspection> done, Consumer<Reply> failed) {
-    inspections.page(request, done, failed);
+    // Every replica would match its digests, which went back with the records.
+    lineage
+        .ownLoss()
+        .ifPresentOrElse(
+            loss -> failed.accept(Replies.refused("acknowledged records may be lost: " + loss)),
+            () -> inspections.page(request, done, failed));
   }
 
   @Override

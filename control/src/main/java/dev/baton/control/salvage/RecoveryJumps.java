@@ -1,6 +1,7 @@
 package dev.baton.control.salvage;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Timelines;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.CatalogState;
 import dev.baton.core.proto.Leg;
@@ -195,8 +196,11 @@ public final class RecoveryJumps {
     }
   }
 
-  /** Marks the route of a leap, unless its order came from an earlier release. */
+  /** Marks the route of a jump. What the lost disks had committed no longer counts against it. */
   static Route.Builder timed(Route.Builder route, long timeS) {
+    if (isEverywhere(route.build())) {
+      route.setTimeline(Timelines.newEra(route.getLeg()));
+    }
     return timeS == 0 ? route : route.setTimedLeg(route.getLeg().getNumber());
   }
 

@@ -2,6 +2,7 @@ package dev.baton.core.api;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The realm as one node sees it.
@@ -14,8 +15,8 @@ import java.util.Objects;
  * @param degraded partitions with a member that is down, not yet renewed, or short of history, or
  *     with too few members
  * @param moving partitions that are sealed or draining at full strength, which is no problem
- * @param problems the first 100 of: full disks, unavailable partitions, degraded ones, and disks
- *     that are filling up
+ * @param problems the first 100 of: nodes of another past, full disks, unavailable partitions,
+ *     degraded ones, and disks that are filling up
  */
 public record RealmStatus(
     int node,
@@ -29,6 +30,24 @@ public record RealmStatus(
     int degraded,
     int moving,
     List<Problem> problems) {
+
+  public static final int MAX_PROBLEMS = 100;
+
+  /** The same, with these problems ahead of its own. */
+  public RealmStatus ledBy(List<Problem> first) {
+    return new RealmStatus(
+        node,
+        stage,
+        featureLevel,
+        clusters,
+        topics,
+        partitions,
+        scheduled,
+        unavailable,
+        degraded,
+        moving,
+        Stream.concat(first.stream(), problems.stream()).limit(MAX_PROBLEMS).toList());
+  }
 
   /** {@code controller} is the node that leads the cluster's control partition, or zero. */
   public record ClusterStatus(

@@ -36,6 +36,7 @@ public final class Checkpointer {
   private final Replicas replicas;
   private final long intervalBytes;
   private final Deque<Waiter> waiters = new ArrayDeque<>(0);
+  private Runnable onStart = () -> {};
   private boolean running;
 
   /** How long the latest checkpoint has let the journal grow. */
@@ -47,7 +48,9 @@ public final class Checkpointer {
     this.intervalBytes = intervalBytes;
   }
 
-  public void start() {
+  /** The action writes afresh what the journal holds besides replicas. */
+  public void start(Runnable action) {
+    onStart = action;
     allow(intervalBytes);
   }
 
@@ -65,7 +68,9 @@ public final class Checkpointer {
   private void checkpoint() {
     if (!running) {
       running = true;
-      writeSome(replicas.partitions().iterator(), host.journal().position(), new Written());
+      long start = host.journal().position();
+      onStart.run();
+      writeSome(replicas.partitions().iterator(), start, new Written());
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.baton.core.leg;
 
 import dev.baton.core.codec.Stamp;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
@@ -172,8 +173,25 @@ public final class Leadership {
       replica.report(Observer.Event.INHERITED_SEAL);
       append(Entry.newBuilder().setNoOp(NoOp.getDefaultInstance()));
     } else {
-      append(Entry.newBuilder().setOpen(Open.newBuilder().setLeader(host.node())));
+      append(opening());
     }
+  }
+
+  /** Members that have restarted together may be on old disks, so the log may fork here. */
+  private Entry.Builder opening() {
+    Entry.Builder entry = Entry.newBuilder().setOpen(Open.newBuilder().setLeader(host.node()));
+    List<Member> members = persistent.leg().getMembersList();
+    if (ReplicationTargets.isEveryone(replica.id())
+        && host.directory().nodeState().getFeatureLevel() >= FeatureLevel.PROOFS
+        && members.stream().filter(it -> it.equals(replica.participant(it.getNode()))).count()
+            <= members.size() / 2) {
+      entry
+          .setFeatureLevel(FeatureLevel.PROOFS)
+          .getOpenBuilder()
+          .setRestartIndex(persistent.log().lastIndex() + 1)
+          .setRestartAtMs(host.scheduler().wallClockMs());
+    }
+    return entry;
   }
 
   void reconsiderHandoff() {

@@ -33,9 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * All replicas on a node, and the tombstones of those that have gone.
  *
- * <p>A replica is created only from a snapshot, never because it is missing. It is dropped only
- * when a committed route, at least as late as its own, no longer names this node. A node that only
- * hears of that route keeps what may be the last copy until it sees a quorum of the members.
+ * <p>A replica is created only from a snapshot, never because it is missing. A route that no longer
+ * names this node only makes it look: {@link Departure} says whether the replica may go.
  */
 public final class Replicas {
   private static final long RECHECK_MS = 1_000;
@@ -437,10 +436,8 @@ public final class Replicas {
       return;
     }
     Route latest = requireNonNull(host.routes().get(partition));
-    boolean isSpare =
-        !Routes.names(replica.route(), host.node())
-            || Quorum.isReached(latest.getLeg(), host.directory()::incarnation);
-    if (latest.getDeleted() || (!replica.settleWrites(latest) && isSpare)) {
+    boolean awaitsOutcomes = !latest.getDeleted() && replica.settleWrites(latest);
+    if (!awaitsOutcomes && new Departure(this, replica).isProven(latest)) {
       drop(replica);
       tombstones.put(partition, latest);
       checkpoint(partition);

@@ -3,6 +3,7 @@ package dev.baton.core.leg;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
@@ -155,10 +156,13 @@ final class ReplicationTargets {
     return Routes.names(replica.route(), first) ? first : steadiest(cluster).orElse(first);
   }
 
-  /** A node that is slow, or has just started or flapped, would hold up its branch. */
+  /**
+   * A node that is slow, or has just started or flapped, would hold up its branch. Nobody takes
+   * facts from one that is removed.
+   */
   private Optional<Integer> steadiest(List<Integer> nodes) {
     return nodes.stream()
-        .filter(node -> !directory.isSlow(node))
+        .filter(node -> !directory.isSlow(node) && directory.duties().of(node) != Duty.REMOVED)
         .min(Comparator.comparingLong(directory::changedAtMs));
   }
 

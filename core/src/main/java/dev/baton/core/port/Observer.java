@@ -45,6 +45,8 @@ public interface Observer {
     ENTRIES_DECLINED,
     /** A batch or an entry arrived with a payload that fails its checksum. */
     DAMAGE_REFUSED,
+    /** The node has stopped, since another has a past that its own lacks. */
+    SUPERSEDED,
     CHECKPOINTED
   }
 

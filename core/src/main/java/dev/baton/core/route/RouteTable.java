@@ -133,6 +133,16 @@ public final class RouteTable {
     sealHeardAtMs.removeIf(this::isPurged);
   }
 
+  /**
+   * For a node that has taken routes from another past of its realm, whose versions mean nothing.
+   */
+  public void keepOnly(List<Route> proven) {
+    routes.removeIf(_ -> true);
+    spokenFor.removeIf(_ -> true);
+    sealHeardAtMs.removeIf(_ -> true);
+    proven.forEach(this::offer);
+  }
+
   public boolean isPurged(PartitionId partition) {
     return purgedTopics.test(partition.topic());
   }

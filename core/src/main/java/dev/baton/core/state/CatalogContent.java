@@ -99,6 +99,11 @@ public final class CatalogContent implements Content {
     return cluster != null && cluster.getRetired();
   }
 
+  /** Removed and retired ones count too. */
+  public boolean hasNode(int id) {
+    return nodes.containsKey(id);
+  }
+
   public boolean isEnlisted(NodeInfo node) {
     return node.equals(nodes.get(node.getId()));
   }

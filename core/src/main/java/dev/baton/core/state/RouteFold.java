@@ -4,12 +4,14 @@ import static dev.baton.core.model.Invariants.check;
 
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.Routes;
+import dev.baton.core.model.Timelines;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Open;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Seats;
+import dev.baton.core.proto.Timeline;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +35,16 @@ public final class RouteFold {
   /** The seal has already given the first leader its epoch. Each elected one takes the next. */
   public static Route.Builder open(Route route, Open open, long term) {
     int epoch = route.getLeaderEpoch() + (term == Ballot.FIRST_TERM ? 0 : 1);
-    return route.toBuilder().setOpen(true).setLeader(open.getLeader()).setLeaderEpoch(epoch);
+    Route.Builder next =
+        route.toBuilder().setOpen(true).setLeader(open.getLeader()).setLeaderEpoch(epoch);
+    if (open.getRestartIndex() == 0) {
+      return next;
+    }
+    var restart =
+        Timeline.Restart.newBuilder()
+            .setIndex(open.getRestartIndex())
+            .setAtMs(open.getRestartAtMs());
+    return next.setTimeline(Timelines.with(route.getTimeline(), restart.build()));
   }
 
   static boolean admits(Route route, Plan plan) {

@@ -52,7 +52,7 @@ public final class Simulate implements Callable<Integer> {
   @Option(
       names = "--kind",
       paramLabel = "KIND",
-      description = "Make every run one of storms, wipes, abandon or recover.")
+      description = "Make every run one of storms, wipes, abandon, recover, restore or revive.")
   Simulation.@Nullable Kind kind;
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")

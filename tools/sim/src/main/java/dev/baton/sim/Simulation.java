@@ -39,7 +39,8 @@ public final class Simulation {
     WIPES,
     ABANDON,
     RECOVER,
-    RESTORE
+    RESTORE,
+    REVIVE
   }
 
   /** How long a realm that has lost too many disks is watched for a fork. */
@@ -49,6 +50,7 @@ public final class Simulation {
   private final Scenario scenario;
   private final Realm realm;
   private final boolean restores;
+  private final boolean revives;
   private final List<Committer> committers = new ArrayList<>();
 
   private Simulation(long seed, Trace.@Nullable Log log) {
@@ -63,6 +65,7 @@ public final class Simulation {
               crowding.between(2, 6), crowding.spread(4, 40), crowding.spread(50, 2_000)));
     }
     restores = crowding.chance(0.03);
+    revives = crowding.chance(0.04);
   }
 
   public static Outcome run(long seed, Trace.@Nullable Log log) {
@@ -99,6 +102,7 @@ public final class Simulation {
       case ABANDON -> new Disaster(scenario, dice).play();
       case RECOVER -> new DiskLoss(scenario, dice, false).play();
       case RESTORE -> new DiskLoss(scenario, dice, true).play();
+      case REVIVE -> new Revival(scenario, dice).play();
     }
   }
 
@@ -112,7 +116,7 @@ public final class Simulation {
     if (dice.chance(0.06)) {
       return Kind.RECOVER;
     }
-    return restores ? Kind.RESTORE : Kind.STORMS;
+    return restores ? Kind.RESTORE : revives ? Kind.REVIVE : Kind.STORMS;
   }
 
   private void stayWithinTheBound() {

@@ -97,9 +97,13 @@ record UncheckedClients(Scenario scenario, Dice dice) {
     if (lists.hasEveryList()) {
       scenario.realm().trace().count("run: the lists of losses are checked");
       for (PartitionId partition : partitions) {
-        lists.demand(nameOf(partition), readFrom(partition, startOf(partition)));
+        lists.demand(nameOf(partition), readAll(partition));
       }
     }
+  }
+
+  List<Batch> readAll(PartitionId partition) {
+    return readFrom(partition, startOf(partition));
   }
 
   private long startOf(PartitionId partition) {

@@ -92,13 +92,28 @@ class StaleCatalogStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aTargetNodeWithAnEmptyDiskJoinsItsOwnSide() throws IOException {
+    recoverBehindTheTargetsBack(true);
+    Machine blank = realm.cluster(NEW).getFirst();
+    blank.wipe();
+
+    realm.heal();
+    scenario.runFor(20_000);
+
+    assertThat(realm.serving()).map(Incarnation::machine).isEqualTo(realm.cluster(NEW));
+    assertThat(realm.serving())
+        .allMatch(it -> it.broker().catalog().topic("orders") != null, "knows the topic")
+        .allMatch(it -> it.status().unavailable() + it.status().degraded() == 0, "is well");
+  }
+
+  @Test
   void aForgottenNodeIsHeardAgainOnceItIsBlank() throws IOException {
     recoverBehindTheTargetsBack(false);
     realm.heal();
     scenario.runFor(3_000);
 
-    realm.cluster(NEW).forEach(Machine::powerOff);
     realm.cluster(NEW).forEach(Machine::wipe);
+    realm.cluster(OLD).forEach(Machine::kill);
     realm.heal();
     var heard = new ArrayList<PeerMessage>();
     wires.drop(
@@ -117,6 +132,7 @@ class StaleCatalogStoriesTest extends MaintenanceStories {
 
   private void recoverBehindTheTargetsBack(boolean sourceHadRetired) throws IOException {
     startWithBackupsFromBeforeTheLink();
+    realm.keepRemovedNodes();
     moveEverything();
     if (sourceHadRetired) {
       retireButKeepRunning();

@@ -33,7 +33,11 @@ public final class Checks {
   private final NeverEarly timers = new NeverEarly(clocks);
   private final List<Witness> ofLogs =
       List.of(
-          new OneEntryAtEachIndex(), new OneLeaderForEachTerm(), new NothingAfterTheSeal(), errors);
+          new OneEntryAtEachIndex(),
+          new OneLeaderForEachTerm(),
+          new NothingAfterTheSeal(),
+          new NoneIsSuperseded(),
+          errors);
   private final List<Witness> ofRecords;
 
   public Checks(LongSupplier nowMs) {

@@ -1,0 +1,118 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Route;
+import dev.baton.sim.Revival.Parting;
+import dev.baton.sim.Revival.Twist;
+import dev.baton.sim.world.Dice;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Nodes that have left start again on old snapshots, and later meet those that went on. */
+class RevivalStoriesTest extends Stories {
+  private static final Set<Twist> AHEAD = EnumSet.of(Twist.BUSY, Twist.REVIVED_RESTART);
+
+  @ParameterizedTest
+  @EnumSource
+  void theyChangeNothingAndStop(Parting parting) {
+    start(layoutFor(parting), 3);
+
+    revival().play(parting, AHEAD);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void evenIfTheOthersHaveRestartedAndOneIsBlank(Parting parting) {
+    start(layoutFor(parting), 3);
+
+    revival().play(parting, EnumSet.allOf(Twist.class));
+  }
+
+  /** Their snapshots are from before that level, so their logs have no timelines. */
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "RELEASED")
+  void norDoThoseThatHaveDepartedBelowLevel6(Parting parting) {
+    start(layoutFor(parting), 3, booting -> booting.foundAt(FeatureLevel.CLUSTER_LEASES));
+
+    revival().play(parting, AHEAD);
+  }
+
+  /** The catalog stays on the source, which has released nothing since its snapshots. */
+  @Test
+  void norDoesASourceFromJustBeforeTheSeal() {
+    start(3, 3);
+    Revival revival = revival();
+    var lap = drop(PeerMessage::hasAppend);
+    drop(PeerMessage::hasHistoryHeld);
+    var request = new MoveRequest(OLD, NEW, List.of("orders"), 0, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    scenario.runFor(3_000);
+    revival.takeSnapshots(realm.cluster(OLD));
+    lap.mend();
+    awaitOpenOn(NEW);
+    scenario.runFor(2_000);
+
+    revival.reviveAndMeet(AHEAD);
+  }
+
+  @Test
+  void statusSaysSoOnBothSides() {
+    start(3, 3);
+
+    revival().play(Parting.RELEASED, AHEAD);
+
+    assertThat(causesAt(realm.cluster(NEW).getFirst()))
+        .anyMatch(it -> it.startsWith("it is superseded: it went back to snapshots"));
+    assertThat(realm.cluster(OLD))
+        .allSatisfy(
+            it -> assertThat(causesAt(it).getFirst()).contains("superseded, and takes no writes"));
+  }
+
+  @Test
+  void aMemberKeepsItsReplicaWhateverARouteSays() {
+    start(3, 3);
+    scenario.write(partition, 3);
+    long end = leader().process().broker().endOffset(partition);
+    Machine member = follower(0);
+    Route.Builder hearsay = route().toBuilder().setVersion(1_000);
+    hearsay.getLegBuilder().setNumber(9).setCluster(NEW).clearMembers();
+    realm.cluster(NEW).forEach(it -> hearsay.getLegBuilder().addMembers(it.process().member()));
+
+    for (boolean deleted : List.of(false, true)) {
+      hearsay.setDeleted(deleted).setVersion(hearsay.getVersion() + 1);
+      var message = PeerMessage.newBuilder().setRoute(hearsay).build();
+      wires.slipIn(realm.cluster(NEW).getFirst(), member, message);
+      scenario.runFor(3_000);
+    }
+
+    assertThat(member.process().broker().route(partition).getDeleted()).isTrue();
+    assertThat(count(Event.REPLICA_DROPPED)).isZero();
+    assertThat(member.process().store().firstMissing(partition, 0)).isEqualTo(end);
+  }
+
+  private Revival revival() {
+    return new Revival(scenario, new Dice(1));
+  }
+
+  private static Layout layoutFor(Parting parting) {
+    return parting == Parting.DECOMMISSIONED ? Layout.of(11, 0) : Layout.of(3, 3);
+  }
+
+  private static List<String> causesAt(Machine machine) {
+    return machine.process().status().problems().stream().map(RealmStatus.Problem::cause).toList();
+  }
+}
