@@ -81,6 +81,9 @@ public final class DiskReporter {
         .addPartitions(replica.id().packed())
         .addBytes(bytes)
         .addGrowthBytes(growthBytes(topic, bytes, measureRate(replica, latest)));
+    if (replica.isStandingIn()) {
+      report.addStandingIn(replica.id().packed());
+    }
   }
 
   private double measureRate(Replica replica, PartitionMap<Sample> latest) {

@@ -6,6 +6,7 @@ import dev.baton.core.api.PartitionSummary.Health;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
+import dev.baton.core.history.StandIns;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.PartitionId;
@@ -202,7 +203,14 @@ public final class StatusReport {
     } else if (host.routes().formerHoldersAreUp(route)) {
       moving++;
     } else if (route.getUnreleased()) {
-      degraded.add(new RealmStatus.Problem(name, "history is being copied or checked", ""));
+      degraded.add(
+          StandIns.expectsHolder(host.directory(), route)
+              ? new RealmStatus.Problem(
+                  name,
+                  "history is being copied, or waits up to 5 minutes for nodes "
+                      + Routes.formerNodes(route),
+                  "start them; if they are gone for good, decommission them")
+              : new RealmStatus.Problem(name, "history is being copied or checked", ""));
       return Health.RECOVERING;
     }
     Optional<String> shortfall = replication.shortfall(item);

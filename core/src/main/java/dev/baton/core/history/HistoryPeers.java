@@ -55,6 +55,7 @@ public final class HistoryPeers {
   private final PeerReads searches;
 
   private PeerReads.Source searcher = (_, _, _, done) -> done.accept(HistoryReply.newBuilder());
+  private Predicate<PartitionId> isWhole = _ -> false;
   private final PendingReplies<HistoryReply> replies = new PendingReplies<>(NOTHING);
   private final PendingReplies<PackedBatches> transferred = new PendingReplies<>(NO_BATCHES);
 
@@ -169,6 +170,24 @@ public final class HistoryPeers {
     searcher = source;
   }
 
+  /** Finds out whether the node is up and has all of the partition's retained history. */
+  void askIfWhole(int node, PartitionId partition, Consumer<Boolean> done) {
+    if (host.directory().isUp(node)) {
+      askOnLink(
+          node,
+          partition,
+          HistoryRequest.newBuilder().setIfWhole(true),
+          reply -> done.accept(reply.getWhole()));
+    } else {
+      done.accept(false);
+    }
+  }
+
+  /** Names what answers other nodes' {@link #askIfWhole}. */
+  void onAskedIfWhole(Predicate<PartitionId> answer) {
+    isWhole = answer;
+  }
+
   /** How many copies' reads fit in a quarter of the memory, if each brings the largest batch. */
   long roomForTransfers() {
     return Math.max(heapBytes / 4 / (16 << 20), 1);
@@ -203,19 +222,23 @@ public final class HistoryPeers {
   }
 
   public void onRequest(Member from, PartitionId key, HistoryRequest request) {
-    if (!request.hasDigestTo()) {
+    var reply = HistoryReply.newBuilder().setId(request.getId());
+    if (request.getIfWhole()) {
+      send(from, reply.setWhole(isWhole.test(key)));
+    } else if (request.hasDigestTo()) {
+      host.store()
+          .digest(
+              key,
+              request.getOffset(),
+              request.getDigestTo(),
+              digest -> send(from, reply.setDigest(digest)));
+    } else {
       (request.hasTimestamp() ? searches : reads).add(from, key, request);
-      return;
     }
-    host.store()
-        .digest(
-            key,
-            request.getOffset(),
-            request.getDigestTo(),
-            digest -> {
-              var reply = HistoryReply.newBuilder().setId(request.getId()).setDigest(digest);
-              host.peers().send(from, PeerMessage.newBuilder().setHistoryReply(reply).build());
-            });
+  }
+
+  private void send(Member to, HistoryReply.Builder reply) {
+    host.peers().send(to, PeerMessage.newBuilder().setHistoryReply(reply).build());
   }
 
   public void onReply(Member from, HistoryReply reply) {

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * records are set aside     take back those that a digest proves
+ * a hole in a stand-in      wait for the member that it replaces, as StandIns allows
  * a hole in the store       copy: a leader from anyone, a follower once its leader has all it can get
  * the holes are filled      flush, and check the digests of what was copied
  * no hole, not yet a member report to a plan that copies first
@@ -57,6 +58,9 @@ public final class HistoryRepair {
     /** The leg in which a copy has last fetched all that any holder would give. */
     long copiedInLeg;
 
+    /** The leg in which it has last finished waiting as a stand-in. */
+    long waitedInLeg;
+
     /** The chunks that copies have gone into, and that nothing else is going to check. */
     final SequencedSet<Piece> unchecked = new LinkedHashSet<>(0);
 
@@ -72,6 +76,7 @@ public final class HistoryRepair {
   private final Replicas replicas;
   private final Verifier verifier;
   private final Copier copier;
+  private final StandIns standIns;
   private final Reclaimer reclaimer;
   private final Releases releases;
   private final Map<PartitionId, Progress> progress = new HashMap<>();
@@ -88,6 +93,8 @@ public final class HistoryRepair {
     this.releases = releases;
     this.verifier = new Verifier(host, peers);
     this.copier = new Copier(host, peers, verifier, moveBytesPerSecond, this::onNoRoom);
+    this.standIns = new StandIns(host, peers);
+    peers.onAskedIfWhole(this::isWhole);
     this.reclaimer = new Reclaimer(host, folder);
     host.store().onDamage(this::onDamage);
   }
@@ -130,7 +137,15 @@ public final class HistoryRepair {
         long missing = host.store().firstMissing(history.key(), history.retainedFrom());
         state.verifiedTo.computeIfPresent(history.key(), (_, to) -> Math.min(to, missing));
       }
-      if (replica.leadership() != null || replica.leaderHasHistory()) {
+      if (state.waitedInLeg != leg && standIns.isWorthWaiting(replica)) {
+        Runnable resume = occupy(replica, state);
+        standIns.await(
+            replica,
+            () -> {
+              state.waitedInLeg = replica.route().getLeg().getNumber();
+              resume.run();
+            });
+      } else if (replica.leadership() != null || replica.leaderHasHistory()) {
         Runnable resume = occupy(replica, state);
         noteHoles(replica, state);
         copier.copy(
@@ -189,6 +204,11 @@ public final class HistoryRepair {
     return replica.state().content().histories().stream()
         .flatMap(
             history -> history.chunks().stream().map(chunk -> new Piece(history.key(), chunk)));
+  }
+
+  private boolean isWhole(PartitionId partition) {
+    Replica replica = replicas.get(partition);
+    return replica != null && !replica.isDropped() && verifier.firstHole(replica, Map.of()) == null;
   }
 
   private Progress progressOf(Replica replica) {

@@ -49,6 +49,7 @@ public final class Replica {
   private @Nullable Watchers watchers;
   private boolean historyWhole;
   private boolean reclaiming;
+  private boolean standingIn;
   private boolean changed;
   private boolean flushDue;
 
@@ -116,6 +117,15 @@ public final class Replica {
 
   public void setReclaiming(boolean underWay) {
     reclaiming = underWay;
+  }
+
+  /** Whether it leaves the history uncopied for now, because it expects a former member back. */
+  public boolean isStandingIn() {
+    return standingIn;
+  }
+
+  public void setStandingIn(boolean waits) {
+    standingIn = waits;
   }
 
   public void setHistoryWhole(boolean whole) {
