@@ -108,7 +108,10 @@ public final class KafkaListener implements AutoCloseable {
       services.put(loop, own);
       handlers.put(loop, own.handlers());
     }
-    var stalls = new Stalls(Stream.concat(loops.stream(), Stream.of(protocolLoop)).toList());
+    var stalls =
+        new Stalls(
+            Stream.concat(loops.stream(), Stream.of(protocolLoop)).toList(),
+            broker.scheduler()::lostMs);
     var acceptor = new Acceptor(handlers, protocolLoop, broker.scheduler()::nowMs, stalls, tls);
     // Netty insists on a handler for the accepted channels, though the acceptor passes none on.
     server.handler(acceptor).childHandler(new ChannelInboundHandlerAdapter());

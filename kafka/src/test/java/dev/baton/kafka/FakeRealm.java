@@ -86,6 +86,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   final List<Throwable> failures = new CopyOnWriteArrayList<>();
   static final long REFUSAL_INDEX = 77;
 
+  private final AtomicLong lostMs = new AtomicLong();
   private final long originNanos = System.nanoTime();
   private final AtomicLong skippedMs = new AtomicLong();
   private volatile LongSupplier clockNanos = System::nanoTime;
@@ -375,6 +376,16 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   @Override
   public long nowMs() {
     return (clockNanos.getAsLong() - originNanos) / 1_000_000 + skippedMs.get();
+  }
+
+  @Override
+  public long lostMs() {
+    return lostMs.get();
+  }
+
+  @Override
+  public void addLostTime(long ms) {
+    lostMs.addAndGet(ms);
   }
 
   @Override

@@ -109,6 +109,17 @@ class LateChangesTest extends OnFakeRealm {
   }
 
   @Test
+  void soIsOneThatFollowsAStallWhichOnlyPeersClocksHaveShown() throws Exception {
+    client.call(Samples.metadata(), 12, MetadataResponseData.class);
+    realm.addLostTime(15_000);
+
+    client.send(DELETION, 5);
+
+    assertThat(deletionError()).isEqualTo(Errors.NOT_CONTROLLER);
+    assertThat(deleteOnceHeeded(client, TOPIC)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void recordsAreNotDeletedUpToAnEndThatWasReadAfterTheClientHungUp() throws Exception {
     realm.run(() -> realm.old.heldReplies = new ArrayList<>());
     client.send(deleteRecords(), 2);

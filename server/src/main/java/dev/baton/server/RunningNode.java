@@ -223,7 +223,7 @@ final class RunningNode implements AutoCloseable {
         new AdminApi(
             loop, node.operator(), node.maintenance(), monitor, users, () -> whyNotReady(node));
     var gate = new AdminGate(security::holderOf, api, loop, node.audit());
-    var admin = new AdminListener(adminLoop.next(), security.on(Port.ADMIN), gate);
+    var admin = new AdminListener(adminLoop.next(), security.on(Port.ADMIN), gate, loop::lostMs);
     InetSocketAddress adminAddress = config.admin().listen();
     awaitBound("admin.listen", adminAddress, admin.bind(adminAddress, loop::fail));
     LOG.info(

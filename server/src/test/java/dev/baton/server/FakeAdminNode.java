@@ -59,7 +59,7 @@ final class FakeAdminNode implements Operator, AutoCloseable {
             new Users(null, false),
             () -> whyNotReady);
     var gate = new AdminGate(secret -> Optional.ofNullable(CALLERS.get(secret)), api, loop, audit);
-    var listener = new AdminListener(loop.next(), Encryption.NONE, gate);
+    var listener = new AdminListener(loop.next(), Encryption.NONE, gate, () -> 0);
     port = Loopback.portOf(listener.bind(Loopback.ANY_PORT, Throwable::printStackTrace));
   }
 

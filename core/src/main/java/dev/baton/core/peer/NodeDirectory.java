@@ -104,8 +104,7 @@ public final class NodeDirectory {
 
   public void setNodeState(NodeState.Builder changed) {
     NodeState before = nodeState;
-    nodeState =
-        changed.setWallClockMinutes((int) (scheduler.wallClockMs() / PeerClock.MINUTE_MS)).build();
+    nodeState = changed.build();
     compare(before, nodeState);
   }
 

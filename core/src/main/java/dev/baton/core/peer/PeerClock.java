@@ -1,38 +1,54 @@
 package dev.baton.core.peer;
 
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.Envelope;
 
-/** A peer's wall clock: its last word, carried forward by this node's monotonic time. */
+/**
+ * A peer's wall clock: its last word, carried forward by this node's monotonic time.
+ *
+ * <p>A hypervisor can stop every clock of its guest. Then only a peer's clock shows the stall, by
+ * jumping ahead. One peer is believed, as it may be the only one heard before a stale request is
+ * acted on, and a needless stall costs an admin client no more than a retry.
+ */
 final class PeerClock {
-  static final long MINUTE_MS = 60_000;
+  /** Less is taken for a difference between two envelopes' delays. */
+  private static final long LEAST_JUMP_MS = 1_000;
+
+  /** A peer's clock can be set back, so a lead is forgotten after one or two of these. */
+  private static final long PERIOD_MS = 10_000;
 
   private long toldMs;
   private long toldAtMs;
 
-  /** How much later than it has told the peer's time may be. */
-  private long spreadMs;
+  /** The most that it was ahead of the monotonic time, in this period and the one before. */
+  private long leadMs;
 
-  void onEnvelope(Envelope envelope, long nowMs) {
-    boolean exact = envelope.getWallClockMs() != 0;
-    toldMs =
-        exact
-            ? envelope.getWallClockMs()
-            : envelope.getNodeState().getWallClockMinutes() * MINUTE_MS;
+  private long earlierLeadMs;
+  private long periodStartMs;
+
+  void onTold(long wallClockMs, Scheduler own) {
+    long nowMs = own.nowMs();
+    long newLeadMs = wallClockMs - nowMs;
+    if (toldMs == 0) {
+      leadMs = newLeadMs;
+      earlierLeadMs = newLeadMs;
+    }
+    long jumpMs = newLeadMs - Math.max(leadMs, earlierLeadMs);
+    if (jumpMs >= LEAST_JUMP_MS) {
+      own.addLostTime(jumpMs);
+    }
+    if (nowMs - periodStartMs >= PERIOD_MS) {
+      periodStartMs = nowMs;
+      earlierLeadMs = leadMs;
+      leadMs = newLeadMs;
+    }
+    leadMs = Math.max(leadMs, newLeadMs);
+    toldMs = wallClockMs;
     toldAtMs = nowMs;
-    spreadMs = exact ? 0 : 2 * MINUTE_MS;
   }
 
-  /**
-   * It is too low by the time that the envelope took. Earlier builds tell whole minutes or nothing,
-   * and are taken to agree with this node as far as they can.
-   */
+  /** It is too low by the time that the envelope took. */
   long aheadMs(Scheduler own) {
-    if (toldMs == 0) {
-      return 0;
-    }
     // Whole milliseconds can overstate the time since by one.
-    long leastMs = toldMs + Math.max(own.nowMs() - toldAtMs - 1, 0) - own.wallClockMs();
-    return Math.clamp(0, leastMs, leastMs + spreadMs);
+    return toldMs == 0 ? 0 : toldMs + Math.max(own.nowMs() - toldAtMs - 1, 0) - own.wallClockMs();
   }
 }

@@ -232,7 +232,7 @@ public final class Peers {
     link.receivedSequence = envelope.getSequence();
     link.peerResets = envelope.getResets();
     link.hearsUs = envelope.getHearsYou();
-    link.clock.onEnvelope(envelope, scheduler.nowMs());
+    link.clock.onTold(envelope.getWallClockMs(), scheduler);
     directory.setNodeState(link, envelope.getNodeState());
     link.witness.note(from, envelope.getNodeState());
     onEarlierPosition.accept(envelope.getEarlierPosition());

@@ -7,8 +7,21 @@ public interface Scheduler {
     void cancel();
   }
 
-  /** Monotonic time, from an arbitrary origin that is not negative. Any thread may ask. */
+  /**
+   * Monotonic time, from an arbitrary origin that is not negative. It runs on while the machine is
+   * suspended. Any thread may ask.
+   */
   long nowMs();
+
+  /**
+   * The time that may have passed without {@link #nowMs} moving, as when a hypervisor has stopped
+   * the machine. It errs on the high side, and only rises. Any thread may ask.
+   */
+  default long lostMs() {
+    return 0;
+  }
+
+  default void addLostTime(long ms) {}
 
   /** Epoch time. It may jump, so it is only for timestamps and retention. */
   long wallClockMs();

@@ -12,6 +12,7 @@ public final class ManualScheduler implements Scheduler {
   private final Queue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::atMs).thenComparingLong(Task::order));
   private long nowMs;
+  private long lostMs;
   private long lastOrder;
 
   public void runFor(long durationMs) {
@@ -32,6 +33,16 @@ public final class ManualScheduler implements Scheduler {
   @Override
   public long nowMs() {
     return nowMs;
+  }
+
+  @Override
+  public long lostMs() {
+    return lostMs;
+  }
+
+  @Override
+  public void addLostTime(long ms) {
+    lostMs += ms;
   }
 
   @Override

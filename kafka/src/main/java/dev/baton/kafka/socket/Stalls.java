@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
- * Notices when one of the loops that a request passes has stood still, as in a paused process. A
- * request that lay through that may have outlasted its sender's patience. Any thread may ask.
+ * Notices when one of the loops that a request passes has stood still, as in a paused process or a
+ * suspended machine. A request that lay through that may have outlasted its sender's patience. Any
+ * thread may ask.
  */
 public final class Stalls implements AutoCloseable {
   public static final long STALL_MS = 2_000;
@@ -28,14 +30,21 @@ public final class Stalls implements AutoCloseable {
   /** For the first pause, and for a network that returns after its machine. */
   private static final long RESEND_SLACK_MS = 10_000;
 
-  private final long originNanos = System.nanoTime();
+  private final long originNanos = BootClock.nanos();
+  private final LongSupplier lostMs;
+  private final long lostAtStartMs;
   private final List<Pulse> pulses;
   private volatile long polledAtMs;
   private final AtomicLong lastWokeAtMs = new AtomicLong(Long.MIN_VALUE);
   private final AtomicLong resentByMs = new AtomicLong(Long.MIN_VALUE);
   private volatile boolean closed;
 
-  public Stalls(Collection<? extends ScheduledExecutorService> loops) {
+  /**
+   * @param lostMs gives the time that has passed unseen by this machine's clocks
+   */
+  public Stalls(Collection<? extends ScheduledExecutorService> loops, LongSupplier lostMs) {
+    this.lostMs = lostMs;
+    lostAtStartMs = lostMs.getAsLong();
     pulses = loops.stream().distinct().map(Pulse::new).toList();
     pulses.forEach(Pulse::beatLater);
   }
@@ -61,7 +70,7 @@ public final class Stalls implements AutoCloseable {
   }
 
   public long nowMs() {
-    return (System.nanoTime() - originNanos) / 1_000_000;
+    return (BootClock.nanos() - originNanos) / 1_000_000 + lostMs.getAsLong() - lostAtStartMs;
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
 
 /** The admin port. It has a loop of its own, so that HTTP and JSON never delay the core. */
@@ -34,11 +35,11 @@ public final class AdminListener {
       new RateLimitedLog(LoggerFactory.getLogger(AdminListener.class));
   private int connections;
 
-  public AdminListener(EventLoop loop, Encryption encryption, AdminGate gate) {
+  public AdminListener(EventLoop loop, Encryption encryption, AdminGate gate, LongSupplier lostMs) {
     this.loop = loop;
     this.encryption = encryption;
     this.gate = gate;
-    this.stalls = new Stalls(List.of(loop));
+    this.stalls = new Stalls(List.of(loop), lostMs);
   }
 
   /** The port stays open until the loop ends. */

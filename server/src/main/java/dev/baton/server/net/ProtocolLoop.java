@@ -3,12 +3,14 @@ package dev.baton.server.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.port.Scheduler;
+import dev.baton.kafka.socket.BootClock;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -19,7 +21,8 @@ import java.util.function.Consumer;
  * state. Here it is fatal instead. Channel handlers must call the core through {@link #guard}.
  */
 public final class ProtocolLoop extends PacedLoop implements Scheduler {
-  private final long originNanos = System.nanoTime();
+  private final long originNanos = BootClock.nanos();
+  private final AtomicLong lostMs = new AtomicLong();
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Queue<Runnable> afterTurn = new ArrayDeque<>();
 
@@ -60,7 +63,17 @@ public final class ProtocolLoop extends PacedLoop implements Scheduler {
 
   @Override
   public long nowMs() {
-    return (System.nanoTime() - originNanos) / 1_000_000;
+    return (BootClock.nanos() - originNanos) / 1_000_000;
+  }
+
+  @Override
+  public long lostMs() {
+    return lostMs.get();
+  }
+
+  @Override
+  public void addLostTime(long ms) {
+    lostMs.addAndGet(ms);
   }
 
   @Override
