@@ -77,6 +77,10 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   final Set<Consumer<PartitionId>> routeWatchers = new LinkedHashSet<>();
   Route shardRoute;
   long catalogVersion;
+
+  /** How far the leaders' own routes are ahead of those that the nodes know. */
+  int unheardChanges;
+
   long nextProducerId;
   private int nextTopic = PartitionId.FIRST_USER_TOPIC;
   private final EventLoopGroup clientLoops =
@@ -300,6 +304,9 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
       return Replies.refused(request.getWrite().getRecords().getTooFar().getRefusal());
     } else if (request.hasWrite() && !append(log, request.getWrite().getRecords())) {
       return Replies.of(Status.SEQUENCE_GAP);
+    }
+    if (request.hasBarrier()) {
+      reply.setRouteVersion(log.route.getVersion() + unheardChanges);
     }
     return reply.setStartOffset(log.startOffset).build();
   }

@@ -63,7 +63,7 @@ class FetchTest extends OnFakeRealm {
   }
 
   @Test
-  void showsNoEpochAboveTheOneThatTheConsumerKnows() throws IOException {
+  void showsABatchsTrueEpochThoughTheConsumerKnowsOnlyAnEarlierOne() throws IOException {
     write(producer, 0, batch(1));
     realm.reroute(TOPIC, 0, route -> route.setLeaderEpoch(3));
     write(producer, 0, batch(1));
@@ -72,7 +72,7 @@ class FetchTest extends OnFakeRealm {
 
     var records = (MemoryRecords) partitions(ask(request)).getFirst().records();
 
-    assertThat(records.batches()).extracting(b -> b.partitionLeaderEpoch()).containsExactly(0, 2);
+    assertThat(records.batches()).extracting(b -> b.partitionLeaderEpoch()).containsExactly(0, 3);
     assertThat(records.batches()).allMatch(b -> b.isValid());
   }
 

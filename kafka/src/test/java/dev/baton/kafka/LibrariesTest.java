@@ -63,8 +63,9 @@ class LibrariesTest extends OnFakeRealm {
     assertThat(validate(client, 0, 2).endOffset()).isZero();
     assertThat(validate(client, 0, 3))
         .isEqualTo(new EpochEndOffset().setLeaderEpoch(-1).setEndOffset(-1));
+    realm.run(() -> realm.unheardChanges = 1);
     assertThat(validate(client, 1, 3).errorCode())
-        .as("only the leader can tell")
+        .as("only a node with the latest route can tell")
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
@@ -140,15 +141,18 @@ class LibrariesTest extends OnFakeRealm {
   }
 
   @Test
-  void javaIsNeverMadeToRewindToTheEndOfARecreatedTopic() throws IOException {
-    client.call(hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+  void javaIsToldTheTrueEndOfThePresentEpoch() throws IOException {
+    write(client, 0, batch(1));
+    try (var java = new RawClient(realm.old)) {
+      java.call(hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
 
-    assertThat(validate(client, 0).endOffset()).isEqualTo(Long.MAX_VALUE);
+      assertThat(validate(java, 0).endOffset()).isOne();
+    }
   }
 
-  /** The consumer has read offset 1, which the old leader showed it under epoch 0. */
+  /** It knows no epoch's end, and may have shown offset 1 under epoch 0. */
   @Test
-  void aConsumerThatHasReadPastTheSealIsNotToldOfTruncation() throws IOException {
+  void aLeaderOfAnEarlierReleaseTellsNobodyOfTruncation() throws IOException {
     write(client, 0, batch(1));
     realm.move(TOPIC, 0);
     try (var franz = new RawClient(realm.fresh)) {

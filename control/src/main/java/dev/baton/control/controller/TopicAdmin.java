@@ -74,6 +74,7 @@ public final class TopicAdmin implements Broker.Topics {
             .setName(name)
             .setReplicas(replicas)
             .putAllConfigs(configs)
+            .setCreatedAtMs(host.scheduler().wallClockMs())
             .setNonce(host.random().nextLong());
     place(
         partitions,

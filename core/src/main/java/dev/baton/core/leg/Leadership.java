@@ -2,6 +2,7 @@ package dev.baton.core.leg;
 
 import dev.baton.core.codec.Stamp;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
@@ -180,15 +181,17 @@ public final class Leadership {
   /** Members that have restarted together may be on old disks, so the log may fork here. */
   private Entry.Builder opening() {
     Entry.Builder entry = Entry.newBuilder().setOpen(Open.newBuilder().setLeader(host.node()));
+    if (host.directory().nodeState().getFeatureLevel() < FeatureLevel.PROOFS
+        || replica.id().topic() == PartitionId.GROUPS_TOPIC) {
+      return entry;
+    }
+    entry.setFeatureLevel(FeatureLevel.PROOFS);
     List<Member> members = persistent.leg().getMembersList();
-    if (ReplicationTargets.isEveryone(replica.id())
-        && host.directory().nodeState().getFeatureLevel() >= FeatureLevel.PROOFS
-        && members.stream().filter(it -> it.equals(replica.participant(it.getNode()))).count()
-            <= members.size() / 2) {
+    if (members.stream().filter(it -> it.equals(replica.participant(it.getNode()))).count()
+        <= members.size() / 2) {
       entry
-          .setFeatureLevel(FeatureLevel.PROOFS)
           .getOpenBuilder()
-          .setRestartIndex(persistent.log().lastIndex() + 1)
+          .setRestartIndex(replica.id().isData() ? 0 : persistent.log().lastIndex() + 1)
           .setRestartAtMs(host.scheduler().wallClockMs());
     }
     return entry;

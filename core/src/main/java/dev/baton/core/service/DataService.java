@@ -17,6 +17,7 @@ import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.EpochStart;
 import dev.baton.core.proto.Fence;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Records;
@@ -110,7 +111,9 @@ final class DataService implements Service {
     } else if (request.getWrite().hasCommit()) {
       commit(request, done);
     } else if (request.hasBarrier()) {
-      term.barrier(reply -> done.accept(Replies.isOk(reply) ? withBounds(reply) : reply));
+      term.barrier(
+          reply ->
+              done.accept(Replies.isOk(reply) ? withBounds(reply, request.getBarrier()) : reply));
     } else if (request.getForGap()) {
       refuseForGap(request.getFindRetry(), done);
     } else if (request.hasFindRetry()) {
@@ -376,13 +379,33 @@ final class DataService implements Service {
     return commit.getLeaderEpoch() > replica.route().getLeaderEpoch();
   }
 
-  private Reply withBounds(Reply reply) {
+  /**
+   * An offset that was copied from another cluster comes with that cluster's epoch. Only a restart
+   * can have cut an epoch short, so otherwise a position past its epoch's end is such a copy.
+   */
+  private boolean hasForeignEpoch(Commit commit) {
+    EpochStart next = replica.state().data().epochStarts().after(commit.getLeaderEpoch());
+    return next != null
+        && commit.getOffset() > next.getOffset()
+        && commit.getLeaderEpoch() >= replica.route().getRestart().getLeaderEpoch();
+  }
+
+  private Reply withBounds(Reply reply, Request.Barrier asked) {
     DataContent data = replica.state().data();
-    return reply.toBuilder()
-        .setStartOffset(data.startOffset())
-        .setOffset(data.endOffset())
-        .setNextOffset(data.records().nextOffset())
-        .build();
+    long nextOffset = data.records().nextOffset();
+    Reply.Builder bounds =
+        reply.toBuilder()
+            .setStartOffset(data.startOffset())
+            .setOffset(data.endOffset())
+            .setNextOffset(nextOffset);
+    if (asked.hasEndOfEpoch()) {
+      EpochStart next = data.epochStarts().after(asked.getEndOfEpoch());
+      bounds
+          .setEndedEpoch(data.epochStarts().floor(asked.getEndOfEpoch()))
+          .setEpochEndOffset(
+              next == null ? nextOffset : Math.max(next.getOffset(), data.startOffset()));
+    }
+    return bounds.build();
   }
 
   /** After this read, no earlier coordinator's commit can land and contradict it. */
@@ -396,9 +419,9 @@ final class DataService implements Service {
             done.accept(reply);
           } else if (commits.fence(fence.getShard()) > fence.getShardEpoch()) {
             done.accept(Replies.of(Status.FENCED));
-          } else if (commit != null && (hasFutureEpoch(commit) || hasPastEpoch(commit))) {
-            // Given that epoch, Java would drop all Metadata as out of date, or go back to the
-            // start.
+          } else if (commit != null
+              && (hasFutureEpoch(commit) || hasPastEpoch(commit) || hasForeignEpoch(commit))) {
+            // Given that epoch, Java would drop all Metadata as out of date, or go back.
             done.accept(
                 Reply.newBuilder().setCommit(commit.toBuilder().setLeaderEpoch(-1)).build());
           } else {

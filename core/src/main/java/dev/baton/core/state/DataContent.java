@@ -33,6 +33,7 @@ public final class DataContent implements Content {
   private final StampedAhead stampedAhead;
   private final CommitTable commits;
   private final Crossings crossings;
+  private final EpochStarts epochStarts;
   private long startOffset;
 
   DataContent(PartitionId partition, DataState state) {
@@ -43,6 +44,7 @@ public final class DataContent implements Content {
     stampedAhead = new StampedAhead(state);
     commits = new CommitTable(state.getCommitsList(), state.getFencesList());
     crossings = new Crossings(state.getCrossingsList());
+    epochStarts = new EpochStarts(state.getEpochStartsList());
     startOffset = state.getStartOffset();
   }
 
@@ -65,6 +67,7 @@ public final class DataContent implements Content {
     state
         .addAllChunks(records.chunks())
         .addAllGaps(records.gaps())
+        .addAllEpochStarts(epochStarts.all())
         .addAllCrossings(crossings.all());
     schedule.writeTo(state);
     producers.writeTo(state);
@@ -97,6 +100,10 @@ public final class DataContent implements Content {
 
   public Crossings crossings() {
     return crossings;
+  }
+
+  public EpochStarts epochStarts() {
+    return epochStarts;
   }
 
   public ProducerTable producers() {

@@ -4,6 +4,7 @@ import static dev.baton.core.model.Invariants.check;
 
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.model.Ballot;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Entry;
@@ -108,7 +109,7 @@ public final class PartitionState {
       case KEYED_WRITE -> ((KeyedContent) content).write(entry.getKeyedWrite());
       case CATALOG_CHANGE -> ((CatalogContent) content).apply(entry.getCatalogChange());
       case CONTROL_CHANGE -> ((ControlContent) content).apply(entry.getControlChange());
-      case OPEN -> reroute(RouteFold.open(route, entry.getOpen(), entry.getTerm()));
+      case OPEN -> open(entry);
       case PLAN -> plan(entry.getPlan());
       case SEAL -> seal(entry.getSeal());
       case WEIGH -> reroute(route.toBuilder().setWeight(entry.getWeigh().getWeight()));
@@ -116,6 +117,14 @@ public final class PartitionState {
       case RECORDS, COMMIT, NO_OP, BODY_NOT_SET ->
           throw new IllegalStateException("cannot fold " + entry);
     };
+  }
+
+  private Reply open(Entry entry) {
+    Route.Builder next = RouteFold.open(route, entry.getOpen(), entry.getTerm());
+    if (entry.getFeatureLevel() >= FeatureLevel.PROOFS && content instanceof DataContent data) {
+      data.epochStarts().begin(next.getLeaderEpoch(), data.records().nextOffset());
+    }
+    return reroute(next);
   }
 
   private Reply plan(Plan plan) {

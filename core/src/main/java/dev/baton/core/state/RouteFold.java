@@ -3,11 +3,13 @@ package dev.baton.core.state;
 import static dev.baton.core.model.Invariants.check;
 
 import dev.baton.core.model.Ballot;
+import dev.baton.core.model.CounterClock;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.Timelines;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Open;
 import dev.baton.core.proto.Plan;
+import dev.baton.core.proto.Restart;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Seats;
@@ -38,13 +40,26 @@ public final class RouteFold {
     Route.Builder next =
         route.toBuilder().setOpen(true).setLeader(open.getLeader()).setLeaderEpoch(epoch);
     if (open.getRestartIndex() == 0) {
-      return next;
+      return open.getRestartAtMs() == 0 || term == Ballot.FIRST_TERM
+          ? next
+          : restarted(next, open.getRestartAtMs());
     }
     var restart =
         Timeline.Restart.newBuilder()
             .setIndex(open.getRestartIndex())
             .setAtMs(open.getRestartAtMs());
     return next.setTimeline(Timelines.with(route.getTimeline(), restart.build()));
+  }
+
+  /**
+   * Consumers may know epochs that restored disks have forgotten. They ignore any lower one, and
+   * would take an equal one for theirs. Only the clock has not gone back with the disks.
+   */
+  private static Route.Builder restarted(Route.Builder route, long atMs) {
+    int epoch = Math.max(route.getLeaderEpoch(), (int) CounterClock.seconds(atMs));
+    return route
+        .setLeaderEpoch(epoch)
+        .setRestart(Restart.newBuilder().setLeaderEpoch(epoch).setAtMs(atMs));
   }
 
   static boolean admits(Route route, Plan plan) {

@@ -14,14 +14,15 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.LEAVES_GAPS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.NUMBERS_RECORDS_ONCE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.PIPELINES_COMMITS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.RACES_WITH_VALIDATION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REJOINS_TO_FOLLOW;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_BY_FIRST_PARTITION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_LOOKUPS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
-import static dev.baton.kafka.clients.ClientLibrary.Trait.REWINDS_TO_EPOCH_END;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.SKIPS_SEQUENCES;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.SURVIVES_CLOSE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.VALIDATES_POSITIONS;
 
 import dev.baton.groups.routing.GroupClient;
 import java.nio.ByteBuffer;
@@ -37,7 +38,8 @@ public enum ClientLibrary {
       NUMBERS_RECORDS_ONCE,
       REFRESHES_ON_CLOSE,
       RETRIES_LOOKUPS,
-      REWINDS_TO_EPOCH_END,
+      VALIDATES_POSITIONS,
+      RACES_WITH_VALIDATION,
       KEEPS_UNLISTED_BROKERS,
       FRAGILE_COMMITS,
       PIPELINES_COMMITS,
@@ -49,7 +51,7 @@ public enum ClientLibrary {
       SURVIVES_CLOSE,
       NUMBERS_RECORDS_ONCE,
       REFRESHES_ON_CLOSE,
-      REWINDS_TO_EPOCH_END,
+      VALIDATES_POSITIONS,
       KEEPS_EPOCH_OF_DELETED_TOPIC,
       KEEPS_COORDINATOR,
       KEEPS_LEADERS,
@@ -76,6 +78,7 @@ public enum ClientLibrary {
       "",
       SURVIVES_CLOSE,
       RETRIES_LOOKUPS,
+      VALIDATES_POSITIONS,
       REUSES_COORDINATOR_CONNECTION,
       RETRIES_BY_FIRST_PARTITION),
 
@@ -167,8 +170,11 @@ public enum ClientLibrary {
      */
     OVERLOOKS_CLOSE,
 
-    /** Told that its position is past an epoch's end, it goes on from that end, with no reset. */
-    REWINDS_TO_EPOCH_END,
+    /** At a new leader epoch its consumer asks where its last one ended, and goes back there. */
+    VALIDATES_POSITIONS,
+
+    /** Its KIP-848 consumer throws if that begins while it decodes the partition's records. */
+    RACES_WITH_VALIDATION,
 
     /**
      * It ignores a recreated topic's lower epochs. Told that its own has no end, it logs a reset,

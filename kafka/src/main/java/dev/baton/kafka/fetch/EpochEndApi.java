@@ -5,14 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
-import dev.baton.core.model.Requests;
-import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
-import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
@@ -25,9 +23,8 @@ import org.apache.kafka.common.protocol.Errors;
  * OffsetForLeaderEpoch, by which a consumer asks a new leader whether what it has read is still
  * there. franz-go insists on that after a leader hint, and ignores epochs in Metadata without it.
  *
- * <p>Consumers read only what has committed, so every epoch is said to end where the log does. Its
- * true end would be wrong: a fetch shows newer batches under the epoch that the consumer knows, so
- * the consumer would seem to have read past it, and would rewind.
+ * <p>Consumers read only what has committed, so a position lies past its epoch's end only if the
+ * partition has gone back to snapshots. The consumer then goes on from that end, as on Kafka.
  *
  * <p>A partition's epoch only rises, so one that it has never had is of a deleted topic of the same
  * name. One below the topic's first ends where this log starts, and the consumer seeks there. If
@@ -86,37 +83,26 @@ public final class EpochEndApi {
     gather.partStarted();
     mirror.call(
         partition,
-        Requests.BARRIER,
+        Request.newBuilder().setBarrier(Request.Barrier.newBuilder().setEndOfEpoch(epoch)).build(),
         reply -> {
           Route route = Replies.isOk(reply) ? mirror.route(partition) : null;
           if (route != null && epoch < firstEpoch) {
             answer.setLeaderEpoch(firstEpoch).setEndOffset(reply.getStartOffset());
           } else if (route != null && epoch <= route.getLeaderEpoch()) {
-            // A consumer that has read records which were then lost waits in the gap.
-            long end = Math.max(reply.getOffset(), reply.getNextOffset());
-            answer.setLeaderEpoch(epoch).setEndOffset(endFor(exchange.client(), end));
-          } else if (route == null || !isLatest(route, reply)) {
+            // A leader of an earlier release knows only where the next record will go.
+            answer
+                .setLeaderEpoch(reply.hasEndedEpoch() ? reply.getEndedEpoch() : epoch)
+                .setEndOffset(
+                    reply.hasEndedEpoch()
+                        ? reply.getEpochEndOffset()
+                        : Math.max(reply.getOffset(), reply.getNextOffset()));
+          } else if (route == null || route.getVersion() < reply.getRouteVersion()) {
             answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
           } else if (exchange.client().profile().has(Trait.KEEPS_EPOCH_OF_DELETED_TOPIC)) {
             answer.setLeaderEpoch(route.getLeaderEpoch()).setEndOffset(reply.getStartOffset());
           }
           gather.partDone();
         });
-  }
-
-  /** Earlier releases do not say which route their barrier has confirmed. */
-  private boolean isLatest(Route route, Reply barrier) {
-    return barrier.hasRouteVersion()
-        ? route.getVersion() >= barrier.getRouteVersion()
-        : route.getOpen() && route.getLeader() == mirror.self().getId();
-  }
-
-  /**
-   * A position past the log's end is in a deleted topic too. Going on from the end would skip the
-   * new topic's records, so such a consumer is left to find out by a fetch, which makes it reset.
-   */
-  private static long endFor(Client client, long endOffset) {
-    return client.profile().has(Trait.REWINDS_TO_EPOCH_END) ? Long.MAX_VALUE : endOffset;
   }
 
   private boolean namesMissingPartition(OffsetForLeaderEpochRequestData request) {

@@ -30,7 +30,6 @@ final class FetchAnswer {
     // Copied from the cursor at the end, which moves on while the response is written.
     long startOffset;
     long endOffset;
-    int knownEpoch;
 
     Share(Cursor cursor) {
       this.cursor = cursor;
@@ -105,7 +104,6 @@ final class FetchAnswer {
       boolean served = share.error == Errors.NONE;
       share.startOffset = served ? share.cursor.startOffset : -1;
       share.endOffset = served ? share.cursor.endOffset : -1;
-      share.knownEpoch = share.cursor.leaderEpoch;
       share.cursor.share = null;
     }
     return new FetchReply(sessionId, shares, loans);

@@ -1,6 +1,5 @@
 package dev.baton.kafka.fetch;
 
-import dev.baton.core.proto.Batch;
 import dev.baton.kafka.fetch.FetchAnswer.Share;
 import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.wire.OutgoingRecords;
@@ -99,21 +98,12 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
     }
     out.writeLength(share.bytes);
     for (int i = 0; i < share.batches.size(); i++) {
-      Batch batch = share.batches.get(i);
-      OutgoingRecords.write(batch, shownEpoch(batch, share.knownEpoch), out.buffer());
+      OutgoingRecords.write(share.batches.get(i), out.buffer());
     }
     if (share.redirect != null && version >= FIRST_VERSION_WITH_HINTS) {
       out.endWithLeader(CURRENT_LEADER_TAG, share.redirect.leader(), share.redirect.leaderEpoch());
     } else {
       out.endStruct();
     }
-  }
-
-  /**
-   * An old leader serves batches of the next epoch. Java would note that epoch at its next commit,
-   * take the hint that follows for old news, and keep asking the old leader until its next refresh.
-   */
-  private static int shownEpoch(Batch batch, int knownEpoch) {
-    return knownEpoch < 0 ? batch.getLeaderEpoch() : Math.min(batch.getLeaderEpoch(), knownEpoch);
   }
 }

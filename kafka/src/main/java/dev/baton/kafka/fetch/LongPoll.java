@@ -17,6 +17,7 @@ import dev.baton.kafka.mirror.ReadRoom;
 import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.routing.PositionChecks;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Exchange;
@@ -319,8 +320,7 @@ final class LongPoll {
       meetLaterEpoch(cursor, partition, route);
       return;
     }
-    if (cursor.leaderEpoch < route.getLeaderEpoch() && isOfDeletedTopic(cursor, partition)) {
-      refuse(cursor, Errors.FENCED_LEADER_EPOCH, null);
+    if (refuseUnvalidated(cursor, partition, route)) {
       return;
     }
     if (erasures.take(partition)) {
@@ -349,9 +349,30 @@ final class LongPoll {
     }
   }
 
-  private boolean isOfDeletedTopic(Cursor cursor, PartitionId partition) {
-    Topic topic = cursor.leaderEpoch < 0 ? null : mirror.catalog().topic(partition.topic());
-    return topic != null && cursor.leaderEpoch < topic.getFirstEpoch();
+  /** A consumer whose position may be in records that are gone learns the epoch, and validates. */
+  private boolean refuseUnvalidated(Cursor cursor, PartitionId partition, Route route) {
+    Topic topic =
+        cursor.leaderEpoch < route.getLeaderEpoch()
+            ? mirror.catalog().topic(partition.topic())
+            : null;
+    boolean isDue =
+        topic != null
+            && PositionChecks.hasBreak(topic, route)
+            && PositionChecks.isDue(
+                exchange.client().profile(),
+                exchange.version(),
+                cursor.leaderEpoch,
+                topic,
+                route,
+                mirror.scheduler().wallClockMs());
+    if (isDue) {
+      boolean hints = cursor.leaderEpoch < 0 && redirects.isLedHere(route);
+      refuse(
+          cursor,
+          Errors.FENCED_LEADER_EPOCH,
+          hints ? redirects.here(route.getLeaderEpoch()) : null);
+    }
+    return isDue;
   }
 
   /** The poll ends with the pause, and a consumer that is still there asks again. */
@@ -566,7 +587,9 @@ final class LongPoll {
 
   private void take(Share share, Tail tail, Broker.Reading reading) {
     Cursor cursor = share.cursor;
-    if (share.complete) {
+    // The read may have waited for the election that followed a restart.
+    Route route = tail.route();
+    if (share.complete || (route != null && refuseUnvalidated(cursor, tail.partition, route))) {
       return;
     }
     if (reading.status() == Status.OFFSET_OUT_OF_RANGE) {

@@ -11,6 +11,7 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.routing.PositionChecks;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
 import dev.baton.kafka.wire.Client;
@@ -184,7 +185,10 @@ public final class MetadataApi {
       mirror.stalledBrokers().forEach(node -> alsoListed.add(Endpoint.of(node)));
     }
     if (wantsAll) {
-      mirror.catalog().topics().forEach(topic -> addTopic(response, topic, serving, alsoListed));
+      mirror
+          .catalog()
+          .topics()
+          .forEach(topic -> addTopic(exchange, response, topic, serving, alsoListed));
     } else if (named.isEmpty()) {
       correctAdminClient(exchange, response, serving, alsoListed);
     }
@@ -193,7 +197,7 @@ public final class MetadataApi {
       if (topic == null) {
         response.topics().add(missing(exchange, asked));
       } else {
-        addTopic(response, topic, serving, alsoListed);
+        addTopic(exchange, response, topic, serving, alsoListed);
       }
     }
     BrokerList list = brokerLists.of(serving, alsoListed);
@@ -230,7 +234,7 @@ public final class MetadataApi {
     for (int number : numbers) {
       Topic topic = mirror.catalog().topic(number);
       if (topic != null && !topic.getDeleting()) {
-        addTopic(response, topic, serving, alsoListed);
+        addTopic(exchange, response, topic, serving, alsoListed);
       }
     }
   }
@@ -285,18 +289,22 @@ public final class MetadataApi {
   }
 
   private void addTopic(
+      Exchange exchange,
       MetadataResponseData response,
       Topic topic,
       Map<Integer, Endpoint> serving,
       Set<Endpoint> absentLeaders) {
     TopicViews.View view = views.of(topic, serving);
+    boolean hidesEpochs =
+        PositionChecks.hidesEpochs(
+            exchange.client().profile(), exchange.version(), mirror.catalog());
     response
         .topics()
         .add(
             new MetadataResponseTopic()
                 .setName(topic.getName())
                 .setTopicId(metadataCache.idOf(topic))
-                .setPartitions(view.partitions()));
+                .setPartitions(hidesEpochs ? views.withoutEpochs(topic, view) : view.partitions()));
     for (int leader : view.absentLeaders()) {
       Endpoint node = metadataCache.known(leader);
       if (node != null) {

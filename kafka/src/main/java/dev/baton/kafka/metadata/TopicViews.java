@@ -9,6 +9,7 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.routing.PositionChecks;
 import dev.baton.kafka.routing.ReplicationFactor;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,12 +33,17 @@ final class TopicViews {
   record View(
       long routesVersion, List<MetadataResponsePartition> partitions, Set<Integer> absentLeaders) {}
 
+  /** A view's partitions for a client from which {@link PositionChecks} hides leader epochs. */
+  private record WithoutEpochs(
+      View of, long validUntilMs, List<MetadataResponsePartition> partitions) {}
+
   private static final long GUESS_MS = 3_000;
 
   private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final Map<Integer, View> views = new HashMap<>();
+  private final Map<Integer, WithoutEpochs> epochless = new HashMap<>();
   private Set<PartitionId> lostLeads = Set.of();
   private long servingVersion;
   private long catalogVersion;
@@ -66,6 +72,29 @@ final class TopicViews {
     return view;
   }
 
+  /** The view must be the topic's present one. */
+  @SuppressWarnings("ReferenceEquality")
+  List<MetadataResponsePartition> withoutEpochs(Topic topic, View view) {
+    long nowMs = mirror.scheduler().wallClockMs();
+    WithoutEpochs kept = epochless.get(topic.getNumber());
+    if (kept != null && kept.of() == view && nowMs < kept.validUntilMs()) {
+      return kept.partitions();
+    }
+    long validUntilMs = Long.MAX_VALUE;
+    var partitions = new ArrayList<>(view.partitions());
+    for (int index = 0; index < partitions.size(); index++) {
+      Route route = mirror.route(new PartitionId(topic.getNumber(), index));
+      long shownUntilMs = route == null ? nowMs : PositionChecks.shownUntilMs(topic, route);
+      if (nowMs < shownUntilMs) {
+        validUntilMs = Math.min(validUntilMs, shownUntilMs);
+      } else {
+        partitions.set(index, partitions.get(index).duplicate().setLeaderEpoch(-1));
+      }
+    }
+    epochless.put(topic.getNumber(), new WithoutEpochs(view, validUntilMs, partitions));
+    return partitions;
+  }
+
   private void dropOutdated() {
     if (servingVersion != metadataCache.servingVersion() || !lostLeads.equals(mirror.lostLeads())) {
       lostLeads = mirror.lostLeads();
@@ -75,6 +104,7 @@ final class TopicViews {
     if (catalogVersion != mirror.catalog().version()) {
       catalogVersion = mirror.catalog().version();
       views.keySet().removeIf(number -> mirror.catalog().topic(number) == null);
+      epochless.keySet().retainAll(views.keySet());
     }
   }
 

@@ -11,15 +11,15 @@ public final class OutgoingRecords {
 
   public static MemoryRecords copyOf(Batch batch) {
     var buffer = ByteBuffer.allocate(batch.getPayload().size());
-    write(batch, batch.getLeaderEpoch(), buffer);
+    write(batch, buffer);
     return MemoryRecords.readableRecords(buffer.flip());
   }
 
   /** The base offset and the leader epoch lie outside the batch's checksum. */
-  public static void write(Batch batch, int leaderEpoch, ByteBuffer out) {
+  public static void write(Batch batch, ByteBuffer out) {
     int start = out.position();
     batch.getPayload().copyTo(out);
     out.putLong(start + Records.OFFSET_OFFSET, batch.getBaseOffset());
-    out.putInt(start + Records.LOG_OVERHEAD, leaderEpoch);
+    out.putInt(start + Records.LOG_OVERHEAD, batch.getLeaderEpoch());
   }
 }
