@@ -52,7 +52,7 @@ class FleetIT {
       assertThat(doomed.err()).contains("VIOLATION 1 of RetentionIsKept");
       Program.await(
           "it is in the results",
-          () -> Files.readString(folder.resolve("b.json")).contains("a fetch from"));
+          () -> Files.readString(folder.resolve("b.json")).contains("verify finds"));
       Program.signal(doomed.process().pid(), "KILL");
       Files.createFile(folder.resolve("stop"));
       sound.awaitSuccess();
@@ -68,9 +68,22 @@ class FleetIT {
         .contains("FAILED: RetentionIsKept", "process 2 of 2 was not checked to its end")
         .containsPattern("node 1001: start [1-9].*a fetch from [0-9]+ gives OFFSET_OUT_OF_RANGE")
         .containsPattern("/part1 .* [1-9][0-9]* +0 +-[0-9]+ to \\+[0-9]+ ms")
+        .contains("verify finds it INTACT on the nodes [1001]")
         .containsPattern("1001 +old +[1-9]");
     assertThat(failedSummary(folder.resolve("a.json"), folder.resolve("never-fetched.json")))
         .contains("there are no results from processes [2] of 2", "never-fetched.json");
+  }
+
+  @Test
+  void aHostWhoseWorkerDiesStillReportsWhatItKnew() throws Exception {
+    try (Program load = load("a")) {
+      Program.await("it has results", () -> exists("a.ready") && exists("a.json"));
+      load.process().descendants().forEach(ProcessHandle::destroyForcibly);
+      Files.createFile(folder.resolve("stop"));
+
+      assertThat(load.awaitExit()).isEqualTo(1);
+      assertThat(load.out()).contains("Sent ", "FAILED: Unchecked", "it ended with exit code 137");
+    }
   }
 
   /** To a reader, DeleteRecords looks like a broker that calls young records expired. */

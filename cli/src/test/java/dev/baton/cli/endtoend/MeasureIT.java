@@ -45,6 +45,18 @@ class MeasureIT {
   }
 
   @Test
+  void aJobThatCannotFinishEndsInTimeAndSaysHowFarItGot() throws Exception {
+    var settings = Map.of("LIMIT_SECONDS", "4", "MOVE_OPTIONS", "--handoffs-per-second 1");
+    try (Program job =
+        start(settings, "stress-counts --scale 0.002 --warm-up 0s --group-protocol classic")) {
+      assertThat(job.awaitExit()).as(job.err()).isEqualTo(1);
+      assertThat(job.out().lines().toList().getLast())
+          .matches(
+              "Result: stress-counts FAILED; worst wait [0-9].* 0 violations.* moved [0-9]+ of [1-9].*");
+    }
+  }
+
+  @Test
   void releasesTheSourceUnderASlowGroup() throws Exception {
     assertThat(measure(Map.of(), "history" + TINY_LOAD))
         .containsPattern("The slow group had [0-9]{4,} messages unread .* passed");
@@ -101,12 +113,16 @@ class MeasureIT {
   }
 
   private static String measure(Map<String, String> settings, String arguments) throws Exception {
+    try (Program program = start(settings, arguments)) {
+      return program.awaitSuccess();
+    }
+  }
+
+  private static Program start(Map<String, String> settings, String arguments) throws Exception {
     Map<String, String> environment = new HashMap<>(SMALL);
     environment.put("BASE_PORT", String.valueOf(TestPorts.nextBlock()));
     environment.putAll(settings);
     Object[] command = ("../scripts/measure " + arguments).split(" ", -1);
-    try (Program program = new Program(environment, command)) {
-      return program.awaitSuccess();
-    }
+    return new Program(environment, command);
   }
 }

@@ -142,8 +142,8 @@ public class BenchCommand implements Callable<Integer> {
     return bootstrap;
   }
 
-  /** How the brokers' clocks differ from this host's, if a subclass can tell. */
-  protected Optional<ClockOffsets> measureClocks() throws IOException, InterruptedException {
+  /** Empty unless a subclass knows the brokers' admin ports. */
+  protected Optional<AdminPorts> adminPorts() throws IOException {
     return Optional.empty();
   }
 
@@ -164,7 +164,9 @@ public class BenchCommand implements Callable<Integer> {
     Load asked = load();
     String brokers = bootstrap();
     prepareFiles();
-    Optional<ClockOffsets> clocks = measureClocks();
+    Optional<AdminPorts> ports = adminPorts();
+    AdminFindings findings = ports.isEmpty() ? null : new AdminFindings(ports.get(), this::note);
+    Optional<ClockOffsets> clocks = findings == null ? Optional.empty() : findings.clocks();
     Load load = clocks.map(offsets -> allowFor(offsets, asked)).orElse(asked);
     note(
         load.backlog().bytes() > 0 ? "creating topics and filling the backlog" : "creating topics");
@@ -173,7 +175,7 @@ public class BenchCommand implements Callable<Integer> {
       Results results =
           runAndCheck(
               bench,
-              clocks,
+              findings,
               () -> signal.received() || (stopFile != null && Files.exists(stopFile)));
       int exitCode = verdict.pronounce(results.report(), spec.commandLine());
       signal.exitWith(exitCode);
@@ -191,10 +193,11 @@ public class BenchCommand implements Callable<Integer> {
   }
 
   /** However the run ends, what it has found so far is kept. */
-  private Results runAndCheck(Bench bench, Optional<ClockOffsets> clocks, BooleanSupplier stopped)
+  private Results runAndCheck(
+      Bench bench, @Nullable AdminFindings findings, BooleanSupplier stopped)
       throws IOException, InterruptedException {
     Supplier<Optional<Results>> snapshots =
-        () -> bench.snapshot().map(soFar -> clocks.map(soFar::with).orElse(soFar));
+        () -> bench.snapshot().map(soFar -> findings == null ? soFar : findings.addTo(soFar));
     try (ResultsFile file = new ResultsFile(resultsFile, snapshots, this::note)) {
       Results results;
       try {
@@ -206,8 +209,8 @@ public class BenchCommand implements Callable<Integer> {
         note(String.valueOf(e.getMessage()));
         results = bench.snapshot().orElseThrow(() -> e).unchecked(String.valueOf(e.getMessage()));
       }
-      if (clocks.isPresent()) { // They may have drifted or been stepped.
-        results = results.with(measureClocks().map(clocks.get()::and).orElse(clocks.get()));
+      if (findings != null) {
+        results = findings.complete(results);
       }
       file.finish(results);
       return results;

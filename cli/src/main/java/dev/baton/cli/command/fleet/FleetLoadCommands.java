@@ -1,22 +1,20 @@
 package dev.baton.cli.command.fleet;
 
+import dev.baton.bench.AdminPorts;
 import dev.baton.bench.BenchCommand;
 import dev.baton.bench.MergeCommand;
 import dev.baton.bench.load.Share;
-import dev.baton.bench.report.ClockOffsets;
 import dev.baton.bench.report.HostCounters;
 import dev.baton.bench.report.Report;
 import dev.baton.cli.console.Failure;
+import dev.baton.cli.fleet.FleetAdminPorts;
 import dev.baton.cli.fleet.FleetPlan;
 import dev.baton.cli.fleet.HostSample;
-import dev.baton.cli.fleet.NodeClocks;
 import dev.baton.cli.fleet.NodeUsage;
 import dev.baton.cli.fleet.Sample;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.RealmFolder;
 import dev.baton.server.AdminAccess;
-import dev.baton.server.admin.WallClock;
-import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -61,21 +59,18 @@ final class FleetLoadCommands {
     @Option(
         names = "--ca-file",
         paramLabel = "FILE",
-        description = "Read the nodes' clocks over TLS, and trust these PEM certificates.")
+        description = "Use TLS to the admin ports, and trust these PEM certificates.")
     @Nullable Path caFile;
 
     @Spec @Nullable CommandSpec command;
 
     @Override
-    protected Optional<ClockOffsets> measureClocks() throws IOException, InterruptedException {
-      FleetPlan fleet = FleetPlan.existing(plan);
-      AdminAccess access = AdminAccess.read(fleet.folder().secretFile(), caFile);
-      List<NodeClocks.Clock> clocks = new ArrayList<>();
-      for (LocalNode node : fleet.folder().nodes()) {
-        Address admin = Address.parse(node.setting("admin.advertise"));
-        clocks.add(() -> WallClock.readEpochMs(admin, access.tls()));
-      }
-      return NodeClocks.measure(clocks);
+    protected Optional<AdminPorts> adminPorts() throws IOException {
+      RealmFolder folder = FleetPlan.existing(plan).folder();
+      return Optional.of(
+          new FleetAdminPorts(
+              folder.nodes().stream().map(node -> node.setting("admin.advertise")).toList(),
+              AdminAccess.read(folder.secretFile(), caFile)));
     }
 
     @Override

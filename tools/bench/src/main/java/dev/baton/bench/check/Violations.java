@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,11 @@ public final class Violations {
    */
   public record Violation(
       String check, long count, long partitions, List<Example> examples, List<Evidence> evidence) {
+    public Violation withEvidence(UnaryOperator<Evidence> change) {
+      return new Violation(
+          check, count, partitions, examples, evidence.stream().map(change).toList());
+    }
+
     private Violation plus(Violation other) {
       return new Violation(
           check,
@@ -38,7 +44,12 @@ public final class Violations {
   public record Example(long atEpochMs, String detail) {}
 
   /** What the brokers answered when they were asked again about a partition's first breach. */
-  public record Evidence(Example breach, List<String> answers) {}
+  public record Evidence(String topic, int partition, Example breach, List<String> answers) {
+    public Evidence and(String answer) {
+      return new Evidence(
+          topic, partition, breach, Stream.concat(answers.stream(), Stream.of(answer)).toList());
+    }
+  }
 
   /** What to ask the brokers about. The group is null if none is concerned. */
   public record Dispute(TopicPartition partition, @Nullable String group, List<Long> offsets) {}

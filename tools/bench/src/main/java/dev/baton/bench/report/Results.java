@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -108,6 +109,10 @@ public record Results(
     more.add(Recorder.UNCHECKED, reason);
     return with(
         Violations.merge(Stream.concat(violations.stream(), more.list().stream()).toList()), hosts);
+  }
+
+  public Results withEvidence(UnaryOperator<Violations.Evidence> change) {
+    return with(violations.stream().map(each -> each.withEvidence(change)).toList(), hosts);
   }
 
   /** For the results of one host. */

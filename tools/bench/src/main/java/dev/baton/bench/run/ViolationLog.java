@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,8 +63,10 @@ final class ViolationLog implements Violations.Listener {
     } catch (RuntimeException e) {
       answers = List.of("the brokers could not be asked: " + BenchException.reasonFor(e));
     }
-    answers.forEach(answer -> write("EVIDENCE on " + dispute.partition() + ": " + answer));
-    violations.addEvidence(check, new Violations.Evidence(breach, answers));
+    TopicPartition name = dispute.partition();
+    answers.forEach(answer -> write("EVIDENCE on " + name + ": " + answer));
+    violations.addEvidence(
+        check, new Violations.Evidence(name.topic(), name.partition(), breach, answers));
     unanswered.decrementAndGet();
   }
 

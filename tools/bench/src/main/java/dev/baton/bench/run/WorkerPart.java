@@ -47,12 +47,15 @@ final class WorkerPart implements Part {
   /** A worker that is frozen or out of memory must not keep the others' results from the report. */
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final Worker.Reply LATE = new Worker.Reply(-1, Worker.JSON.nullNode(), null);
+
   private final String name;
   private final Process process;
   private final PrintWriter calls;
   private final AtomicLong nextId = new AtomicLong();
   private final Map<Long, CompletableFuture<Worker.Reply>> pending = new ConcurrentHashMap<>();
   private final CompletableFuture<Worker.Reply> ended = new CompletableFuture<>();
+  private volatile Progress lastProgress = new Progress(0, 0, 0, 0, 0, 0);
   private volatile Optional<Results> lastSnapshot = Optional.empty();
 
   /** The job goes through standard input, because client properties may be secret. */
@@ -102,7 +105,14 @@ final class WorkerPart implements Part {
 
   @Override
   public Progress progress() {
-    return call(Worker.Verb.PROGRESS, "", Progress.class);
+    Worker.Reply reply =
+        ask(Worker.Verb.PROGRESS, "")
+            .completeOnTimeout(LATE, SNAPSHOT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    if (!reply.equals(LATE)) {
+      lastProgress = resultOf(reply, Progress.class);
+    }
+    return lastProgress;
   }
 
   @Override
