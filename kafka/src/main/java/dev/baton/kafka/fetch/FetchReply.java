@@ -98,7 +98,10 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
     }
     out.writeLength(share.bytes);
     for (int i = 0; i < share.batches.size(); i++) {
-      OutgoingRecords.write(share.batches.get(i), out.buffer());
+      // Java 4 validates no position that has no epoch.
+      var batch = share.batches.get(i);
+      OutgoingRecords.write(
+          version >= 17 ? batch.toBuilder().setLeaderEpoch(-1).build() : batch, out.buffer());
     }
     if (share.redirect != null && version >= FIRST_VERSION_WITH_HINTS) {
       out.endWithLeader(CURRENT_LEADER_TAG, share.redirect.leader(), share.redirect.leaderEpoch());
