@@ -98,10 +98,7 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
     }
     out.writeLength(share.bytes);
     for (int i = 0; i < share.batches.size(); i++) {
-      // Java 4 validates no position that has no epoch.
-      var batch = share.batches.get(i);
-      OutgoingRecords.write(
-          version >= 17 ? batch.toBuilder().setLeaderEpoch(-1).build() : batch, out.buffer());
+      OutgoingRecords.write(share.batches.get(i), out.buffer());
     }
     if (share.redirect != null && version >= FIRST_VERSION_WITH_HINTS) {
       out.endWithLeader(CURRENT_LEADER_TAG, share.redirect.leader(), share.redirect.leaderEpoch());

@@ -37,7 +37,11 @@ public final class PositionChecks {
    * the race. So would a node of an earlier release, which is why this waits for the level.
    */
   public static boolean hidesEpochs(ClientProfile client, short metadataVersion, Catalog catalog) {
-    return false;
+    return metadataVersion >= METADATA_OF_JAVA_4
+        && client.has(Trait.RACES_WITH_VALIDATION)
+        && client.produceVersion() < 0
+        && !client.clientId().startsWith("producer-")
+        && catalog.featureLevel() >= FeatureLevel.PROOFS;
   }
 
   /** The wall-clock time until which even such a client is shown the partition's epoch. */
