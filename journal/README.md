@@ -27,6 +27,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## Moves and upgrades
 
 - [Holding, forwarding and shedding clients](shedding-clients.md): how each library is sent to a new node.
+- [Leader epochs](leader-epochs.md): letting consumers notice a restore, without Java's race at every move.
 - [Stock clients, library by library](stock-clients.md): the timing of each, and a run of the client test.
 - [Forwarding or redirecting](forward-or-redirect.md): the same choice, measured on real nodes.
 - [Draining by proxy](proxy-or-source.md): who serves history that the target has yet to copy.
@@ -79,7 +80,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## Security and monitoring
 
 - [TLS and operators](tls-and-operators.md): which TLS engine, and how operators are known.
-- [Revocation](revocation.md): one wrapper for authorization, and the lease.
+- [Revocation](revocation.md): one wrapper for authorization, the lease, and blocking a user in a cut.
 - [What monitoring may cost](metrics.md): measuring without slowing the loop.
 
 ## Testing

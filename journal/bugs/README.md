@@ -343,3 +343,5 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [One wrong clock expired records, and delivered scheduled messages early](wrong-clock-expires.md)
 - [Two nodes swapped IP addresses, and their cluster stayed down](swapped-addresses.md)
 - [Confluent's builds of the Java client were taken for other versions](vendor-versions-misread.md)
+- [A replication factor did not read back, so Terraform would replace the topic](raised-factor-recreates-topic.md)
+- [A node that was called safe to stop went back into service by itself](safe-node-undrained-by-rerun.md)

@@ -1,0 +1,56 @@
+# Leader epochs: noticing a restore, without Java's race at every move
+
+## The problem
+
+Model testers showed two bugs that pull in opposite directions.
+
+1. **A restore was hidden.** All nodes went back to snapshots at offset 10, under a Java consumer at 110. It skipped 100 of the next 150 records. On Kafka it logs a
+   truncation and skips none. OffsetForLeaderEpoch said that no epoch ends before the log does, because fetches showed newer batches under the epoch that the consumer knew.
+2. **Validation is a race.** In Java's KIP-848 consumer the network thread marks a position as in need of validation, while `poll()` decodes that partition's records.
+   `poll()` throws, the records that it had gathered are dropped, and `close()` commits past them. Kafka has this too, but a move changes every leader.
+
+## What the clients do
+
+This was read in Kafka's trunk and in librdkafka.
+
+- Java validates only if both the position and the present leader have an epoch (`validatePosition`). The first comes from the last batch, and must be there *before* a crash.
+  The second comes from Metadata or a hint, and can be given *afterwards*.
+- A hint cannot start the race. It answers a fetch, and Java fetches no partition of which it holds records.
+- Java and librdkafka ignore Metadata with a lower epoch than they know. An epoch of -1 makes Java forget its own.
+- kafka-python 2.3 sends the epoch of its position where the leader's belongs.
+
+## The options
+
+All three give true ends.
+
+The rivals are the commits "Try showing Java every leader epoch, as Kafka does" and "Try giving Java 4 batches without leader epochs".
+
+| Not built | Why |
+|---|---|
+| Leaving epochs out of batches only during a move or drain | The race needs only the *previous* batch to have had one |
+| Not offering OffsetForLeaderEpoch | Java validates anyway at a node that it has not met, which is every node of a target |
+| Validating by hints alone, never showing an epoch | The refresh that follows a hint erases the epoch, and cancels the validation |
+| A gap in the offsets after every whole restart | It would reach every library, but each loss of power would add 10^14 to every lag |
+
+## The design
+
+- A leader's `Open` notes its epoch's first offset in the fold (`EpochStarts`), so the table moves with the partition. Batches carry their true epochs.
+- If most members have restarted, the epoch jumps to the clock. With a step of one, a consumer that knew a forgotten epoch would ignore Metadata, or take an equal epoch for its own. Kafka has both faults.
+- A fetch from before such a restart is fenced, for libraries that validate, also when its read has waited for the election.
+- Java 4 is shown epochs only for a day after a restart or a recreation (`PositionChecks`).
+- With true ends, an offset that was copied from another cluster with its epoch would send a consumer back. So a commit is read without an epoch that ended before it, unless a restart followed.
+
+## Wrong guesses
+
+- That the rule could be kept to KIP-848 members. Metadata comes by any connection to any node, and says nothing of groups. If only some answers lacked epochs, each of the others would start the race for every partition.
+  So it covers every Java 4 connection that is not known to be a producer's.
+- That every old epoch could be fenced. kafka-python would send the same one for good.
+
+## What is left
+
+- For a day after a loss of power or a recreation, a change of leader exposes the race as on Kafka. So it does below feature level 6, and for the previews of that consumer in Java 3.7 to 3.9.
+- A Java 4 consumer that stays away for more than that day notices nothing. A member loses its session long before, and starts from its group's commits.
+- Without epochs, Java 4 takes outdated Metadata for true, as libraries without epochs always have, and does not back off between refreshes. What that costs in a large realm was not measured.
+- kafkajs, kafka-go, Sarama and kafka-python validate nothing, and skip after a restore as on Kafka.
+
+**Tests.** `LeaderEpochStoriesTest` and `LeaderEpochsTest`.
