@@ -75,11 +75,24 @@ public final class NodeStorage implements AutoCloseable {
       Executor protocolLoop,
       Consumer<Throwable> fatal)
       throws IOException {
+    var settings =
+        StorageSettings.fitting(LocalDisk.at(dataDir).space(), Runtime.getRuntime().maxMemory());
+    return open(dataDir, nodeId, cluster, format, settings, protocolLoop, fatal);
+  }
+
+  static NodeStorage open(
+      Path dataDir,
+      int nodeId,
+      String cluster,
+      StoreFormat format,
+      StorageSettings settings,
+      Executor protocolLoop,
+      Consumer<Throwable> fatal)
+      throws IOException {
     Disk disk = LocalDisk.at(dataDir);
     var resources = LocalResources.acquire(dataDir);
     try {
       StorageHost host = resources.host(protocolLoop, fatal);
-      var settings = StorageSettings.fitting(disk.space(), Runtime.getRuntime().maxMemory());
       NodeStorage storage = open(disk, nodeId, cluster, format, settings, host);
       storage.resources = resources;
       return storage;

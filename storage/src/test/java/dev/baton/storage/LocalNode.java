@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.JournalRecord;
+import dev.baton.storage.host.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +22,11 @@ final class LocalNode implements AutoCloseable {
 
   LocalNode(Path dataDir, StoreFormat format, Consumer<JournalRecord> replayed) throws Exception {
     storage = NodeStorage.open(dataDir, 1, "old", format, loop, failure::completeExceptionally);
+    loop.submit(() -> replay(replayed)).get();
+  }
+
+  LocalNode(Path dataDir, StoreFormat format, StorageSettings settings, Consumer<JournalRecord> replayed) throws Exception {
+    storage = NodeStorage.open(dataDir, 1, "old", format, settings, loop, failure::completeExceptionally);
     loop.submit(() -> replay(replayed)).get();
   }
 
