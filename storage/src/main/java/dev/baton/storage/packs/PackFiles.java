@@ -24,6 +24,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +38,14 @@ import org.slf4j.LoggerFactory;
 public final class PackFiles extends RecordFiles {
   private static final Logger LOG = LoggerFactory.getLogger(PackFiles.class);
 
-  private record Size(long bytes, int runs) {}
+  /** The most packs that one merge makes. */
+  private static final int MAX_OUTPUTS = 32;
+
+  private static final Comparator<Range<Run>> BY_PLACE =
+      Comparator.comparing((Range<Run> it) -> it.value().partition()).thenComparingLong(Range::from);
+
+  /** A pack whose runs go at about the same time names a typical one. */
+  private record Size(long bytes, int runs, @Nullable Run typical) {}
 
   private record Unreadable(Run run, DamagedRecordsException damage) {}
 
@@ -51,6 +60,7 @@ public final class PackFiles extends RecordFiles {
   private final Set<RunFile> damaged = ConcurrentHashMap.newKeySet();
 
   private volatile boolean lacksRoomToRepair;
+  private boolean joinsNext;
 
   private PackFiles(Disk folder, StorageSettings settings, boolean isSetAside) throws IOException {
     super(folder, _ -> {});
@@ -86,25 +96,22 @@ public final class PackFiles extends RecordFiles {
     }
     List<MergePolicy.Usage> live = usage().stream().filter(it -> it.liveBytes() > 0).toList();
     DiskSpace space = folder.space();
-    lacksRoomToRepair =
-        live.stream().anyMatch(it -> damaged.contains(it.pack()) && !MergePolicy.fits(it, space));
-    List<RunFile> inputs =
-        live.stream()
-            .filter(it -> damaged.contains(it.pack()) && MergePolicy.fits(it, space))
-            .map(it -> List.of(it.pack()))
+    var policy = new MergePolicy(live, space, settings);
+    List<MergePolicy.Usage> toRepair = live.stream().filter(it -> damaged.contains(it.pack())).toList();
+    lacksRoomToRepair = !toRepair.stream().allMatch(policy::fitsInReserve);
+    Optional<MergePolicy.Merge> due =
+        toRepair.stream()
+            .filter(policy::fitsInReserve)
             .findFirst()
-            .orElseGet(
-                () ->
-                    owesRoom(space)
-                        ? MergePolicy.emptiest(live, space)
-                        : MergePolicy.choose(
-                            live, settings.packBytes(), space, settings.restingBytes()));
-    if (!inputs.isEmpty()) {
+            .map(MergePolicy.Merge::rewriting)
+            .or(() -> owesRoom(space) ? policy.rewriteUrgently() : policy.choose(joinsNext));
+    if (due.isPresent()) {
+      joinsNext = due.get().inputs().size() == 1;
       // Live writes, or another node on the same disk, may take the room that it counted on.
       MergePace.Room room = () -> folder.space().freeBytes() >= space.freeBytes() / 4;
-      merge(Set.copyOf(inputs), new MergePace(rest, this::mergeBytesPerSecond, room));
+      merge(due.get(), new MergePace(rest, this::mergeBytesPerSecond, room));
     }
-    return !inputs.isEmpty();
+    return due.isPresent();
   }
 
   @Override
@@ -135,7 +142,8 @@ public final class PackFiles extends RecordFiles {
     sizes.forEach(
         (pack, size) ->
             usage.add(
-                new MergePolicy.Usage(pack, extents.liveBytes(pack), size.bytes(), size.runs())));
+                new MergePolicy.Usage(pack, extents.liveBytes(pack), size.bytes(), size.runs(),
+ size.typical() == null ? OptionalLong.empty() : OptionalLong.of(Expiry.leftMs(size.typical(), extents)))));
     return usage;
   }
 
@@ -147,7 +155,7 @@ public final class PackFiles extends RecordFiles {
   private long mergeBytesPerSecond() throws IOException {
     return hasDamagedLayout() || owesRoom(folder.space())
         ? Long.MAX_VALUE
-        : MergePolicy.bytesPerSecond(usage(), settings.packBytes(), folder.space());
+        : new MergePolicy(usage(), folder.space(), settings).bytesPerSecond();
   }
 
   private void delete(MergePolicy.Usage unused, Rest rest) throws IOException {
@@ -169,29 +177,47 @@ public final class PackFiles extends RecordFiles {
     folder.syncNames();
   }
 
-  private void merge(Set<RunFile> inputs, MergePace pace) throws IOException {
-    // The number is taken first. So whatever is removed and added again after the extents are
+  private void merge(MergePolicy.Merge merge, MergePace pace) throws IOException {
+    // The numbers are taken first. So whatever is removed and added again after the extents are
     // listed lands in a pack with a higher number, and hides the copy made here.
-    RunFile merged = Pack.file(nextNumber.getAndIncrement());
+    long number = nextNumber.getAndAdd(MAX_OUTPUTS);
+    Set<RunFile> inputs = Set.copyOf(merge.inputs());
     List<Range<Run>> sources = extents.in(inputs::contains);
-    if (sources.isEmpty()) {
-      return;
-    }
+    long bytes = sources.stream().mapToLong(PackFiles::bytesOf).sum();
+    long minBytes = merge.divides() ? Math.ceilDiv(bytes, MAX_OUTPUTS) : Long.MAX_VALUE;
     var unreadable = new ArrayList<Unreadable>();
-    try (var writer = writerOf(merged)) {
-      boolean goesOn = true;
-      for (int i = 0; i < sources.size() && goesOn; i++) {
-        goesOn = copy(sources.get(i), writer, pace, unreadable);
-      }
-      if (goesOn && !writer.isEmpty()) {
-        List<Run> runs = writer.commit();
-        runs.forEach(run -> extents.replace(inputs::contains, run));
-        enlist(runs);
+    for (List<Range<Run>> group :
+        Expiry.groups(sources, it -> Expiry.leftMs(it.value(), extents), PackFiles::bytesOf, minBytes)) {
+      if (!copyAll(group, inputs, Pack.file(number++), pace, unreadable)) {
+        break;
       }
     }
     unreadable.stream()
         .filter(it -> extents.uses(it.run(), it.damage().from()))
         .forEach(it -> lose(it.damage()));
+  }
+
+  /** Makes one pack of extents that come in order of expiry, and returns whether to go on. */
+  private boolean copyAll(
+      List<Range<Run>> sources, Set<RunFile> inputs, RunFile pack, MergePace pace, List<Unreadable> unreadable)
+      throws IOException {
+    try (var writer = writerOf(pack)) {
+      for (Range<Run> source : sources.stream().sorted(BY_PLACE).toList()) {
+        if (!copy(source, writer, pace, unreadable)) {
+          return false;
+        }
+      }
+      if (!writer.isEmpty()) {
+        List<Run> runs = writer.commit();
+        runs.forEach(run -> extents.replace(inputs::contains, run));
+        enlist(runs, sources.get(sources.size() / 2).value());
+      }
+      return true;
+    }
+  }
+
+  private static long bytesOf(Range<Run> extent) {
+    return extent.value().bytesBetween(extent.from(), extent.to());
   }
 
   /**
@@ -226,12 +252,12 @@ public final class PackFiles extends RecordFiles {
 
   private void use(List<Run> runs) {
     runs.forEach(this::hold);
-    enlist(runs);
+    enlist(runs, null);
   }
 
-  private void enlist(List<Run> runs) {
+  private void enlist(List<Run> runs, @Nullable Run typical) {
     long bytes =
         runs.stream().mapToLong(run -> run.bytesBetween(run.firstOffset(), run.endOffset())).sum();
-    sizes.put(runs.getFirst().file(), new Size(bytes, runs.size()));
+    sizes.put(runs.getFirst().file(), new Size(bytes, runs.size(), typical));
   }
 }

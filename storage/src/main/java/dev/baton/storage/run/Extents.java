@@ -55,6 +55,11 @@ public final class Extents {
     return extents == null ? null : extents.at(offset);
   }
 
+  public synchronized @Nullable Range<Run> first(PartitionId partition) {
+    RangeMap<Run> extents = partitions.get(partition);
+    return extents == null ? null : extents.atOrAfter(0);
+  }
+
   /** Whether a run is still the one that holds an offset. */
   public synchronized boolean uses(Run run, long offset) {
     Range<Run> extent = at(run.partition(), offset);

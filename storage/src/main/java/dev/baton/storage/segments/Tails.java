@@ -69,7 +69,9 @@ final class Tails {
   boolean takes(PartitionId partition, long bytes) {
     Tail tail = byPartition.get(partition);
     long waiting = tail == null ? 0 : tail.runs().stream().mapToLong(Run::bytes).sum();
-    return waiting + bytes < (long) BLOCKS_WORTH_AN_APPEND * settings.blockBytes()
+    // Half a block or more is cheaper to append at once than to write twice.
+    return bytes < settings.blockBytes() / 2
+        && waiting + bytes < (long) BLOCKS_WORTH_AN_APPEND * settings.blockBytes()
         && (tail == null || !isOverdue(partition, tail));
   }
 
