@@ -447,6 +447,37 @@ class StoreTest {
     assertThat(damaged).isEmpty();
   }
 
+  @Test
+  void aStartDoesNotOpenTheSegmentsThatAreFull() throws IOException {
+    start(StoreFormat.SEGMENTS);
+    addAndFlush(0, 3_000);
+    assertThat(recordFiles()).hasSizeGreaterThan(150);
+
+    node.disk.crash();
+    long openedBefore = node.disk.openedFiles();
+    restart();
+
+    assertThat(node.disk.openedFiles() - openedBefore).isLessThan(50);
+    addAndFlush(3_000, 3_010);
+    assertThat(digest(0, 3_010)).isEqualTo(Samples.digest(batches(0, 3_010)));
+  }
+
+  @Test
+  void theListOfFullSegmentsNeverSpeaksOfALaterSegmentWithTheSameName() throws IOException {
+    start(StoreFormat.SEGMENTS);
+    addAndFlush(0, 200);
+    for (String name : folder.list()) {
+      if (name.matches(".*[.](segment|index)")) {
+        folder.delete(name);
+      }
+    }
+    restart();
+    addAndFlush(0, 5);
+    restart();
+
+    assertThat(node.store().firstMissing(PARTITION, 0)).isEqualTo(5);
+  }
+
   private void start(StoreFormat format) throws IOException {
     start(format, 1);
   }

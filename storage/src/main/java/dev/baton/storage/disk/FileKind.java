@@ -23,6 +23,7 @@ public enum FileKind {
   JOURNAL_END("BTJE", 1),
   SEGMENT("BTSG", 1),
   SEGMENT_INDEX("BTSI", 1),
+  FULL_SEGMENTS("BTFS", 1),
   PACK("BTPK", 1),
   ERASURES("BTER", 1),
   STORE_OWNER("BTOW", 2),

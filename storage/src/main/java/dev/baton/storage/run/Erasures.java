@@ -6,6 +6,7 @@ import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.FileKind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -29,7 +30,7 @@ public final class Erasures {
 
   Erasures(Disk folder) throws IOException {
     this.folder = folder;
-    if (folder.list().contains(FILE)) {
+    if (exists(folder)) {
       try {
         ByteBuffer fields = FileKind.ERASURES.load(folder, FILE);
         while (fields.hasRemaining()) {
@@ -41,6 +42,15 @@ public final class Erasures {
             folder + " has a damaged erasures file: empty the data folder to start the node blank",
             damage);
       }
+    }
+  }
+
+  /** Listing the folder would take long, as a store may have a quarter of a million files. */
+  private static boolean exists(Disk folder) throws IOException {
+    try (var _ = folder.open(FILE)) {
+      return true;
+    } catch (NoSuchFileException missing) {
+      return false;
     }
   }
 

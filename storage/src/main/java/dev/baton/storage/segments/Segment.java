@@ -40,6 +40,7 @@ final class Segment {
   private Run run;
   private Run recordedAsDurable;
   private boolean mayHoldDamage;
+  private boolean wasListedAsFull;
 
   /** An empty segment, with no file yet. */
   Segment(Disk folder, StorageSettings settings, PartitionId partition, long offset, long number) {
@@ -69,11 +70,20 @@ final class Segment {
   }
 
   boolean isFull() {
-    return run.bytes() >= settings.runBytes();
+    return wasListedAsFull || run.bytes() >= settings.runBytes();
+  }
+
+  /** Whether it is full, and all of it is known to be durable. */
+  boolean isFinal() {
+    return isFull() && !mayBeUnsynced();
   }
 
   boolean mayBeUnsynced() {
-    return mayHoldDamage || !run.equals(recordedAsDurable);
+    return mayHoldDamage || hasUnsyncedRecords();
+  }
+
+  boolean hasUnsyncedRecords() {
+    return !run.equals(recordedAsDurable);
   }
 
   /**
@@ -82,6 +92,13 @@ final class Segment {
    */
   void noteRepair() {
     mayHoldDamage = true;
+  }
+
+  /** Takes the run's end from the list of full segments, and opens no file. */
+  void recover(FullSegments.Entry listed) {
+    run = run.with(listed.end(), INDEX_HEADER_BYTES, listed.indexEntries());
+    recordedAsDurable = run;
+    wasListedAsFull = true;
   }
 
   /** Finds the run's end, and cuts off a torn tail. */

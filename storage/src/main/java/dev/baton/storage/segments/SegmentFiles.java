@@ -24,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,11 @@ import org.slf4j.LoggerFactory;
 public final class SegmentFiles extends RecordFiles {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
 
+  /** The list of full segments is written again once a 64th of it has changed, or 8 entries. */
+  private static final int LISTED_FOR_A_CHANGE = 64;
+
+  private static final int MIN_CHANGES_TO_LIST = 8;
+
   /** A range of a segment that has been written, and not yet sent on to the device. */
   private record Appended(String name, long from, long to) {}
 
@@ -63,6 +69,11 @@ public final class SegmentFiles extends RecordFiles {
   private final SortedMap<Long, Segment> byNumber = new TreeMap<>();
   private final Queue<RunFile> unused;
   private boolean namesUnsynced;
+  private int listedSegments;
+  private int changesSinceListed;
+
+  /** By partition, an offset that none of its segments has passed. */
+  private final Map<PartitionId, Long> highestEnds = new HashMap<>();
 
   /** While it is null, tail files must not outlast a start. */
   private volatile Workers.@Nullable Task shutOutEarlierBuilds;
@@ -153,6 +164,7 @@ public final class SegmentFiles extends RecordFiles {
       moveTails(run -> isFull || damaged.contains(run.file()));
     }
     deleteUnusedTails(rest);
+    listFullSegmentsIfDue();
     return false;
   }
 
@@ -279,6 +291,21 @@ public final class SegmentFiles extends RecordFiles {
     }
   }
 
+  private void listFullSegmentsIfDue() throws IOException {
+    List<Run> full;
+    synchronized (this) {
+      boolean listsOnlyDeleted = listedSegments > 0 && byNumber.isEmpty();
+      int due = Math.max(MIN_CHANGES_TO_LIST, listedSegments / LISTED_FOR_A_CHANGE);
+      if (changesSinceListed < due && !listsOnlyDeleted) {
+        return;
+      }
+      full = byNumber.values().stream().filter(Segment::isFinal).map(Segment::run).toList();
+      listedSegments = full.size();
+      changesSinceListed = 0;
+    }
+    FullSegments.save(folder, full);
+  }
+
   private void syncSegments(Predicate<PartitionId> partitions) throws IOException {
     synchronized (syncing) {
       if (!lastSyncEnded) {
@@ -343,25 +370,42 @@ public final class SegmentFiles extends RecordFiles {
     List<String> names = folder.list();
     nextNumber.accumulateAndGet(
         Pack.recoverAll(folder, names, Tails.SUFFIX, this::useTails), Math::max);
+    Map<Long, FullSegments.Entry> listed = FullSegments.load(folder);
+    listed.keySet().forEach(number -> nextNumber.accumulateAndGet(number + 1, Math::max));
+    listedSegments = listed.size();
     var found = new TreeMap<Long, Segment>();
     for (String name : names) {
       Segment.named(folder, settings, name).ifPresent(it -> found.put(numberOf(it), it));
-      if (name.endsWith(Segment.DRAFT_SUFFIX)) {
+      if (name.endsWith(Segment.DRAFT_SUFFIX) && (listed.isEmpty() || !name.equals(FullSegments.FILE))) {
         folder.delete(name);
       }
     }
-    Set<String> present = Set.copyOf(names);
+    boolean listIsStale = false;
+    Set<String> present = new HashSet<>(names);
     for (Segment segment : found.values()) {
       nextNumber.accumulateAndGet(numberOf(segment) + 1, Math::max);
       RunFile file = segment.run().file();
+      FullSegments.Entry entry = listed.get(file.number());
       if (present.contains(file.name())) {
-        segment.recover(present.contains(file.indexName()));
+        boolean hasIndex = present.contains(file.indexName());
+        if (entry != null && hasIndex) {
+          segment.recover(entry);
+        } else {
+          listIsStale |= entry != null;
+          segment.recover(hasIndex);
+          changesSinceListed += segment.isFinal() ? 1 : 0;
+        }
       }
       if (segment.run().bytes() == 0) {
         segment.delete();
       } else {
         use(segment);
       }
+    }
+    if (listIsStale) {
+      // A listed segment has lost its index, and may have been cut short and so grow again.
+      folder.delete(FullSegments.FILE);
+      changesSinceListed += listed.size();
     }
     folder.syncNames();
   }
@@ -389,8 +433,13 @@ public final class SegmentFiles extends RecordFiles {
   private boolean anySegmentOverlaps(PartitionId partition, long fromNumber, long from, long to) {
     SortedMap<Long, Segment> segments = byPartitionAndNumber.get(partition);
     return segments != null
+        && from < highestEnd(partition)
         && segments.tailMap(fromNumber).values().stream()
             .anyMatch(it -> it.run().firstOffset() < to && it.run().endOffset() > from);
+  }
+
+  private long highestEnd(PartitionId partition) {
+    return highestEnds.getOrDefault(partition, 0L);
   }
 
   private static boolean isSegment(RunFile file) {
@@ -399,9 +448,11 @@ public final class SegmentFiles extends RecordFiles {
 
   private void use(Segment segment) {
     long number = numberOf(segment);
-    if (byNumber.put(number, segment) == null) {
-      noteRepairs(segment.run());
+    Run run = segment.run();
+    if (byNumber.put(number, segment) == null && run.firstOffset() < highestEnd(run.partition())) {
+      noteRepairs(run);
     }
+    highestEnds.merge(run.partition(), run.endOffset(), Math::max);
     segmentsOf(segment.run().partition()).put(number, segment);
     if (segment.mayBeUnsynced()) {
       unsynced.put(number, segment);
@@ -420,21 +471,25 @@ public final class SegmentFiles extends RecordFiles {
     }
   }
 
-  /** Gives null for a segment that is no longer used, or was deleted or cut short from outside. */
+  /**
+   * Gives null for a segment that is no longer used, or was deleted from outside, or cut short
+   * before its records were durable. Reads find what a later cut has taken, and the rest stays.
+   */
   private synchronized @Nullable DiskFile openIfWhole(Run run) throws IOException {
-    if (!byNumber.containsKey(run.file().number())) {
+    Segment segment = byNumber.get(run.file().number());
+    if (segment == null) {
       return null;
     }
     try {
       DiskFile file = folder.open(run.file().name());
-      if (file.size() >= run.end().position()) {
+      if (file.size() >= run.end().position() || !segment.hasUnsyncedRecords()) {
         return file;
       }
       file.close();
     } catch (NoSuchFileException _) {
       // It is as lost as one that is cut short.
     }
-    lose(Objects.requireNonNull(byNumber.get(run.file().number())).run());
+    lose(segment.run());
     return null;
   }
 
@@ -442,6 +497,7 @@ public final class SegmentFiles extends RecordFiles {
     Segment segment = byNumber.get(synced.file().number());
     if (segment != null) {
       segment.recordAsDurable(synced);
+      changesSinceListed += segment.isFinal() ? 1 : 0;
     }
   }
 
@@ -450,10 +506,12 @@ public final class SegmentFiles extends RecordFiles {
     segment.delete();
     namesUnsynced = true; // An older segment may now grow over these offsets.
     unsynced.remove(number);
+    changesSinceListed += segment.isFull() ? 1 : 0;
     SortedMap<Long, Segment> siblings = segmentsOf(segment.run().partition());
     siblings.remove(number);
     if (siblings.isEmpty()) {
       byPartitionAndNumber.remove(segment.run().partition());
+      highestEnds.remove(segment.run().partition());
     }
   }
 
