@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.storage.host.StorageHost;
+import dev.baton.storage.host.StorageSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -28,8 +29,11 @@ final class LocalResources implements Closeable {
   private final FileChannel lock;
   private final ExecutorService journalWriter = pool("journal", 1);
 
-  /** One each for the store's writes, syncs and merges, the next journal file and a discard. */
-  private final ExecutorService background = pool("storage", 5);
+  /**
+   * For the store's writes, and one each for its syncs and merges, the next journal file and a
+   * discard.
+   */
+  private final ExecutorService background = pool("storage", StorageSettings.MAX_PACK_WRITERS + 4);
 
   private final ExecutorService readers = pool("reader", 4);
 

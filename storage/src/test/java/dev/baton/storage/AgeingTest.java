@@ -29,7 +29,7 @@ class AgeingTest {
   private static final int BATCH_BYTES = BatchCursor.HEADER_BYTES + PAYLOAD_BYTES;
   private static final int BATCHES_A_MINUTE = 20;
   private static final StorageSettings SETTINGS =
-      new StorageSettings(16 << 10, 256 << 10, 0, 16 << 10, 32 << 10, 1 << 20, 1 << 20, 64, 20);
+      new StorageSettings(16 << 10, 256 << 10, 0, 16 << 10, 32 << 10, 1 << 20, 1 << 20, 64, 1, 20);
 
   private final SimulatedNode node = new SimulatedNode(1, StoreFormat.PACKS, SETTINGS);
   private final List<Partition> partitions = new ArrayList<>();
@@ -53,7 +53,8 @@ class AgeingTest {
     void add(int atMinute) {
       var payload = new byte[PAYLOAD_BYTES];
       node.random.nextBytes(payload);
-      node.store().add(id, Samples.batch(end++, 1, atMinute * MINUTE_MS, ByteString.copyFrom(payload)));
+      node.store()
+          .add(id, Samples.batch(end++, 1, atMinute * MINUTE_MS, ByteString.copyFrom(payload)));
       minutes.add(atMinute);
       addedBytes += BATCH_BYTES;
     }

@@ -25,8 +25,11 @@ final class LocalNode implements AutoCloseable {
     loop.submit(() -> replay(replayed)).get();
   }
 
-  LocalNode(Path dataDir, StoreFormat format, StorageSettings settings, Consumer<JournalRecord> replayed) throws Exception {
-    storage = NodeStorage.open(dataDir, 1, "old", format, settings, loop, failure::completeExceptionally);
+  LocalNode(
+      Path dataDir, StoreFormat format, StorageSettings settings, Consumer<JournalRecord> replayed)
+      throws Exception {
+    storage =
+        NodeStorage.open(dataDir, 1, "old", format, settings, loop, failure::completeExceptionally);
     loop.submit(() -> replay(replayed)).get();
   }
 

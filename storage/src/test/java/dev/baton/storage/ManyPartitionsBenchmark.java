@@ -50,8 +50,10 @@ class ManyPartitionsBenchmark {
 
   @ParameterizedTest
   @CsvSource({
-    "A_FILE_FOR_EACH, 5, 6.1", "LARGER_AND_RARER, 5, 6.1", "TAIL_FILES, 5, 6.1", "TAIL_FILES, 6, 6.1",
-    "A_FILE_FOR_EACH, 5, 5.14", "LARGER_AND_RARER, 5, 5.14", "TAIL_FILES, 5, 5.14", "TAIL_FILES, 6, 5.14"
+    "A_FILE_FOR_EACH, 5, 6.1", "LARGER_AND_RARER, 5, 6.1", "TAIL_FILES, 5, 6.1",
+        "TAIL_FILES, 6, 6.1",
+    "A_FILE_FOR_EACH, 5, 5.14", "LARGER_AND_RARER, 5, 5.14", "TAIL_FILES, 5, 5.14",
+        "TAIL_FILES, 6, 5.14"
   })
   void highestRate(Design design, int level, String kernel) throws Exception {
     System.setProperty("os.version", kernel);
@@ -92,6 +94,7 @@ class ManyPartitionsBenchmark {
         usual.packBytes(),
         usual.tailBytes(),
         design == Design.TAIL_FILES ? usual.minTailPartitions() : Integer.MAX_VALUE,
+        usual.packWriters(),
         usual.flushGapMs());
   }
 

@@ -26,7 +26,7 @@ class TailFilesTest {
   private static final long TAIL_BYTES = 1 << 20;
   private static final StorageSettings SETTINGS =
       new StorageSettings(
-          16 << 10, 256 << 10, 0, BLOCK_BYTES, 1 << 20, 1 << 20, TAIL_BYTES, 64, 20);
+          16 << 10, 256 << 10, 0, BLOCK_BYTES, 1 << 20, 1 << 20, TAIL_BYTES, 64, 1, 20);
 
   private final SimulatedNode node = new SimulatedNode(1, StoreFormat.SEGMENTS, SETTINGS);
   private MemoryDisk folder;

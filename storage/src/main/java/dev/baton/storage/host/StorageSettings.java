@@ -15,6 +15,7 @@ import dev.baton.core.model.DiskSpace;
  * @param packBytes the size at which a pack is no longer merged with others
  * @param tailBytes how much the shared tail files of {@code segments} may hold
  * @param minTailPartitions a write with fewer quiet partitions makes no tail file
+ * @param packWriters how many threads write packs at once, when one does not keep up
  * @param flushGapMs the pause before a flush of some partitions, and for which removals are
  *     gathered
  */
@@ -27,8 +28,14 @@ public record StorageSettings(
     long packBytes,
     long tailBytes,
     int minTailPartitions,
+    int packWriters,
     long flushGapMs) {
+  public static final int MAX_PACK_WRITERS = 4;
+
   public StorageSettings {
+    if (packWriters < 1 || packWriters > MAX_PACK_WRITERS) {
+      throw new IllegalArgumentException("there must be 1 to 4 writers of packs");
+    }
     if (journalFileBytes <= 0 || unwrittenBytes <= 0 || blockBytes <= 0) {
       throw new IllegalArgumentException("journal, unwritten and block sizes must be positive");
     }
@@ -57,6 +64,7 @@ public record StorageSettings(
         Math.clamp(reserve / 3, 1 << 20, 4L << 30),
         Math.clamp(Math.min(reserve / 4, 8 * unwrittenBytes), 1 << 20, 1 << 30),
         64,
+        Math.clamp(Runtime.getRuntime().availableProcessors(), 1, MAX_PACK_WRITERS),
         1_000);
   }
 

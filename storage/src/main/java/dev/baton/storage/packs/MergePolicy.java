@@ -8,8 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -121,7 +121,8 @@ final class MergePolicy {
     if (space.isLow() || spareBytes < deadBytes + 2 * fullBytes) {
       return Long.MAX_VALUE;
     }
-    Set<RunFile> due = dueJoins().stream().flatMap(it -> it.inputs().stream()).collect(Collectors.toSet());
+    Set<RunFile> due =
+        dueJoins().stream().flatMap(it -> it.inputs().stream()).collect(Collectors.toSet());
     long waitingRuns =
         packs.stream()
             .filter(it -> mayGrow(it) && (it.leftMs().isEmpty() || due.contains(it.pack())))

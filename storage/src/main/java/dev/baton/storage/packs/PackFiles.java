@@ -18,13 +18,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +42,8 @@ public final class PackFiles extends RecordFiles {
   private static final int MAX_OUTPUTS = 32;
 
   private static final Comparator<Range<Run>> BY_PLACE =
-      Comparator.comparing((Range<Run> it) -> it.value().partition()).thenComparingLong(Range::from);
+      Comparator.comparing((Range<Run> it) -> it.value().partition())
+          .thenComparingLong(Range::from);
 
   /** A pack whose runs go at about the same time names a typical one. */
   private record Size(long bytes, int runs, @Nullable Run typical) {}
@@ -83,6 +84,12 @@ public final class PackFiles extends RecordFiles {
     }
   }
 
+  /** Compression takes most of a write's time. */
+  @Override
+  public int maxWriters() {
+    return settings.packWriters();
+  }
+
   /** A pack is durable as soon as it is written. */
   @Override
   public void sync(Predicate<PartitionId> partitions) {}
@@ -97,7 +104,8 @@ public final class PackFiles extends RecordFiles {
     List<MergePolicy.Usage> live = usage().stream().filter(it -> it.liveBytes() > 0).toList();
     DiskSpace space = folder.space();
     var policy = new MergePolicy(live, space, settings);
-    List<MergePolicy.Usage> toRepair = live.stream().filter(it -> damaged.contains(it.pack())).toList();
+    List<MergePolicy.Usage> toRepair =
+        live.stream().filter(it -> damaged.contains(it.pack())).toList();
     lacksRoomToRepair = !toRepair.stream().allMatch(policy::fitsInReserve);
     Optional<MergePolicy.Merge> due =
         toRepair.stream()
@@ -142,8 +150,14 @@ public final class PackFiles extends RecordFiles {
     sizes.forEach(
         (pack, size) ->
             usage.add(
-                new MergePolicy.Usage(pack, extents.liveBytes(pack), size.bytes(), size.runs(),
- size.typical() == null ? OptionalLong.empty() : OptionalLong.of(Expiry.leftMs(size.typical(), extents)))));
+                new MergePolicy.Usage(
+                    pack,
+                    extents.liveBytes(pack),
+                    size.bytes(),
+                    size.runs(),
+                    size.typical() == null
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(Expiry.leftMs(size.typical(), extents)))));
     return usage;
   }
 
@@ -187,7 +201,8 @@ public final class PackFiles extends RecordFiles {
     long minBytes = merge.divides() ? Math.ceilDiv(bytes, MAX_OUTPUTS) : Long.MAX_VALUE;
     var unreadable = new ArrayList<Unreadable>();
     for (List<Range<Run>> group :
-        Expiry.groups(sources, it -> Expiry.leftMs(it.value(), extents), PackFiles::bytesOf, minBytes)) {
+        Expiry.groups(
+            sources, it -> Expiry.leftMs(it.value(), extents), PackFiles::bytesOf, minBytes)) {
       if (!copyAll(group, inputs, Pack.file(number++), pace, unreadable)) {
         break;
       }
@@ -199,7 +214,11 @@ public final class PackFiles extends RecordFiles {
 
   /** Makes one pack of extents that come in order of expiry, and returns whether to go on. */
   private boolean copyAll(
-      List<Range<Run>> sources, Set<RunFile> inputs, RunFile pack, MergePace pace, List<Unreadable> unreadable)
+      List<Range<Run>> sources,
+      Set<RunFile> inputs,
+      RunFile pack,
+      MergePace pace,
+      List<Unreadable> unreadable)
       throws IOException {
     try (var writer = writerOf(pack)) {
       for (Range<Run> source : sources.stream().sorted(BY_PLACE).toList()) {

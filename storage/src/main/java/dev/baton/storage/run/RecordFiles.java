@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A store format: how runs are laid out in files. Reading is the same for all.
  *
- * <p>One thread at a time writes and removes. One more may sync, one more may tidy, and any number
- * may read.
+ * <p>One thread at a time removes, or else up to {@link #maxWriters} write. One more may sync, one
+ * more may tidy, and any number may read.
  */
 public abstract class RecordFiles {
   /** A disk that discards freed space does nothing else meanwhile: 10 ms or more for 64 MiB. */
@@ -52,6 +52,11 @@ public abstract class RecordFiles {
    * @param progress told the bytes of each batch as the write gets past it
    */
   public abstract void write(List<Unwritten> batches, IntConsumer progress) throws IOException;
+
+  /** How many calls of {@link #write} may run at once. */
+  public int maxWriters() {
+    return 1;
+  }
 
   /** Makes all that was held of these partitions before the call durable. */
   public abstract void sync(Predicate<PartitionId> partitions) throws IOException;

@@ -376,7 +376,8 @@ public final class SegmentFiles extends RecordFiles {
     var found = new TreeMap<Long, Segment>();
     for (String name : names) {
       Segment.named(folder, settings, name).ifPresent(it -> found.put(numberOf(it), it));
-      if (name.endsWith(Segment.DRAFT_SUFFIX) && (listed.isEmpty() || !name.equals(FullSegments.FILE))) {
+      if (name.endsWith(Segment.DRAFT_SUFFIX)
+          && (listed.isEmpty() || !name.equals(FullSegments.FILE))) {
         folder.delete(name);
       }
     }

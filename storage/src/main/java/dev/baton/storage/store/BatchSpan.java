@@ -1,7 +1,10 @@
 package dev.baton.storage.store;
 
 import dev.baton.core.codec.BatchCursor;
+import dev.baton.storage.run.Unwritten;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Consecutive batches of a partition in one arena, and where each of them lies. */
 final class BatchSpan {
@@ -57,6 +60,18 @@ final class BatchSpan {
   /** The batches that hold any of a range of its offsets, which is not empty. */
   BatchCursor batches(long from, long to) {
     return new Cursor(indexOf(from), to);
+  }
+
+  /** The same, cut into pieces of about some size, which different threads can write. */
+  List<Unwritten> pieces(long from, long to, long pieceBytes) {
+    int step = Math.clamp(count * pieceBytes / bytes, 1, count);
+    var pieces = new ArrayList<Unwritten>(1);
+    for (int index = indexOf(from); index < count && offsetAt(index) < to; index += step) {
+      int batches = Math.min(step, count - index);
+      long end = index + batches < count ? Math.min(to, offsetAt(index + batches)) : to;
+      pieces.add(new Unwritten(new Cursor(index, end), bytes * batches / count));
+    }
+    return pieces;
   }
 
   private long offsetAt(int index) {

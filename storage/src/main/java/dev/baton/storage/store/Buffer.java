@@ -99,7 +99,7 @@ final class Buffer {
           writing.add(span);
           span.partition.expectBatches(span.batchCount());
           for (Range<BatchSpan> part : span.partition.partsOf(span)) {
-            batches.add(new Unwritten(span.batches(part.from(), part.to()), span.bytes));
+            batches.addAll(span.pieces(part.from(), part.to(), slabBytes));
           }
         }
       }
@@ -113,6 +113,21 @@ final class Buffer {
             Comparator.comparing(Unwritten::partition)
                 .thenComparingLong(it -> it.batches().offset()))
         .toList();
+  }
+
+  /** Cuts a list into at most so many parts, which have about the same number of bytes. */
+  static List<List<Unwritten>> divided(List<Unwritten> batches, int parts) {
+    long total = batches.stream().mapToLong(Unwritten::bytes).sum();
+    var divided = new ArrayList<List<Unwritten>>();
+    long before = 0;
+    for (Unwritten next : batches) {
+      if (divided.size() < parts && before >= total * divided.size() / parts) {
+        divided.add(new ArrayList<>());
+      }
+      divided.getLast().add(next);
+      before += next.bytes();
+    }
+    return divided;
   }
 
   void finishWriting() {

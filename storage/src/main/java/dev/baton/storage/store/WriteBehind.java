@@ -14,8 +14,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,7 @@ final class WriteBehind {
   private final Flushes flushes;
   private final Consumer<DamagedRecordsException> onDamage;
 
-  /** The only field that the writing thread changes. The rest belong to the protocol loop. */
+  /** The only field that the writing threads change. The rest belong to the protocol loop. */
   private final AtomicLong bytesLeftInPass = new AtomicLong();
 
   private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
@@ -56,6 +58,10 @@ final class WriteBehind {
   private boolean removalsDue;
   private boolean started;
   private boolean passing;
+
+  /** Whether the last pass took over half of the time in which the buffer fills. */
+  private boolean isBehind;
+
   private boolean tidying;
   private boolean changedSinceTidy = true;
 
@@ -91,7 +97,11 @@ final class WriteBehind {
 
   void spill() throws IOException {
     Invariants.check(!started, "only a replay writes on the protocol loop");
-    run(nextPass(takeAll()), _ -> {});
+    Pass pass = nextPass(takeAll());
+    applyRemovals(pass);
+    if (!pass.batches().isEmpty()) {
+      files.write(Buffer.sorted(pass.batches()), _ -> {});
+    }
     finishWriting();
   }
 
@@ -178,11 +188,36 @@ final class WriteBehind {
     Predicate<PartitionId> toSync = flushDue ? flushes.beginRound() : null;
     Pass pass =
         nextPass(writesAll ? takeAll() : toSync != null ? buffer.startWriting(toSync) : List.of());
+    // More writers make smaller files, which then take more merging.
+    int writers = isBehind ? files.maxWriters() : 1;
     workers.inBackground(
         () -> {
-          run(pass, writesAll ? new Progress() : _ -> {});
-          workers.onLoop(() -> passed(toSync));
+          applyRemovals(pass);
+          write(
+              Buffer.divided(Buffer.sorted(pass.batches()), writers),
+              writesAll,
+              () -> passed(toSync));
         });
+  }
+
+  /** Writes the first part on this thread and each other on its own, and then tells the loop. */
+  private void write(List<List<Unwritten>> parts, boolean givesRoom, Runnable done)
+      throws IOException {
+    if (parts.isEmpty()) {
+      workers.onLoop(done);
+      return;
+    }
+    var partsLeft = new AtomicInteger(parts.size());
+    Function<List<Unwritten>, Workers.Task> writing =
+        part ->
+            () -> {
+              files.write(part, givesRoom ? new Progress() : _ -> {});
+              if (partsLeft.decrementAndGet() == 0) {
+                workers.onLoop(done);
+              }
+            };
+    parts.stream().skip(1).map(writing).forEach(workers::inBackground);
+    writing.apply(parts.getFirst()).run();
   }
 
   private List<Unwritten> takeAll() {
@@ -198,13 +233,10 @@ final class WriteBehind {
     return pass;
   }
 
-  private void run(Pass pass, IntConsumer progress) throws IOException {
+  private void applyRemovals(Pass pass) throws IOException {
     pass.removals().forEach(it -> files.remove(it.partition(), it.from(), it.to()));
     if (!pass.cuts().isEmpty()) {
       files.erase(pass.cuts());
-    }
-    if (!pass.batches().isEmpty()) {
-      files.write(Buffer.sorted(pass.batches()), progress);
     }
   }
 
@@ -229,6 +261,7 @@ final class WriteBehind {
       workers.inBackground(() -> sync(toSync));
     }
     passing = false;
+    isBehind = buffer.openBytes() > restingBytes / 2;
     changedSinceTidy = true;
     finishWriting();
     reportLosses();
@@ -263,7 +296,7 @@ final class WriteBehind {
     tidyIfDue();
   }
 
-  /** Gives room back, on the writing thread. */
+  /** Gives room back, on a writing thread. */
   private final class Progress implements IntConsumer {
     private long bytesInStep;
 

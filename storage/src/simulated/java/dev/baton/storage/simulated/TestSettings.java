@@ -6,7 +6,7 @@ import dev.baton.storage.host.StorageSettings;
 public final class TestSettings {
   /** Small enough that a short simulation rolls, evicts, merges and holds back. */
   public static final StorageSettings TINY =
-      new StorageSettings(16 << 10, 16 << 10, 4 << 10, 256, 2 << 10, 64 << 10, 8 << 10, 2, 20);
+      new StorageSettings(16 << 10, 16 << 10, 4 << 10, 256, 2 << 10, 64 << 10, 8 << 10, 2, 3, 20);
 
   private TestSettings() {}
 }

@@ -3,16 +3,16 @@ package dev.baton.storage.packs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.DiskSpace;
+import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.packs.MergePolicy.Merge;
 import dev.baton.storage.packs.MergePolicy.Usage;
 import dev.baton.storage.run.RunFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.baton.storage.host.StorageSettings;
-import dev.baton.storage.packs.MergePolicy.Merge;
 import org.junit.jupiter.api.Test;
 
 class MergePolicyTest {
@@ -41,7 +41,9 @@ class MergePolicyTest {
       long leftMs = i % 2 == 0 ? 24_000 + i : 2_000 + i;
       packs.add(new Usage(Pack.file(i), 16 * MIB, 16 * MIB, RUNS, OptionalLong.of(leftMs)));
     }
-    assertThat(choose(besideMany(packs), FULL, ROOM)).hasSize(8).allMatch(pack -> pack.number() % 2 == 0);
+    assertThat(choose(besideMany(packs), FULL, ROOM))
+        .hasSize(8)
+        .allMatch(pack -> pack.number() % 2 == 0);
   }
 
   @Test
@@ -138,8 +140,12 @@ class MergePolicyTest {
     return choose(packs, space, settings(fullBytes, 1));
   }
 
-  private static List<RunFile> choose(List<Usage> packs, DiskSpace space, StorageSettings settings) {
-    return new MergePolicy(packs, space, settings).choose(false).map(Merge::inputs).orElse(List.of());
+  private static List<RunFile> choose(
+      List<Usage> packs, DiskSpace space, StorageSettings settings) {
+    return new MergePolicy(packs, space, settings)
+        .choose(false)
+        .map(Merge::inputs)
+        .orElse(List.of());
   }
 
   private static long rate(List<Usage> packs, DiskSpace space) {
@@ -147,12 +153,14 @@ class MergePolicyTest {
   }
 
   private static StorageSettings settings(long fullBytes, long restingBytes) {
-    return new StorageSettings(1, 2 * restingBytes, 0, 1, 1, fullBytes, 1, 1, 0);
+    return new StorageSettings(1, 2 * restingBytes, 0, 1, 1, fullBytes, 1, 1, 1, 0);
   }
 
   /** In a store that is large enough for packs of the full size. */
   private static List<Usage> besideMany(List<Usage> packs) {
-    return Stream.concat(packs.stream(), IntStream.range(0, 32).mapToObj(i -> usage(10_000 + i, FULL, FULL))).toList();
+    return Stream.concat(
+            packs.stream(), IntStream.range(0, 32).mapToObj(i -> usage(10_000 + i, FULL, FULL)))
+        .toList();
   }
 
   private static List<Usage> packs(int count, long bytes) {
