@@ -1,5 +1,7 @@
 package dev.baton.bench.light;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.baton.bench.check.PartitionLedger;
 import dev.baton.bench.client.Count;
 import dev.baton.bench.timing.Stage;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What producers and consumers have in common: connections, and keeping metadata fresh. */
 final class Client implements Connection.Listener {
+  /** The software version of all light clients, and the client id of the consumers. */
+  static final String BENCH = "baton-bench";
+
   private static final int SWEEP_EVERY_MS = 1_000;
 
   /** A stock client waits nine minutes, but a process has too few file descriptors for that. */
@@ -26,6 +31,7 @@ final class Client implements Connection.Listener {
 
   final Loop loop;
   final Routes routes;
+  private final byte[] id;
   private final List<Node> bootstrap;
   private final int maxInFlight;
   private final Map<Integer, Connection> connections = new HashMap<>();
@@ -39,7 +45,8 @@ final class Client implements Connection.Listener {
   private long metadataExpiresAtNanos = Long.MAX_VALUE;
   private int fruitlessRefreshes;
 
-  Client(Loop loop, List<PartitionLedger> partitions, int maxInFlight) {
+  Client(String id, Loop loop, List<PartitionLedger> partitions, int maxInFlight) {
+    this.id = id.getBytes(UTF_8);
     this.loop = loop;
     this.routes = new Routes(partitions);
     this.bootstrap = loop.bootstrap();
@@ -83,7 +90,7 @@ final class Client implements Connection.Listener {
     if (known != null) {
       known.drop();
     }
-    Connection fresh = new Connection(node, loop, this);
+    Connection fresh = new Connection(node, id, loop, this);
     connections.put(node.id(), fresh);
     return fresh;
   }

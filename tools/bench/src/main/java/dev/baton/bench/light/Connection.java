@@ -1,6 +1,5 @@
 package dev.baton.bench.light;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.bench.client.Count;
@@ -23,9 +22,7 @@ import org.jspecify.annotations.Nullable;
  * matches answers to requests in order. No callback runs inside a call to it.
  */
 final class Connection implements Socket.Owner {
-  private static final String CLIENT_ID = "baton-bench";
-  private static final byte[] CLIENT_ID_BYTES = CLIENT_ID.getBytes(UTF_8);
-  private static final int MAX_HEADER_BYTES = 32;
+  private static final int MAX_HEADER_BYTES = 48;
 
   interface Listener {
     /** Something that had to wait may now be possible. */
@@ -49,6 +46,7 @@ final class Connection implements Socket.Owner {
   private record Sent(Request request, int correlationId, long deadlineNanos) {}
 
   final Node node;
+  private final byte[] clientId;
   private final Loop loop;
   private final Listener listener;
   private final Queue<Sent> inFlight = new ArrayDeque<>(Stock.PRODUCER_REQUESTS_IN_FLIGHT);
@@ -59,7 +57,8 @@ final class Connection implements Socket.Owner {
   private long reconnectAtNanos;
   private long usedAtNanos;
 
-  Connection(Node node, Loop loop, Listener listener) {
+  Connection(Node node, byte[] clientId, Loop loop, Listener listener) {
+    this.clientId = clientId;
     this.node = node;
     this.loop = loop;
     this.listener = listener;
@@ -116,7 +115,7 @@ final class Connection implements Socket.Owner {
     inFlight.add(new Sent(request, correlationId, usedAtNanos + timeoutMs * 1_000_000L));
     ByteBuffer out = loop.outgoing(MAX_HEADER_BYTES + request.maxBytes());
     out.putInt(0).putShort(api.id).putShort(Stock.version(api)).putInt(correlationId++);
-    out.putShort((short) CLIENT_ID_BYTES.length).put(CLIENT_ID_BYTES).put(Wire.NO_TAGS);
+    out.putShort((short) clientId.length).put(clientId).put(Wire.NO_TAGS);
     request.write(out);
     requireNonNull(socket).write(out.putInt(0, out.position() - Integer.BYTES).flip());
   }
@@ -212,7 +211,7 @@ final class Connection implements Socket.Owner {
     var hello =
         new ApiVersionsRequestData()
             .setClientSoftwareName(Stock.SOFTWARE_NAME)
-            .setClientSoftwareVersion(CLIENT_ID);
+            .setClientSoftwareVersion(Client.BENCH);
     send(hello, ApiVersionsResponseData.class, this::greeted);
   }
 

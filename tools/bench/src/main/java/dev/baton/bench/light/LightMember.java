@@ -52,7 +52,7 @@ final class LightMember {
     description =
         reader + " (%s, %s commits)".formatted(protocol, plan.commit()).toLowerCase(Locale.ROOT);
     recorder = loop.recorder;
-    client = new Client(loop, group.partitions(), Stock.CONSUMER_REQUESTS_IN_FLIGHT);
+    client = new Client(Client.BENCH, loop, group.partitions(), Stock.CONSUMER_REQUESTS_IN_FLIGHT);
     coordinator = new Coordinator(client, groupId, classic);
     fetcher = new Fetcher(client, group, reader, positions);
     if (plan.assigned()) {

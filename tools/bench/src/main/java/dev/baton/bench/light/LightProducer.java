@@ -67,7 +67,8 @@ final class LightProducer {
     this.partitions = partitions;
     this.loop = loop;
     this.pool = pool;
-    client = new Client(loop, partitions, Stock.PRODUCER_REQUESTS_IN_FLIGHT);
+    // A broker may know a stock producer by its default client id, before it has written.
+    client = new Client("producer-" + number, loop, partitions, Stock.PRODUCER_REQUESTS_IN_FLIGHT);
     client.routes.all().forEach(route -> lanes.put(route.partition, new Lane(route)));
   }
 
@@ -283,7 +284,14 @@ final class LightProducer {
     loop.recorder.add(Count.RETRIES, 1);
     batch.inFlight = false;
     batch.retryAtNanos = loop.nanosIn(Stock.RETRY_BACKOFF.backoff(batch.attempts - 1L));
-    loop.at(batch.retryAtNanos, pump);
+    loop.at(
+        batch.retryAtNanos,
+        () -> {
+          if (!batch.inFlight && batch.lane.oldest() != batch) {
+            batch.trail.enter(Stage.QUEUED, batch.lane.route.leader, loop.nowNanos());
+          }
+          pump();
+        });
   }
 
   private void expire(long nowNanos) {

@@ -56,7 +56,10 @@ final class Routes {
     return question;
   }
 
-  /** Ignores a partition whose epoch is lower than one seen. Returns whether any epoch rose. */
+  /**
+   * Ignores a partition whose epoch is lower than one seen. Returns whether any epoch rose or is
+   * missing, at which the stock client resets its back-off.
+   */
   boolean update(MetadataResponseData answer) {
     brokers.clear();
     answer.brokers().forEach(it -> addBroker(new Node(it.nodeId(), it.host(), it.port())));
@@ -73,7 +76,7 @@ final class Routes {
         int epoch = partition.leaderEpoch();
         if (route != null
             && (epoch >= route.epoch || epoch < 0 || !topic.topicId().equals(route.topicId))) {
-          rose |= epoch > route.epoch;
+          rose |= epoch > route.epoch || epoch < 0;
           route.topicId = topic.topicId();
           route.leader = partition.leaderId();
           route.epoch = epoch;

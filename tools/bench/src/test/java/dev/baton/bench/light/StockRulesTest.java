@@ -34,6 +34,14 @@ class StockRulesTest {
   }
 
   @Test
+  void metadataWithNoEpochIsAlwaysNews() {
+    routes.update(metadata(1, 5));
+
+    assertThat(routes.update(metadata(2, -1))).isTrue();
+    assertThat(route.leader).isEqualTo(2);
+  }
+
+  @Test
   void aHintNeedsAHigherEpochAKnownBrokerAndTheRightError() {
     routes.update(metadata(1, 5));
     assertThat(routes.hint(route, Errors.NOT_LEADER_OR_FOLLOWER, new Wire.Hint(2, 6))).isFalse();
