@@ -9,6 +9,7 @@ import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.proto.Status;
+import dev.baton.kafka.rejoin.FetchPauses;
 import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -180,9 +181,11 @@ class RejoinTest extends OnFakeRealm {
   void aMemberThatIsBeingSentAwayIsHandedNoRecords(boolean byAFetch) throws IOException {
     consumer.send(fetch(1), 11);
     realm.run(() -> realm.old.aboutToStop = true);
+    realm.stopClock();
     try (var member = new RawClient(realm.old, "app")) {
       if (byAFetch) {
         realm.move(TOPIC, 1);
+        realm.skipMs(1_000);
         var other = fetch(0, 0);
         other.topics().getFirst().partitions().removeFirst();
         member.call(other, 11, FetchResponseData.class);
@@ -194,7 +197,36 @@ class RejoinTest extends OnFakeRealm {
     write(client, 0, batch(1));
 
     assertThat(bytesIn(consumer.receive(FetchResponseData.class))).isZero();
+    assertThat(bytesIn(consumer.call(fetch(1), 11, FetchResponseData.class))).isZero();
+    realm.skipMs(FetchPauses.PAUSE_MS);
     assertThat(bytesIn(consumer.call(fetch(1), 11, FetchResponseData.class))).isPositive();
+  }
+
+  /** It would not rejoin until then, and would skip what came meanwhile. */
+  @Test
+  void itsWaitingFetchEndsThoughNoRecordHasCome() throws IOException {
+    consumer.send(fetch(1).setMaxWaitMs(Integer.MAX_VALUE), 11);
+    realm.run(() -> realm.old.aboutToStop = true);
+    realm.moveGroups();
+    try (var member = new RawClient(realm.old, "app")) {
+      member.call(new HeartbeatRequestData(), 3, HeartbeatResponseData.class);
+    }
+
+    assertThat(bytesIn(consumer.receive(FetchResponseData.class))).isZero();
+  }
+
+  /** kafkajs sends one for each of its partitions before it rejoins. */
+  @Test
+  void onlyItsFirstRefusedHeartbeatWaitsForTheOtherNodes() throws IOException {
+    joinAndBeTold(1);
+    realm.moveGroups();
+    realm.stopClock();
+    assertThat(heartbeat()).isEqualTo(Errors.NOT_COORDINATOR);
+    int calls = realm.get(() -> realm.old.calls);
+
+    assertThat(heartbeat()).isEqualTo(Errors.NOT_COORDINATOR);
+
+    assertThat(realm.get(() -> realm.old.calls)).isEqualTo(calls);
   }
 
   private void vacate() {

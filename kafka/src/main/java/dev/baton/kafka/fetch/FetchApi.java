@@ -62,8 +62,9 @@ public final class FetchApi {
             rejoins,
             new FetchSpacing(loops, mirror::usualCallMs));
 
-    this.waiting = new WaitingPolls(mirror.scheduler());
+    this.waiting = new WaitingPolls(mirror.scheduler(), rejoins::isPaused);
     leaders.onGain(waiting::gained);
+    rejoins.onPause(waiting::paused);
   }
 
   public Runnable prepare(Exchange exchange, FetchMessage request) {
@@ -86,7 +87,7 @@ public final class FetchApi {
     }
     var fetcher = new Fetcher();
     client.setResident(fetcher);
-    waiting.add(fetcher.polls);
+    waiting.add(client, fetcher.polls);
     fetcher.fetch(exchange, request, refused);
   }
 

@@ -2,7 +2,9 @@ package dev.baton.kafka.rejoin;
 
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.wire.Client;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 
@@ -13,7 +15,7 @@ import java.util.function.LongSupplier;
  * <p>A fetch names no group, so all consumers of one address, user and client id pause together.
  */
 public final class FetchPauses {
-  private static final long PAUSE_MS = 1_000;
+  public static final long PAUSE_MS = 1_000;
 
   /** Then there is a break, or many namesakes in a long move would starve each other. */
   private static final long LONGEST_PAUSE_MS = 4_000;
@@ -26,6 +28,8 @@ public final class FetchPauses {
 
   /** By name. The oldest is first. */
   private final SequencedMap<String, Pause> pauses = new LinkedHashMap<>();
+
+  private final List<Runnable> listeners = new ArrayList<>();
 
   public FetchPauses(LongSupplier nowMs) {
     this.nowMs = nowMs;
@@ -41,6 +45,11 @@ public final class FetchPauses {
         client.profile().clientId());
   }
 
+  synchronized void onBegin(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Only the protocol loop may call this one. */
   public synchronized void begin(String name) {
     long atMs = nowMs.getAsLong();
     Pause last = pauses.get(name);
@@ -50,6 +59,7 @@ public final class FetchPauses {
         || pauses.firstEntry().getValue().untilMs() < atMs - Rejoins.AFTER_CHANGE_MS) {
       pauses.pollFirstEntry();
     }
+    listeners.forEach(Runnable::run);
   }
 
   /** When the client's last pause ends, or ended. */

@@ -10,6 +10,8 @@ import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
+import java.util.Map;
+import java.util.WeakHashMap;
 
 /**
  * Decides when a member is made to rejoin its group, and prepares that.
@@ -35,6 +37,7 @@ public final class Rejoins {
   private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final FetchPauses pauses;
+  private final Map<Client, Long> sentAwayAtMs = new WeakHashMap<>();
 
   public Rejoins(Mirror mirror, MetadataCache metadataCache, Leaders leaders, FetchPauses pauses) {
     this.mirror = mirror;
@@ -69,15 +72,48 @@ public final class Rejoins {
     return rejoinsIfRefused(fetch) && keep(fetch.client());
   }
 
-  /** Runs the step that makes a member rejoin once its fetches {@linkplain FetchPauses pause}. */
-  public void beforeSendingAway(Client client, PartitionId partition, Runnable step) {
-    if (!client.profile().has(Trait.REJOINS_TO_FOLLOW)) {
+  /**
+   * Runs the step that refuses a heartbeat once the member's fetches {@linkplain FetchPauses
+   * pause}. kafkajs then sends one more for each of its partitions before it rejoins, so those do
+   * not wait.
+   */
+  public void beforeSendingAway(Client client, PartitionId shard, Runnable step) {
+    Long lastMs = sentAwayAtMs.put(client, mirror.scheduler().nowMs());
+    boolean isRepeat = lastMs != null && isWithin(FetchPauses.PAUSE_MS, lastMs);
+    if (client.profile().has(Trait.REJOINS_TO_FOLLOW) && !isRepeat) {
+      afterPause(client, shard, step);
+    } else {
       step.run();
-      return;
     }
+  }
+
+  /** The same for a fetch that is refused with NOT_LEADER_OR_FOLLOWER. */
+  public void beforeRefusing(Exchange fetch, PartitionId partition, Runnable step) {
+    if (rejoinsIfRefused(fetch)) {
+      afterPause(fetch.client(), partition, step);
+    } else {
+      step.run();
+    }
+  }
+
+  /** A fetch that began before this time is to get no records. */
+  public long pausedUntilMs(Exchange fetch) {
+    return mayRejoin(fetch) ? pauses.untilMs(fetch.client()) : ClientProfile.NEVER;
+  }
+
+  public boolean isPaused(Client client) {
+    return client.profile().has(Trait.REJOINS_TO_FOLLOW) && isWithin(0, pauses.untilMs(client));
+  }
+
+  /** The listener runs on this loop, whenever some consumer's fetches begin to pause. */
+  public void onPause(Runnable listener) {
+    mirror.<Boolean>ask((_, tell) -> pauses.onBegin(() -> tell.accept(true)), _ -> listener.run());
+  }
+
+  private void afterPause(Client client, PartitionId partition, Runnable step) {
     var gather = new Gather();
     String name = FetchPauses.nameOf(client);
-    pauses.begin(name);
+    mirror.ask((_, _) -> pauses.begin(name), _ -> {});
     for (int node : metadataCache.serving().keySet()) {
       if (node != mirror.self().getId()) {
         var notice =
@@ -90,20 +126,6 @@ public final class Rejoins {
       }
     }
     gather.then(() -> mirror.scheduler().after(HANDLING_MS, step));
-  }
-
-  /** The same for a fetch that is refused with NOT_LEADER_OR_FOLLOWER. */
-  public void beforeRefusing(Exchange fetch, PartitionId partition, Runnable step) {
-    if (rejoinsIfRefused(fetch)) {
-      beforeSendingAway(fetch.client(), partition, step);
-    } else {
-      step.run();
-    }
-  }
-
-  /** A fetch that began before this time is to get no records. */
-  public long pausedUntilMs(Exchange fetch) {
-    return mayRejoin(fetch) ? pauses.untilMs(fetch.client()) : ClientProfile.NEVER;
   }
 
   private boolean keep(Client client) {
