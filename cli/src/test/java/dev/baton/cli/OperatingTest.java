@@ -9,10 +9,13 @@ import dev.baton.core.api.Losses;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.api.UnheardNode;
 import dev.baton.core.api.UpgradeStatus;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.server.admin.AdminRoute;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -253,30 +256,61 @@ class OperatingTest {
     List<String> rounds =
         node.on(
             AdminRoute.ABANDON,
-            new Answer(200, new Losses("new", false, false, List.of())),
-            new Answer(200, new Losses("new", true, false, List.of())));
+            new Answer(200, new Losses("new", false, false, List.of(), List.of())),
+            new Answer(200, new Losses("new", true, false, List.of(), List.of())));
     try (var cutOff = new ScriptedNode()) {
-      node.on(AdminRoute.STATUS, newClusterAsSeenBy(7, cutOff));
-      cutOff.on(AdminRoute.STATUS, newClusterAsSeenBy(8, cutOff));
+      node.on(AdminRoute.STATUS, newClusterAsSeenBy(7, cutOff.address()));
+      cutOff.on(AdminRoute.STATUS, newClusterAsSeenBy(8, cutOff.address()));
 
-      run("abandon", "new", "--accept-loss").assertFailsWith("new is only cut off: nodes [8]");
+      run("abandon", "new", "--accept-loss").assertFailsWith("nodes [8] are only cut off");
     }
-    assertThat(rounds).singleElement().asString().contains("\"acceptLoss\":false");
+    assertThat(rounds).singleElement().asString().doesNotContain("acceptLoss");
+  }
+
+  @Test
+  void oneWhoseMachinesDoNotAnswerNeedsTheOperatorsWord() throws IOException {
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String address = "127.0.0.1:" + silent.getLocalPort();
+      Thread.startVirtualThread(() -> hangUpOnAll(silent));
+      var listed = new Losses("new", false, false, List.of(), List.of(new UnheardNode(8, address)));
+      List<String> rounds =
+          node.on(
+              AdminRoute.ABANDON,
+              new Answer(200, listed),
+              new Answer(200, listed),
+              new Answer(200, new Losses("new", true, false, List.of(), List.of())));
+      node.on(AdminRoute.STATUS, newClusterAsSeenBy(7, address));
+
+      run("abandon", "new", "--accept-loss").assertFailsWith("add --stopped");
+      assertThat(run("abandon", "new", "--accept-loss", "--stopped").exitCode()).isZero();
+
+      assertThat(rounds).hasSize(3).last().asString().contains("\"stopped\":[8]");
+    }
+  }
+
+  private static void hangUpOnAll(ServerSocket listener) {
+    try {
+      while (true) {
+        listener.accept().close();
+      }
+    } catch (IOException _) {
+      // The test has closed it.
+    }
   }
 
   @Test
   void aSurvivorAtALostNodesAddressDoesNotPassForIt() {
     node.on(
         AdminRoute.ABANDON,
-        new Answer(200, new Losses("new", false, false, List.of())),
-        new Answer(200, new Losses("new", true, false, List.of())));
-    node.on(AdminRoute.STATUS, newClusterAsSeenBy(7, node));
+        new Answer(200, new Losses("new", false, false, List.of(), List.of())),
+        new Answer(200, new Losses("new", true, false, List.of(), List.of())));
+    node.on(AdminRoute.STATUS, newClusterAsSeenBy(7, node.address()));
 
     assertThat(run("abandon", "new", "--accept-loss").exitCode()).isZero();
   }
 
-  private static Answer newClusterAsSeenBy(int asked, ScriptedNode at) {
-    var only = new RealmStatus.NodeStatus(8, "a", "", at.address(), "down", 0, 0, "", "", 4, "");
+  private static Answer newClusterAsSeenBy(int asked, String admin) {
+    var only = new RealmStatus.NodeStatus(8, "a", "", admin, "down", 0, 0, "", "", 4, "");
     var lost = new RealmStatus.ClusterStatus("new", "packs", false, 0, List.of(only));
     return new Answer(
         200, new RealmStatus(asked, "serving", 4, List.of(lost), 0, 0, 0, 0, 0, 0, List.of()));

@@ -179,7 +179,7 @@ public final class AdminClient {
   }
 
   public Losses abandon(Operator.AbandonRequest request) throws AdminException {
-    return ask(AdminRoute.ABANDON, Bodies.write(request), Losses.class);
+    return ask(AdminRoute.ABANDON, Bodies.writeSetFields(request), Losses.class);
   }
 
   public RecoveryPlan planRecovery() throws AdminException {
@@ -187,8 +187,9 @@ public final class AdminClient {
   }
 
   /** One round, which may give up data. */
-  public RecoveryPlan recover() throws AdminException {
-    return ask(AdminRoute.RECOVER, Bodies.write(new Bodies.Recover(true)), RecoveryPlan.class);
+  public RecoveryPlan recover(List<Integer> stopped) throws AdminException {
+    var request = new Operator.RecoverRequest(true, stopped);
+    return ask(AdminRoute.RECOVER, Bodies.writeSetFields(request), RecoveryPlan.class);
   }
 
   public void retire(String cluster, List<Risk> accept) throws AdminException {

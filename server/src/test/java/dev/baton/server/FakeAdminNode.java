@@ -118,8 +118,8 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   }
 
   @Override
-  public void recover(boolean acceptLoss, Consumer<RecoveryPlan> done, Consumer<Reply> failed) {
-    answer("recover " + acceptLoss, failed);
+  public void recover(RecoverRequest request, Consumer<RecoveryPlan> done, Consumer<Reply> failed) {
+    answer("recover " + request.acceptLoss(), failed);
   }
 
   @Override

@@ -8,7 +8,6 @@ import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Survey;
-import dev.baton.control.salvage.Gaps;
 import dev.baton.control.salvage.Inventory;
 import dev.baton.control.salvage.LostRecords;
 import dev.baton.control.salvage.RecoveryJumps;
@@ -24,11 +23,9 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
-import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Cluster;
-import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.Holdings.Copy;
@@ -40,7 +37,6 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
-import dev.baton.core.proto.Trim;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -75,9 +71,7 @@ final class Abandonment {
 
   private final Inquiry.Round round;
 
-  /** Gaps need feature level 4. Data partitions wait for it. */
-  private boolean leavesGaps;
-
+  private final OperatorsWord word;
   private long clockMs;
   private String heir = "";
 
@@ -98,6 +92,7 @@ final class Abandonment {
             .map(Cluster::getName)
             .filter(cluster -> nodesOf(cluster).findAny().isPresent())
             .toList();
+    this.word = OperatorsWord.about(host.directory().keepersOf(lost).stream(), request.stopped());
     this.round = HoldingsPoll.newRound(host, acts);
   }
 
@@ -137,7 +132,10 @@ final class Abandonment {
     } else if (nodesOf(lost).anyMatch(node -> host.directory().downForMs(node) < LOST_AFTER_MS)) {
       return Replies.of(Status.NOT_YET, lost + " has only just fallen silent");
     }
-    return absent.isEmpty() ? Replies.OK : HoldingsPoll.waitFor(absent);
+    if (!absent.isEmpty()) {
+      return HoldingsPoll.waitFor(absent);
+    }
+    return acts ? word.verdict() : Replies.OK;
   }
 
   private boolean isAlive(int node, List<Holdings> holdings) {
@@ -153,21 +151,17 @@ final class Abandonment {
     heir = heir(heirs, catalog.content().home(), items);
     Move move = catalog.content().move();
     boolean keepsMove = !retired && wouldEnd(move, heirs, items);
-    List<PartitionId> leaping =
-        items.stream().filter(it -> isStranded(it, inventory)).map(Survey.Item::id).toList();
-    Reply obstacle = obstacleToLeaps(leaping, inventory, keepsMove);
-    if (!Replies.isOk(obstacle)) {
-      failed.accept(obstacle);
+    if (inventory.agreedClockMs().isEmpty()
+        && items.stream().anyMatch(it -> isStranded(it, inventory))) {
+      failed.accept(HoldingsPoll.noAgreedClock());
       return;
     }
-    leavesGaps =
-        hasLevel() || supportsGaps(keepsMove) || leaping.stream().anyMatch(PartitionId::isData);
-    boolean awaitsLevel = leavesGaps && !hasLevel();
     clockMs = inventory.agreedClockMs().orElse(0);
     boolean raisesLevel = false;
     for (Survey.Item item : items) {
       int noted = losses.size();
-      boolean waits = awaitsLevel && item.id().isData();
+      // Gaps need feature level 4, and nothing can raise that without the internal partitions.
+      boolean waits = !hasLevel() && item.id().isData();
       List<Copy> held = bestFirst(item, inventory);
       Optional<Route> lostRoute = Stranding.lostRoute(lost, item.route(), held);
       boolean stranded = lostRoute.isPresent();
@@ -176,11 +170,7 @@ final class Abandonment {
         salvage(item, lostRoute.get(), copies, inventory.departedAt(item.id()), acts && !waits);
       }
       if (!held.isEmpty() && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
-        if (leavesGaps) {
-          writeOff(item, held, stranded, acts && !waits);
-        } else {
-          closeGaps(item, held, stranded);
-        }
+        writeOff(item, held, stranded, acts && !waits);
       }
       raisesLevel |= waits && losses.size() > noted;
     }
@@ -188,6 +178,13 @@ final class Abandonment {
       if (retired && catalog.content().maintenance().isUpgrading()) {
         failed.accept(
             Replies.refused("the feature level must be raised: run 'baton upgrade cancel' first"));
+        return;
+      }
+      if (keepsMove && holdsLevelBack()) {
+        failed.accept(
+            Replies.refused(
+                "a gap needs feature level 4, for which %s must retire: finish or cancel the move first"
+                    .formatted(lost)));
         return;
       }
       var raise = MaintenanceChange.newBuilder().setRaiseLevel(FeatureLevel.FENCES);
@@ -221,7 +218,12 @@ final class Abandonment {
       unrecorded.ifPresent(change -> catalog.change(change, _ -> {}));
     }
     var found =
-        new Losses(lost, retired && losses.isEmpty() && unrecorded.isEmpty(), raisesLevel, losses);
+        new Losses(
+            lost,
+            retired && losses.isEmpty() && unrecorded.isEmpty(),
+            raisesLevel,
+            losses,
+            word.needed());
     orders.then(() -> done.accept(found));
   }
 
@@ -278,28 +280,6 @@ final class Abandonment {
     return inventory.copies(item.id()).stream().sorted(BEST_FIRST).toList();
   }
 
-  /** No partition goes on without a gap, as consumers would skip its new records. */
-  private Reply obstacleToLeaps(List<PartitionId> leaping, Inventory inventory, boolean keepsMove) {
-    if (leaping.isEmpty()) {
-      return Replies.OK;
-    }
-    var earlier = new TreeSet<>(inventory.nodesThatLeaveNoGaps());
-    if (leaping.stream().anyMatch(PartitionId::isData)) {
-      heirs.stream().flatMap(this::nodesWithoutGaps).forEach(earlier::add);
-    }
-    if (!earlier.isEmpty() && leaping.stream().anyMatch(RecoveryJumps::decidesOffsets)) {
-      return Replies.refused(
-          "nodes " + earlier + " would use lost offsets again: start them with this build");
-    }
-    // Internal partitions go first, since nothing can be done about a move without them.
-    if (!hasLevel() && !supportsGaps(keepsMove) && leaping.stream().allMatch(PartitionId::isData)) {
-      return Replies.refused(
-          "a gap needs feature level 4, for which %s must retire: finish or cancel the move first"
-              .formatted(lost));
-    }
-    return inventory.agreedClockMs().isEmpty() ? HoldingsPoll.noAgreedClock() : Replies.OK;
-  }
-
   private boolean isStranded(Survey.Item item, Inventory inventory) {
     return !item.route().getDeleted()
         && Stranding.lostRoute(lost, item.route(), bestFirst(item, inventory)).isPresent();
@@ -309,18 +289,10 @@ final class Abandonment {
     return catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES;
   }
 
-  /** The lost nodes count too, if their cluster can retire only after its losses. */
-  private boolean supportsGaps(boolean retiresLast) {
-    return Stream.concat(heirs.stream(), retiresLast ? Stream.of(lost) : Stream.empty())
-        .flatMap(this::nodesWithoutGaps)
-        .findAny()
-        .isEmpty();
-  }
-
-  private Stream<Integer> nodesWithoutGaps(String cluster) {
-    return host.directory().keepersOf(cluster).stream()
-        .filter(node -> node.getMaxFeatureLevel() < FeatureLevel.FENCES)
-        .map(NodeInfo::getId);
+  /** Nodes that were lost before their upgrade never enlist again, and count until they retire. */
+  private boolean holdsLevelBack() {
+    return host.directory().keepersOf(lost).stream()
+        .anyMatch(node -> node.getMaxFeatureLevel() < FeatureLevel.FENCES);
   }
 
   private void salvage(
@@ -332,7 +304,7 @@ final class Abandonment {
             .setIndex(-1)
             .setHighestLeg(RecoveryJumps.highestLeg(route, catalog.content()))
             .setLeapTimeS(RecoveryJumps.timeS(route, catalog.content(), clockMs))
-            .setLeavesGap(leavesGaps);
+            .setLeavesGap(true);
     String later = now ? "" : " or later";
     int chosen;
     if (copies.isEmpty()) {
@@ -431,20 +403,6 @@ final class Abandonment {
     }
     if (now && !stranded) {
       new WriteOffs(calls, inquiries).send(gone, orders.part(_ -> {}));
-    }
-  }
-
-  /** Below feature level 4 offsets must stay dense, so all before a gap goes too. */
-  private void closeGaps(Survey.Item item, List<Copy> copies, boolean stranded) {
-    Trim.Builder trim = Gaps.trimFor(item.id(), copies, stranded);
-    if (trim.getBeforeOffset() > 0) {
-      note(item, Kind.HISTORY, "loses the records before offset " + trim.getBeforeOffset());
-    }
-    if (trim.getLanesBeforeCount() > 0) {
-      note(item, Kind.HISTORY, "loses some of its pending scheduled messages");
-    }
-    if (acts && !stranded && (trim.getBeforeOffset() > 0 || trim.getLanesBeforeCount() > 0)) {
-      calls.call(item.id(), Requests.write(Entry.newBuilder().setTrim(trim)), _ -> {});
     }
   }
 

@@ -72,14 +72,8 @@ record CatalogReferral(Host host, CatalogCopy catalog, Inquiries inquiries) {
       Copy best = inventory.best(PartitionId.CATALOG).orElseThrow();
       if (own.getNode() == host.node() && !own.getLast().equals(best.getLast())) {
         String address = requireNonNull(host.directory().info(best.getNode())).getAdminAddress();
-        // An earlier release would do as it is asked, and could use lost offsets again.
-        String first =
-            inventory.nodesThatLeaveNoGaps().contains(best.getNode())
-                ? "start it with this build, and then "
-                : "";
         return notYet(
-            "node %d has a later copy of the catalog: %sask %s"
-                .formatted(best.getNode(), first, address));
+            "node %d has a later copy of the catalog: ask %s".formatted(best.getNode(), address));
       }
     }
     return Replies.OK;

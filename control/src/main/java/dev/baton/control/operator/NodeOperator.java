@@ -161,14 +161,14 @@ public final class NodeOperator implements Operator {
   }
 
   @Override
-  public void recover(boolean acceptLoss, Consumer<RecoveryPlan> done, Consumer<Reply> failed) {
+  public void recover(RecoverRequest request, Consumer<RecoveryPlan> done, Consumer<Reply> failed) {
     new CatalogReferral(host, catalog, inquiries)
         .unlessBehind(
-            acceptLoss,
+            request.acceptLoss(),
             failed,
             () ->
                 new UncleanRecovery(
-                        host, replicas, catalog, calls, inquiries, acceptLoss, done, failed)
+                        host, replicas, catalog, calls, inquiries, request, done, failed)
                     .run());
   }
 

@@ -9,6 +9,7 @@ import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.Inventory;
 import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.control.salvage.SurvivingLog;
+import dev.baton.core.api.Operator.RecoverRequest;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
@@ -30,6 +31,7 @@ import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.MaintenanceChange;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
@@ -47,15 +49,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * One round of going on in place after the loss of too many disks. It keeps nothing: the caller
  * repeats it until it is done.
  *
- * <p>Every node must be up, blank if need be. So nothing is taken on trust: no unheard node can
- * have a better copy, and no cut-off majority can still be writing. Each kind of partition needs
- * the one before it, so a round takes only the first kind of which some are lost.
+ * <p>Every node must be up, blank if need be. So no unheard node can have a better copy, and no
+ * cut-off majority can still be writing, unless at addresses that the nodes have left. Each kind of
+ * partition needs the one before it, so a round takes only the first kind of which some are lost.
  *
  * <pre>
  * control       goes on from the best copy
@@ -89,6 +92,7 @@ final class UncleanRecovery {
   /** Those with a control partition. What was on any other is left to {@code abandon}. */
   private List<String> clusters = List.of();
 
+  private OperatorsWord word;
   private List<String> diskless = List.of();
   private List<IncompleteHistory> incomplete = List.of();
   private Optional<CatalogChange.Builder> unrecordedLeaps = Optional.empty();
@@ -99,7 +103,7 @@ final class UncleanRecovery {
       CatalogCopy catalog,
       Calls calls,
       Inquiries inquiries,
-      boolean acts,
+      RecoverRequest request,
       Consumer<RecoveryPlan> done,
       Consumer<Reply> failed) {
     this.host = host;
@@ -108,7 +112,8 @@ final class UncleanRecovery {
     this.catalog = catalog;
     this.calls = calls;
     this.inquiries = inquiries;
-    this.round = HoldingsPoll.newRound(host, acts);
+    this.round = HoldingsPoll.newRound(host, request.acceptLoss());
+    this.word = new OperatorsWord(request.stopped(), List.of());
     this.done = done;
     this.failed = failed;
   }
@@ -121,18 +126,8 @@ final class UncleanRecovery {
             .filter(it -> !it.getRetired() && !latest.isRetired(it.getName()))
             .map(Cluster::getName)
             .toList();
-    List<Integer> old =
-        nodes()
-            .filter(
-                node ->
-                    directory.isUp(node.getId()) && node.getMaxFeatureLevel() < FeatureLevel.FENCES)
-            .map(NodeInfo::getId)
-            .toList();
     if (clusters.isEmpty()) {
       failed.accept(HoldingsPoll.noCatalog(host.node()));
-    } else if (!old.isEmpty()) {
-      failed.accept(
-          Replies.refused("nodes " + old + " cannot recover: start them with this build"));
     } else if (round.getId() == 0) {
       survey((_, lost) -> answer(lost, Set.of()));
     } else {
@@ -175,31 +170,41 @@ final class UncleanRecovery {
                           item -> LostPartition.of(item, inventory, directory, latest).stream())
                       .sorted(Comparator.comparing(LostPartition::id))
                       .toList();
-              List<Integer> unfit = unfitToLeap(lost, inventory);
+              word = OperatorsWord.about(formerProcesses(lost), word.stopped());
               if (!lost.isEmpty() && inventory.agreedClockMs().isEmpty()) {
                 failed.accept(HoldingsPoll.noAgreedClock());
-              } else if (unfit.isEmpty()) {
-                next.accept(inventory, lost);
+              } else if (round.getId() != 0 && !Replies.isOk(word.verdict())) {
+                failed.accept(word.verdict());
               } else {
-                failed.accept(
-                    Replies.refused(
-                        "nodes "
-                            + unfit
-                            + " could use lost offsets again: start them with this build"));
+                next.accept(inventory, lost);
               }
             },
             failed);
   }
 
-  /** The best copy's node works out the gap, which earlier releases do not take by the clock. */
-  private static List<Integer> unfitToLeap(List<LostPartition> lost, Inventory inventory) {
-    return inventory.nodesThatLeaveNoGaps().stream()
+  /**
+   * The members whose disks are given up, as the catalog has them, if they have come back at other
+   * addresses. A node that is back at its own address shows that its former process has ended.
+   */
+  private Stream<NodeInfo> formerProcesses(List<LostPartition> lost) {
+    Set<Integer> replaced =
+        lost.stream()
+            .flatMap(it -> it.item().route().getLeg().getMembersList().stream())
+            .filter(this::isOnAnotherDisk)
+            .map(Member::getNode)
+            .collect(Collectors.toSet());
+    return catalog.content().nodes().stream()
+        .filter(former -> replaced.contains(former.getId()))
         .filter(
-            node ->
-                lost.stream()
-                    .anyMatch(
-                        it -> it.best().getNode() == node && RecoveryJumps.decidesOffsets(it.id())))
-        .toList();
+            former ->
+                !requireNonNull(directory.info(former.getId()))
+                    .getAdminAddress()
+                    .equals(former.getAdminAddress()));
+  }
+
+  private boolean isOnAnotherDisk(Member named) {
+    Member present = directory.incarnation(named.getNode());
+    return present != null && present.getDisk() != named.getDisk();
   }
 
   /**
@@ -386,7 +391,8 @@ final class UncleanRecovery {
                         .map(
                             it ->
                                 it.describe(lost.isEmpty() && recovered.contains(it.item().id()))))
-                .toList()));
+                .toList(),
+            word.needed()));
   }
 
   private HoldingsPoll holdingsPoll() {

@@ -104,22 +104,10 @@ public final class Inventory {
     return copies(partition).stream().max(BEST_LAST);
   }
 
-  /** Those of an earlier release, which would not leap as far as they are told. */
-  public List<Integer> nodesThatLeaveNoGaps() {
-    return holdings.entrySet().stream()
-        .filter(it -> !it.getValue().hasWallClockMs())
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
   /** The middle of the nodes' clocks, unless most are far from it. */
   public OptionalLong agreedClockMs() {
     long[] clocks =
-        holdings.values().stream()
-            .filter(Holdings::hasWallClockMs)
-            .mapToLong(Holdings::getWallClockMs)
-            .sorted()
-            .toArray();
+        holdings.values().stream().mapToLong(Holdings::getWallClockMs).sorted().toArray();
     if (clocks.length == 0) {
       return OptionalLong.empty();
     }

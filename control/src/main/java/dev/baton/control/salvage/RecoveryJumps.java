@@ -77,11 +77,6 @@ public final class RecoveryJumps {
 
   private RecoveryJumps() {}
 
-  /** Whether its leap decides where new records begin. The catalog's does for new partitions. */
-  public static boolean decidesOffsets(PartitionId partition) {
-    return partition.isData() || partition.equals(PartitionId.CATALOG);
-  }
-
   /** The time of a leap that the partition makes now. */
   public static long timeS(Route route, CatalogContent catalog, long wallClockMs) {
     long knownS = Math.max(timeOf(route), mark(catalog, HIGHEST_TIME));
@@ -162,7 +157,7 @@ public final class RecoveryJumps {
     return timeS << TIME_SHIFT > index ? timeS << TIME_SHIFT : index + leaps * INDEX;
   }
 
-  /** An order from an earlier release has no time. */
+  /** A first leg that an earlier release has put in the catalog may have no time. */
   static int epoch(int epoch, long leaps, long timeS) {
     return Math.toIntExact(timeS == 0 ? epoch + leaps * COUNT : Math.max(epoch + EPOCHS, timeS));
   }

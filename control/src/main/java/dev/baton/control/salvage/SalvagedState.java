@@ -23,9 +23,7 @@ public final class SalvagedState {
 
   /** Where new records begin, given the end of the copy. */
   public static long resumeOffset(Inquiry.SalvageOrBuilder order, long endOffset) {
-    return order.getLeavesGap()
-        ? RecoveryJumps.resumeOffset(endOffset, nextLeg(order), order.getLeapTimeS())
-        : endOffset;
+    return RecoveryJumps.resumeOffset(endOffset, nextLeg(order), order.getLeapTimeS());
   }
 
   /**
@@ -83,8 +81,8 @@ public final class SalvagedState {
     if (next.hasData()) {
       DataState.Builder data = next.getDataBuilder();
       data.getCrossingsBuilder(data.getCrossingsCount() - 1).setSalvaged(true);
-      route.setRecovered(route.getRecovered() || order.getLeavesGap());
-      if (order.getLeavesGap() && order.getIndex() >= 0) {
+      route.setRecovered(true);
+      if (order.getIndex() >= 0) {
         RecoveredState.leaveGaps(data, copy, leg, timeS);
       }
     } else if (next.hasKeyed()) {

@@ -209,7 +209,7 @@ public final class Salvager {
         && (isChosen(order) ? index == order.getIndex() : index <= order.getIndex());
   }
 
-  /** A blank replica counts only if the order does count it, as an earlier release's may. */
+  /** A blank replica is no copy. */
   private @Nullable Replica copyFor(PartitionId partition, Inquiry.Salvage order) {
     Replica replica = replicas.get(partition);
     return replica != null && order.getIndex() < 0 && SurvivingLog.isBlank(replica)

@@ -1,15 +1,26 @@
 package dev.baton.core.api;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What is left to give up, in order to do without a cluster.
  *
  * @param abandoned true once nothing is, and the realm has retired the cluster
  * @param raisesFeatureLevel whether the gaps that it leaves need a higher level than the realm has
+ * @param mustBeStopped the cluster's nodes
  */
 public record Losses(
-    String cluster, boolean abandoned, boolean raisesFeatureLevel, List<Loss> partitions) {
+    String cluster,
+    boolean abandoned,
+    boolean raisesFeatureLevel,
+    List<Loss> partitions,
+    List<UnheardNode> mustBeStopped) {
+  /** A node of an earlier release leaves {@code mustBeStopped} out of its answer. */
+  public Losses {
+    mustBeStopped = Objects.requireNonNullElse(mustBeStopped, List.of());
+  }
+
   public enum Kind {
     /** No surviving node has a copy, so the partition starts again, empty. */
     EVERYTHING,

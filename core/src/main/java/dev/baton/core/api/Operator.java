@@ -79,8 +79,15 @@ public interface Operator {
     }
   }
 
-  /** Without {@code acceptLoss}, nothing changes. */
-  record AbandonRequest(String cluster, boolean acceptLoss) {}
+  /**
+   * Without {@code acceptLoss}, nothing changes.
+   *
+   * @param stopped the operator's word on each {@link UnheardNode}
+   */
+  record AbandonRequest(String cluster, boolean acceptLoss, List<Integer> stopped) {}
+
+  /** The same terms, for {@link #recover}. */
+  record RecoverRequest(boolean acceptLoss, List<Integer> stopped) {}
 
   /** Zero leaves a limit as it is. */
   record MoveLimits(int handoffsPerSecond, long copyBytesPerSecond, int maxWaitMs) {}
@@ -134,9 +141,9 @@ public interface Operator {
 
   /**
    * Lets partitions that have lost too many disks go on from their best copies. Repeat it until the
-   * answer says that it is done. Without {@code acceptLoss}, nothing changes.
+   * answer says that it is done.
    */
-  void recover(boolean acceptLoss, Consumer<RecoveryPlan> done, Consumer<Reply> failed);
+  void recover(RecoverRequest request, Consumer<RecoveryPlan> done, Consumer<Reply> failed);
 
   /** The same, with changes made only while the sender waits for them. Any thread may ask. */
   Operator onBehalfOf(Sender sender);

@@ -10,6 +10,7 @@ import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
+import dev.baton.core.api.Operator.RecoverRequest;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.api.Sender;
 import dev.baton.core.model.Replies;
@@ -17,6 +18,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.server.monitor.Document;
 import dev.baton.server.monitor.Monitor;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -127,11 +129,13 @@ public final class AdminApi {
         yield AdminApi.<Losses>question((done, failed) -> operator.abandon(request, done, failed));
       }
       case PLAN_RECOVERY ->
-          AdminApi.<RecoveryPlan>question((done, failed) -> operator.recover(false, done, failed));
+          AdminApi.<RecoveryPlan>question(
+              (done, failed) ->
+                  operator.recover(new RecoverRequest(false, List.of()), done, failed));
       case RECOVER -> {
-        boolean acts = new RequestFields(body, "acceptLoss").flag("acceptLoss");
+        var request = MoveRequests.recovery(body);
         yield AdminApi.<RecoveryPlan>question(
-            (done, failed) -> operator.recover(acts, done, failed));
+            (done, failed) -> operator.recover(request, done, failed));
       }
       case PAUSE_MOVE -> change(operator::pauseMove);
       case RESUME_MOVE -> change(operator::resumeMove);

@@ -26,8 +26,6 @@ public final class Bodies {
   /** A field that has one of these values means what it would if it were left out. */
   static final Set<Object> UNSET = Set.of(0, false, "", List.of());
 
-  public record Recover(boolean acceptLoss) {}
-
   private static final JSON RECORDS =
       JSON.builder().enable(JSON.Feature.WRITE_RECORD_FIELDS_IN_DECLARATION_ORDER).build();
 

@@ -4,6 +4,7 @@ import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.Operator.MoveLimits;
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.Operator.RecoverRequest;
 import dev.baton.core.api.Operator.Risk;
 import java.util.Arrays;
 import java.util.List;
@@ -65,8 +66,14 @@ final class MoveRequests {
   }
 
   static AbandonRequest abandonment(byte[] body) {
-    var fields = new RequestFields(body, "cluster", "acceptLoss");
-    return new AbandonRequest(fields.name("cluster"), fields.flag("acceptLoss"));
+    var fields = new RequestFields(body, "cluster", "acceptLoss", "stopped");
+    return new AbandonRequest(
+        fields.name("cluster"), fields.flag("acceptLoss"), fields.ids("stopped"));
+  }
+
+  static RecoverRequest recovery(byte[] body) {
+    var fields = new RequestFields(body, "acceptLoss", "stopped");
+    return new RecoverRequest(fields.flag("acceptLoss"), fields.ids("stopped"));
   }
 
   /** A viewer cannot load the disks beyond the default rate. */

@@ -68,6 +68,15 @@ final class RequestFields {
     throw new IllegalArgumentException(field + " must be an array of 1 to " + max + " node ids");
   }
 
+  /** None, if the field is left out. */
+  List<Integer> ids(String field) {
+    if (fields.getOrDefault(field, List.of()) instanceof List<?> items
+        && items.stream().allMatch(Integer.class::isInstance)) {
+      return items.stream().map(Integer.class::cast).toList();
+    }
+    throw new IllegalArgumentException(field + " must be an array of node ids");
+  }
+
   /** Empty, if the field is left out. */
   String text(String field) {
     if (fields.getOrDefault(field, "") instanceof String text) {

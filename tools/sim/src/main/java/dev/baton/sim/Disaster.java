@@ -5,7 +5,6 @@ import static dev.baton.sim.world.Layout.OLD;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Operator;
-import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
@@ -104,7 +103,7 @@ final class Disaster {
     lists.roundBegan();
     via.operator()
         .abandon(
-            new AbandonRequest(lost, true),
+            scenario.abandonment(lost, true),
             losses -> {
               lists.roundEnded(losses);
               abandoned |= losses.abandoned();

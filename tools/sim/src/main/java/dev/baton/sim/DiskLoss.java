@@ -5,6 +5,7 @@ import static dev.baton.sim.world.Layout.OLD;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.api.Operator.RecoverRequest;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
@@ -159,7 +160,9 @@ final class DiskLoss {
           () -> recovering,
           via -> {
             lists.roundBegan();
-            via.operator().recover(true, this::count, _ -> lists.roundFailed());
+            via.operator()
+                .recover(
+                    new RecoverRequest(true, List.of()), this::count, _ -> lists.roundFailed());
           });
     }
     storm(dice.spread(1, 6_000));

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Losses;
-import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
@@ -171,7 +170,7 @@ final class Revival {
   private @Nullable Object abandon() {
     Incarnation via = requireNonNull(dice.pick(others).process());
     var answers = new ArrayList<>();
-    var request = new AbandonRequest(OLD, true);
+    var request = scenario.abandonment(OLD, true);
     via.run(() -> via.operator().abandon(request, answers::add, answers::add));
     scenario.runUntil("a round ends", () -> !answers.isEmpty());
     return answers.getFirst() instanceof Losses it && it.abandoned() ? null : answers.getFirst();

@@ -3,6 +3,8 @@ package dev.baton.sim;
 import dev.baton.core.api.Broker.Reading;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator.AbandonRequest;
+import dev.baton.core.api.Operator.RecoverRequest;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -57,9 +59,11 @@ public final class Scenario {
   private final Clients clients;
   private final Errands errands;
   private final Dice dice;
+  private final List<Integer> everyNode;
 
   Scenario(Layout layout, Dice dice, Trace.@Nullable Log log) {
     this.dice = dice;
+    everyNode = layout.nodeIds();
     realm = new Realm(layout, dice.fork(), log);
     checks = new Checks(realm.timeline()::nowMs);
     checks.witnesses().forEach(realm::addWitness);
@@ -303,9 +307,19 @@ public final class Scenario {
     var answers = new ArrayList<Object>();
     server.run(
         () ->
-            server.operator().recover(acceptLoss, answers::add, it -> answers.add(it.getReason())));
+            server
+                .operator()
+                .recover(
+                    new RecoverRequest(acceptLoss, List.of()),
+                    answers::add,
+                    it -> answers.add(it.getReason())));
     runUntil("a round of recovery ends", () -> !answers.isEmpty() || !server.isAlive());
     return answers.isEmpty() ? via + " has stopped" : answers.getFirst();
+  }
+
+  /** With the operator's word that all which the survivors do not reach is stopped. */
+  AbandonRequest abandonment(String lost, boolean acceptLoss) {
+    return new AbandonRequest(lost, acceptLoss, everyNode);
   }
 
   /** Sends a request through one node, once. Empty if no answer came. */

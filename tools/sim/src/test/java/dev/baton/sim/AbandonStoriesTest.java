@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Losses;
-import dev.baton.core.api.Operator.AbandonRequest;
+import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.FeatureLevel;
@@ -302,7 +302,7 @@ class AbandonStoriesTest extends Stories {
   }
 
   @Test
-  void survivorsThatKnowNoGapsMustFirstBeUpgraded() {
+  void survivorsOnTheDisksOfALevelWithoutGapsRaiseIt() {
     start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.STEADY_AGES));
     scenario.write(partition, 10);
     wires.drop((_, _, message) -> message.hasHistoryHeld());
@@ -312,8 +312,6 @@ class AbandonStoriesTest extends Stories {
     realm.retired(NEW);
     wires.heal();
 
-    assertThat(refusalToAbandon(NEW))
-        .isEqualTo("nodes [1, 2, 3] would use lost offsets again: start them with this build");
     realm.cluster(OLD).forEach(Machine::kill);
     realm.cluster(OLD).forEach(machine -> machine.install("v2", FeatureLevel.LATEST));
     realm.heal();
@@ -324,42 +322,20 @@ class AbandonStoriesTest extends Stories {
   }
 
   @Test
-  void aSurvivorOfAnEarlierReleaseIsNotTrustedToLeaveAGap() {
+  void aClusterThatIsOnlySilentNeedsTheOperatorsWordOnEachNode() {
     start(3, 3);
-    scenario.write(partition, 10);
     hold();
-    realm.retired(NEW);
-    Machine earlier = realm.cluster(OLD).getLast();
-    answerAsAnEarlierRelease(earlier);
+    wires.cut(realm.cluster(OLD), realm.cluster(NEW));
+    scenario.runFor(11_000);
 
-    assertThat(refusalToAbandon(NEW))
-        .isEqualTo(
-            "nodes [%d] would use lost offsets again: start them with this build"
-                .formatted(earlier.id()));
+    assertThat(refusalToAbandonNew(List.of())).startsWith("nodes [11, 12, 13] may only be cut off");
+    assertThat(refusalToAbandonNew(List.of(11, 13))).startsWith("nodes [12] may only be cut off");
     assertThat(isOn(NEW)).isTrue();
   }
 
-  @Test
-  void norToGoOnWithTheCatalog() {
-    start(3, 3);
-    var onlyOrders = new MoveRequest(OLD, NEW, List.of("orders"), 0, 0);
-    scenario.order("start move", (operator, done) -> operator.startMove(onlyOrders, done));
-    awaitOpenOn(NEW);
-    awaitRelease();
-    realm.retired(OLD);
-    Machine earlier = realm.cluster(NEW).getLast();
-    answerAsAnEarlierRelease(earlier);
-
-    assertThat(refusalToAbandon(OLD))
-        .isEqualTo(
-            "nodes [%d] would use lost offsets again: start them with this build"
-                .formatted(earlier.id()));
-  }
-
-  private String refusalToAbandon(String lost) {
-    scenario.runFor(11_000);
-    Incarnation server = realm.cluster(lost.equals(OLD) ? NEW : OLD).getFirst().process();
-    var request = new AbandonRequest(lost, true);
+  private String refusalToAbandonNew(List<Integer> stopped) {
+    Incarnation server = realm.cluster(OLD).getFirst().process();
+    var request = new Operator.AbandonRequest(NEW, true, stopped);
     var refusals = new ArrayList<Reply>();
     server.run(() -> server.operator().abandon(request, _ -> {}, refusals::add));
     scenario.runFor(2_000);
@@ -422,7 +398,7 @@ class AbandonStoriesTest extends Stories {
 
     for (int round = 0; round < 2; round++) {
       server.run(
-          () -> server.operator().abandon(new AbandonRequest(NEW, false), lists::add, _ -> {}));
+          () -> server.operator().abandon(scenario.abandonment(NEW, false), lists::add, _ -> {}));
       scenario.runFor(1_000);
     }
 
@@ -488,7 +464,7 @@ class AbandonStoriesTest extends Stories {
 
     Incarnation server = blank.process();
     server.run(
-        () -> server.operator().abandon(new AbandonRequest(NEW, false), _ -> {}, refusal::set));
+        () -> server.operator().abandon(scenario.abandonment(NEW, false), _ -> {}, refusal::set));
     scenario.runUntil("it is answered", () -> refusal.get() != null);
 
     assertThat(refusal.get().getStatus()).isEqualTo(Status.NOT_YET);
@@ -617,9 +593,9 @@ class AbandonStoriesTest extends Stories {
     scenario.runUntil("some is copied", () -> count(Event.HISTORY_COPIED) > 0);
   }
 
-  private static void abandonOnce(Machine via, String lost, Consumer<Losses> done) {
+  private void abandonOnce(Machine via, String lost, Consumer<Losses> done) {
     Incarnation server = via.process();
-    server.run(() -> server.operator().abandon(new AbandonRequest(lost, true), done, _ -> {}));
+    server.run(() -> server.operator().abandon(scenario.abandonment(lost, true), done, _ -> {}));
   }
 
   /** A retired node that outlives the only other cluster is in the same position. */
@@ -627,7 +603,7 @@ class AbandonStoriesTest extends Stories {
   void theLastClusterCannotBeAbandoned() {
     start(3, 0);
     Incarnation server = realm.cluster(OLD).getFirst().process();
-    var request = new AbandonRequest(OLD, true);
+    var request = scenario.abandonment(OLD, true);
     var refusals = new ArrayList<Reply>();
 
     server.run(() -> server.operator().abandon(request, _ -> {}, refusals::add));

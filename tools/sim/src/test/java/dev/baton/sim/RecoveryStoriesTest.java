@@ -9,8 +9,9 @@ import com.google.protobuf.ByteString;
 import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
-import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.Operator.RecoverRequest;
 import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.api.UnheardNode;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
@@ -503,45 +504,20 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
-  void anEarlierReleaseIsNotTrustedToPassAnEarlierRecovery() {
+  void aNodeThatIsReplacedAtAnotherAddressNeedsTheWordThatItsFormerProcessIsStopped() {
     begin(3, 0);
-    write(3);
-    Machine survivor = leader();
-    List<Machine> others = realm.allBut(List.of(survivor));
-    lose(others);
-    // The others can be asked only once they have the catalog.
-    while (!(scenario.askToRecover(survivor, true) instanceof RecoveryPlan plan
-        && plan.partitions().stream()
-            .anyMatch(it -> it.partition().equals("catalog") && it.recovered()))) {
-      scenario.runFor(200);
-    }
-    answerAsAnEarlierRelease(survivor);
-    var answers = new ArrayList<Object>();
+    realm.machine(3).moveAdminTo("elsewhere:9094");
+    lose(realm.machines().subList(1, 3));
+    Machine survivor = realm.machine(1);
 
-    for (int round = 0; round < 10; round++) {
-      answers.add(scenario.askToRecover(others.getFirst(), true));
-      scenario.runFor(1_000);
-    }
-
-    assertThat(answers.getLast()).asString().contains("could use lost offsets again");
-  }
-
-  /** It would not mark the catalog, so partitions that are created again would start at zero. */
-  @Test
-  void norToRecoverTheCatalog() {
-    begin(3, 3);
-    var onlyOrders = new MoveRequest(OLD, NEW, List.of("orders"), 0, 0);
-    scenario.order("start move", (operator, done) -> operator.startMove(onlyOrders, done));
-    awaitOpenOn(NEW);
-    awaitRelease();
-    scenario.runFor(5_000);
-    Machine survivor = realm.cluster(OLD).getFirst();
-    lose(realm.cluster(OLD).subList(1, 3));
-    answerAsAnEarlierRelease(survivor);
-
-    assertThat(scenario.askToRecover(realm.cluster(NEW).getFirst(), true))
+    assertThat(((RecoveryPlan) scenario.askToRecover(survivor, false)).mustBeStopped())
+        .containsExactly(new UnheardNode(3, "n3:9094"));
+    assertThat(scenario.askToRecover(survivor, true))
         .asString()
-        .contains("could use lost offsets again");
+        .startsWith("nodes [3] may only be cut off");
+    var request = new RecoverRequest(true, List.of(3));
+    clients.repeat(200, () -> true, via -> via.operator().recover(request, _ -> {}, _ -> {}));
+    realm.demandAllServing(Scenario.STEP_LIMIT_MS);
   }
 
   @Test
@@ -634,8 +610,6 @@ class RecoveryStoriesTest extends Stories {
     write(3);
     Machine survivor = leader();
     lose(scenario.followers(partition));
-    assertThat(scenario.askToRecover(survivor, true))
-        .isEqualTo("nodes [1, 2, 3] cannot recover: start them with this build");
 
     realm.machines().forEach(Machine::kill);
     realm.machines().forEach(machine -> machine.install("v2", FeatureLevel.LATEST));
@@ -1179,25 +1153,6 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
-  void nobodyIsSentToANodeOfAnEarlierRelease() {
-    begin(3, 3);
-    Machine absent = realm.cluster(NEW).getFirst();
-    absent.kill();
-    scenario.createTopic("invoices", 1);
-    scenario.runFor(1_000);
-    realm.cluster(OLD).forEach(Machine::powerOff);
-    scenario.runFor(3_000);
-    keepCatalogFrom(absent);
-    absent.start();
-    realm.allBut(List.of(absent)).forEach(this::answerAsAnEarlierRelease);
-    scenario.runFor(5_000);
-
-    assertThat(scenario.askToRecover(absent, false))
-        .asString()
-        .contains("has a later copy of the catalog: start it with this build");
-  }
-
-  @Test
   @ExpectedToFail("Nothing that is left knows of the first recovery, not even a clock")
   void soDoesOneForWhichTheClocksHaveGoneBackToo() throws IOException {
     MemoryDisk backup = beginWithABackup();
@@ -1384,7 +1339,14 @@ class RecoveryStoriesTest extends Stories {
 
     scenario.recoverLostDisks();
 
-    assertThat(clients.readFrom(partition, 0)).isEqualTo(kept);
+    List<Batch> after = clients.readFrom(partition, 0);
+    assertThat(after).startsWith(kept.toArray(Batch[]::new));
+    assertThat(after.subList(kept.size(), after.size()))
+        .as("writes that the survivor held through its cut, and deliveries")
+        .allMatch(it -> it.getBaseOffset() >= LEAST_GAP_END)
+        .map(Batch::getPayload)
+        .doesNotHaveDuplicates()
+        .noneMatch(payload -> kept.stream().anyMatch(it -> it.getPayload().equals(payload)));
     demandThatAllIsWhole();
   }
 
@@ -1614,7 +1576,10 @@ class RecoveryStoriesTest extends Stories {
             }
           }
         });
-    clients.repeat(200, () -> true, via -> via.operator().recover(true, _ -> {}, _ -> {}));
+    clients.repeat(
+        200,
+        () -> true,
+        via -> via.operator().recover(new RecoverRequest(true, List.of()), _ -> {}, _ -> {}));
     scenario.runUntil("the state is adopted", adopted::get);
   }
 

@@ -5,7 +5,6 @@ import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Losses;
-import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
@@ -54,7 +53,7 @@ class RemovedNodeStoriesTest extends MaintenanceStories {
     var answers = new ArrayList<Object>();
 
     via.run(
-        () -> via.operator().abandon(new AbandonRequest(OLD, false), answers::add, answers::add));
+        () -> via.operator().abandon(scenario.abandonment(OLD, false), answers::add, answers::add));
     scenario.runUntil("an answer", () -> !answers.isEmpty());
 
     assertThat(answers.getFirst()).isInstanceOf(Losses.class);

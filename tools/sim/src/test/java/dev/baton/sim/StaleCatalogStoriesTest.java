@@ -5,7 +5,6 @@ import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Losses;
-import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
@@ -287,7 +286,7 @@ class StaleCatalogStoriesTest extends MaintenanceStories {
   private Object abandonOld(Machine via, boolean acceptLoss) {
     Incarnation server = via.process();
     var answers = new ArrayList<>();
-    var request = new AbandonRequest(OLD, acceptLoss);
+    var request = scenario.abandonment(OLD, acceptLoss);
     server.run(
         () -> server.operator().abandon(request, answers::add, it -> answers.add(it.getReason())));
     scenario.runUntil("the round ends", () -> !answers.isEmpty());

@@ -155,17 +155,6 @@ abstract class Stories {
         it -> it.toBuilder().clearKind().build());
   }
 
-  /** It no longer says in a poll that it leaves gaps. */
-  void answerAsAnEarlierRelease(Machine earlier) {
-    wires.alter(
-        (from, _, message) -> from == earlier.id() && message.getFinding().hasHoldings(),
-        message -> {
-          PeerMessage.Builder altered = message.toBuilder();
-          altered.getFindingBuilder().getHoldingsBuilder().clearWallClockMs();
-          return altered.build();
-        });
-  }
-
   void awaitRelease() {
     scenario.runUntil("the release", () -> route().getOpen() && !route().getUnreleased());
   }

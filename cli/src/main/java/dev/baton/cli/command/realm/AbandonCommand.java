@@ -6,8 +6,7 @@ import dev.baton.cli.console.Table;
 import dev.baton.cli.operate.Admin;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.AbandonRequest;
-import dev.baton.core.api.RealmStatus;
-import dev.baton.core.api.RealmStatus.NodeStatus;
+import dev.baton.core.api.UnheardNode;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.io.IOException;
@@ -15,10 +14,9 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
-import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -27,8 +25,6 @@ import picocli.CommandLine.Parameters;
     description = "Carry on without a cluster that is lost for good. This gives up data.")
 public final class AbandonCommand extends RealmCommand {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
-  private static final int PROBES_AT_ONCE = 100;
 
   @Parameters(paramLabel = "CLUSTER", description = "The cluster whose disks are gone.")
   String cluster = "";
@@ -38,13 +34,18 @@ public final class AbandonCommand extends RealmCommand {
       description = "Do it. Without this, only list what would be lost.")
   boolean acceptLoss;
 
+  @Mixin StoppedNodes stoppedNodes = new StoppedNodes();
+
   @Override
   public Integer call() throws IOException, InterruptedException, AdminException {
     Admin admin = target.connect();
-    Losses losses = admin.obtain(client -> client.abandon(new AbandonRequest(cluster, false)));
-    if (!losses.abandoned()) {
-      refuseIfOnlyCutOff(admin);
-    }
+    Losses losses =
+        admin.obtain(client -> client.abandon(new AbandonRequest(cluster, false, List.of())));
+    List<UnheardNode> unheard = losses.abandoned() ? List.of() : nodesOfCluster(admin);
+    List<Integer> stopped = stoppedNodes.confirm(admin, unheard, acceptLoss);
+    // A node of an earlier release asks for no word, and would refuse the field.
+    var request =
+        new AbandonRequest(cluster, true, losses.mustBeStopped().isEmpty() ? List.of() : stopped);
     // Each round forgets what the last gave up, so the list comes out before any of it is done.
     output.print(losses, text(losses));
     if (!losses.abandoned() && !acceptLoss) {
@@ -54,46 +55,23 @@ public final class AbandonCommand extends RealmCommand {
     Deadline deadline = Deadline.after(TIMEOUT);
     while (!losses.abandoned()) {
       deadline.pauseOrFail(losses.partitions().size() + " losses are still to be recorded");
-      losses = admin.obtain(client -> client.abandon(new AbandonRequest(cluster, true)));
+      losses = admin.obtain(client -> client.abandon(request));
       var news = losses.partitions().stream().filter(shown::add).toList();
       if (!news.isEmpty()) {
-        output.commentary().println(text(new Losses(cluster, false, false, news)));
+        output.commentary().println(text(new Losses(cluster, false, false, news, unheard)));
       }
     }
     output.commentary().println("Cluster " + cluster + " is abandoned. Never start it again.");
     return ExitCode.OK;
   }
 
-  /**
-   * To the survivors a cut looks like a loss. This machine may stand on the clients' side of it.
-   */
-  private void refuseIfOnlyCutOff(Admin admin) throws AdminException, InterruptedException {
-    List<Integer> alive =
-        admin.obtain(AdminClient::status).clusters().stream()
-            .filter(it -> it.name().equals(cluster))
-            .flatMap(it -> it.nodes().stream())
-            .gather(
-                Gatherers.mapConcurrent(
-                    PROBES_AT_ONCE, node -> Optional.of(node).filter(it -> runs(admin, it))))
-            .flatMap(Optional::stream)
-            .map(NodeStatus::id)
-            .toList();
-    if (!alive.isEmpty()) {
-      throw new Failure(
-          ("%s is only cut off: nodes %s answer this command, and may be taking writes."
-                  + " Mend the link, or stop them")
-              .formatted(cluster, alive));
-    }
-  }
-
-  /** Another node may have taken over its address. */
-  private static boolean runs(Admin admin, NodeStatus node) {
-    try {
-      RealmStatus own = admin.client().at(node.admin(), PROBE_TIMEOUT).status();
-      return own.node() == node.id() && !own.stage().equals("retired");
-    } catch (AdminException failure) {
-      return failure.kind() == AdminException.Kind.TRY_AGAIN;
-    }
+  private List<UnheardNode> nodesOfCluster(Admin admin)
+      throws AdminException, InterruptedException {
+    return admin.obtain(AdminClient::status).clusters().stream()
+        .filter(it -> it.name().equals(cluster))
+        .flatMap(it -> it.nodes().stream())
+        .map(node -> new UnheardNode(node.id(), node.admin()))
+        .toList();
   }
 
   private static String text(Losses losses) {

@@ -5,6 +5,7 @@ import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.Table;
 import dev.baton.cli.operate.Admin;
 import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.api.UnheardNode;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -27,10 +29,14 @@ public final class RecoverCommand extends RealmCommand {
   @Option(names = "--accept-loss", description = "Do it. Without this, only list what is at risk.")
   boolean acceptLoss;
 
+  @Mixin StoppedNodes stoppedNodes = new StoppedNodes();
+
   @Override
   public Integer call() throws IOException, InterruptedException, AdminException {
     Admin admin = target.connect();
     RecoveryPlan plan = admin.obtain(AdminClient::planRecovery);
+    List<UnheardNode> unheard = plan.mustBeStopped();
+    List<Integer> stopped = stoppedNodes.confirm(admin, unheard, acceptLoss);
     if (!acceptLoss) {
       output.print(plan, text(plan));
       if (!plan.partitions().isEmpty()) {
@@ -54,7 +60,7 @@ public final class RecoverCommand extends RealmCommand {
         if (!news.isEmpty()) {
           output
               .commentary()
-              .println(text(new RecoveryPlan(false, plan.raisesFeatureLevel(), news)));
+              .println(text(new RecoveryPlan(false, plan.raisesFeatureLevel(), news, unheard)));
         }
         if (plan.partitions().stream().anyMatch(RecoveryPlan.Partition::recovered)) {
           deadline = Deadline.after(TIMEOUT);
@@ -63,10 +69,11 @@ public final class RecoverCommand extends RealmCommand {
             plan.partitions().isEmpty()
                 ? "some nodes do not serve yet; see baton status"
                 : plan.partitions().size() + " partitions are left; run the command again");
-        plan = admin.obtain(AdminClient::recover);
+        plan = admin.obtain(client -> client.recover(stopped));
       }
     } finally {
-      var result = new RecoveryPlan(plan.done(), raisesLevel, List.copyOf(listed.values()));
+      var result =
+          new RecoveryPlan(plan.done(), raisesLevel, List.copyOf(listed.values()), unheard);
       if (output.json || listed.isEmpty()) {
         output.print(result, text(result));
       }

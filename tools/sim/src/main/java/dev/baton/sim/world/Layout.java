@@ -5,6 +5,7 @@ import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.simulated.TestSettings;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -97,6 +98,14 @@ public record Layout(
 
   RelaySettings relaySettings(long incarnation) {
     return relayings.get(Math.floorMod(incarnation, relayings.size()));
+  }
+
+  public List<Integer> nodeIds() {
+    return IntStream.concat(
+            IntStream.rangeClosed(1, oldNodes),
+            IntStream.range(firstNewNode(), firstNewNode() + newNodes))
+        .boxed()
+        .toList();
   }
 
   int firstNewNode() {

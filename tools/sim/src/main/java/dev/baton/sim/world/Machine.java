@@ -102,6 +102,11 @@ public final class Machine {
     info = info.toBuilder().setHost(host).build();
   }
 
+  /** The next process says that its admin port is here, as one on another machine would. */
+  public void moveAdminTo(String address) {
+    info = info.toBuilder().setAdminAddress(address).build();
+  }
+
   /** Why an installed build last refused to run, if it has. */
   public String lastRefusal() {
     return lastRefusal;

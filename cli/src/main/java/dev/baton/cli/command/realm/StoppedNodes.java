@@ -1,0 +1,85 @@
+package dev.baton.cli.command.realm;
+
+import dev.baton.cli.console.Failure;
+import dev.baton.cli.operate.Admin;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.api.UnheardNode;
+import dev.baton.server.AdminException;
+import dev.baton.server.net.Address;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import picocli.CommandLine.Option;
+
+/**
+ * Makes sure that the nodes which {@code abandon} or {@code recover} takes for dead are stopped. To
+ * the survivors a cut looks like a loss, but this machine may stand on the clients' side of it.
+ */
+final class StoppedNodes {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final int PROBES_AT_ONCE = 100;
+
+  private enum Finding {
+    RUNS,
+    /** Its machine says that nothing listens there, or another node does. */
+    STOPPED,
+    SILENT
+  }
+
+  @Option(
+      names = "--stopped",
+      description = "Give your word that the nodes whose machines do not answer are stopped.")
+  boolean hasWord;
+
+  /** Returns their ids. A node that answers is never taken for stopped. */
+  List<Integer> confirm(Admin admin, List<UnheardNode> nodes, boolean acts) {
+    Map<Finding, List<Integer>> found =
+        nodes.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    PROBES_AT_ONCE, node -> Map.entry(probe(admin, node), node.id())))
+            .collect(
+                Collectors.groupingBy(
+                    Map.Entry::getKey,
+                    Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+    if (found.containsKey(Finding.RUNS)) {
+      throw new Failure(
+          ("nodes %s are only cut off: they answer this command, and may be taking writes."
+                  + " Mend the link, or stop them")
+              .formatted(found.get(Finding.RUNS)));
+    }
+    if (found.containsKey(Finding.SILENT) && acts && !hasWord) {
+      throw new Failure(
+          ("nodes %s cannot be seen to be stopped, and behind a cut they would acknowledge writes"
+                  + " that are then lost. Make sure that they are, and add --stopped")
+              .formatted(found.get(Finding.SILENT)));
+    }
+    return nodes.stream().map(UnheardNode::id).toList();
+  }
+
+  private static Finding probe(Admin admin, UnheardNode node) {
+    Address address = Address.parse(node.admin());
+    try (var socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(address.host(), address.port()), (int) PROBE_TIMEOUT.toMillis());
+    } catch (ConnectException _) {
+      return Finding.STOPPED;
+    } catch (IOException _) {
+      return Finding.SILENT;
+    }
+    try {
+      RealmStatus own = admin.client().at(node.admin(), PROBE_TIMEOUT).status();
+      return own.node() == node.id() && !own.stage().equals("retired")
+          ? Finding.RUNS
+          : Finding.STOPPED;
+    } catch (AdminException failure) {
+      return failure.kind() == AdminException.Kind.TRY_AGAIN ? Finding.RUNS : Finding.SILENT;
+    }
+  }
+}

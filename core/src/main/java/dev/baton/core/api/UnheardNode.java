@@ -1,0 +1,10 @@
+package dev.baton.core.api;
+
+/**
+ * A process that {@code abandon} or {@code recover} takes for dead. To the nodes a cut looks the
+ * same, and behind one it would go on acknowledging writes that are then lost. So they act only on
+ * the operator's word that it is stopped.
+ *
+ * @param admin where it would answer
+ */
+public record UnheardNode(int id, String admin) {}
