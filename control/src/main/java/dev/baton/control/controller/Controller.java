@@ -242,7 +242,8 @@ public final class Controller {
         lookAgain();
       }
       boolean onlyOffload = unfinished || isBalancingInVain(move);
-      if (onlyOffload && !(current && offload.isNeeded() && !restsForUpgrade)) {
+      boolean cannotWait = offload.isNeeded() || balancer.hasUrgentSeats(placer);
+      if (onlyOffload && !(current && cannotWait && !restsForUpgrade)) {
         end();
       } else {
         balancer.begin(copies, intervalMs(), onlyOffload);

@@ -1,6 +1,7 @@
 package dev.baton.control.maintenance;
 
 import dev.baton.control.placement.Survey;
+import dev.baton.core.leg.FullDisks;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.Routes;
@@ -88,7 +89,8 @@ final class StopSurvey {
   }
 
   Optional<String> quorumAtRisk(List<Integer> nodes) {
-    Predicate<Route> atRisk = lacksQuorum(nodes, node -> mayStop(node, nodes));
+    Predicate<Route> atRisk =
+        lacksQuorum(nodes, node -> mayStop(node, nodes)).or(route -> lacksRoom(nodes, route));
     List<String> causes =
         routes()
             .filter(atRisk)
@@ -103,6 +105,14 @@ final class StopSurvey {
         "would have no quorum without nodes "
             + nodes
             + (causes.isEmpty() ? "" : ", as " + String.join(" and ", causes)));
+  }
+
+  /** Whether it takes records now, and would not without the nodes, as a member is full. */
+  private boolean lacksRoom(List<Integer> nodes, Route route) {
+    return Routes.partition(route).isData()
+        && FullDisks.refusingMember(directory, route.getLeg(), route.getLeader()) == 0
+        && lacksQuorum(nodes, node -> mayStop(node, nodes) || FullDisks.isFull(directory, node))
+            .test(route);
   }
 
   private Optional<String> tooFewInSync(List<Integer> nodes) {
@@ -261,6 +271,9 @@ final class StopSurvey {
     }
     if (directory.isDraining(node)) {
       return Optional.of("node " + node + " is drained too");
+    }
+    if (FullDisks.isFull(directory, node)) {
+      return Optional.of("the disk of node " + node + " is full");
     }
     return present.equals(named)
         ? Optional.empty()

@@ -50,6 +50,7 @@ import dev.baton.core.history.Scrubber;
 import dev.baton.core.leg.Checkpointer;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.LowDiskLeaders;
 import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.ReplicaListener;
@@ -129,6 +130,7 @@ public final class Node {
   private final Replicas replicas;
   private final Checkpointer checkpointer;
   private final DiskWatch diskWatch;
+  private final LowDiskLeaders lowDiskLeaders;
   private final DiskRollback turnBack;
   private final Calls calls;
   private final UnsequencedWrites unsequenced;
@@ -185,6 +187,7 @@ public final class Node {
     replicas = new Replicas(host, config.relaySettings(), new FromReplicas());
     checkpointer = new Checkpointer(host, replicas, config.checkpointBytes());
     turnBack = new DiskRollback(scheduler, directory, peers, routes, ports.folder());
+    lowDiskLeaders = new LowDiskLeaders(host, replicas);
     diskWatch =
         new DiskWatch(scheduler, host.journal(), directory, peers, turnBack, host.observer());
     calls = new Calls(host);
@@ -345,6 +348,7 @@ public final class Node {
   /** Until the host reports it, the disk is taken to have room. */
   public void setDiskSpace(DiskSpace space) {
     diskWatch.setSpace(space);
+    lowDiskLeaders.reconsider();
     counter.setDiskSpace(space);
     historyRepair.setDiskSpace(space);
   }

@@ -1,16 +1,22 @@
 package dev.baton.control.operator;
 
 import dev.baton.control.placement.HealthGate;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.RealmStatus.Problem;
+import dev.baton.core.leg.FullDisks;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Routes;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Unplaced.Purpose;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** What status says of the nodes that are running out of disk, or may. */
 final class DiskProblems {
@@ -18,13 +24,49 @@ final class DiskProblems {
 
   private DiskProblems() {}
 
-  /** The full disks, which stop writes. */
+  /** The full disks, which come first, as they may be why partitions refuse writes. */
   static List<Problem> full(NodeDirectory directory) {
     return find(directory, true);
   }
 
   static List<Problem> warnings(NodeDirectory directory) {
     return find(directory, false);
+  }
+
+  /** Why the partition refuses records, if full disks are the reason. */
+  static @Nullable Problem ifRefusing(NodeDirectory directory, Survey.Item item) {
+    List<Integer> full = fullMembers(directory, item);
+    if (full.isEmpty()) {
+      return null;
+    }
+    Route route = item.route();
+    long withRoom =
+        Routes.nodes(route.getLeg()).stream()
+            .filter(node -> directory.isUp(node) && !full.contains(node))
+            .count();
+    return FullDisks.refusingMember(directory, route.getLeg(), route.getLeader()) != 0
+            || withRoom < TopicSetting.minInSyncReplicas(item.topic())
+        ? new Problem(
+            item.name(), "it refuses writes, as the disks of nodes " + full + " are full", REMEDY)
+        : null;
+  }
+
+  /** Why the partition's new records have too few copies, if full disks are the reason. */
+  static @Nullable Problem ifDegraded(NodeDirectory directory, Survey.Item item) {
+    List<Integer> full = fullMembers(directory, item);
+    return full.isEmpty()
+        ? null
+        : new Problem(
+            item.name(), "nodes " + full + " are full, and store none of its new records", REMEDY);
+  }
+
+  private static List<Integer> fullMembers(NodeDirectory directory, Survey.Item item) {
+    return item.id().isData() && directory.memberWithFullDisk(item.route().getLeg()) != 0
+        ? Routes.nodes(item.route().getLeg()).stream()
+            .filter(node -> FullDisks.isFull(directory, node))
+            .sorted()
+            .toList()
+        : List.of();
   }
 
   /** The seats that stay where they are, or empty, since no other disk has room for them. */
@@ -66,7 +108,7 @@ final class DiskProblems {
 
   private static String cause(NodeState nodeState) {
     if (nodeState.getDiskFull()) {
-      return "its disk is full, so its partitions refuse writes";
+      return "its disk is full, so it stores no more records";
     }
     return nodeState.getDiskLow()
         ? "its disk is nearly full, so it copies no history"

@@ -149,6 +149,8 @@ public final class StatusReport {
     boolean isLedOutOfReach =
         route.getOpen() && down.contains(route.getLeader()) && host.directory().isLed(route);
     RealmStatus.Problem belowMinInSync = ifBelowMinInSync(item, down);
+    RealmStatus.Problem refusing = DiskProblems.ifRefusing(host.directory(), item);
+    RealmStatus.Problem unstored = DiskProblems.ifDegraded(host.directory(), item);
     if (!Quorum.isUp(route.getLeg(), host.directory())) {
       unavailable.add(noQuorum(name, down, restarted));
       return Health.UNAVAILABLE;
@@ -156,6 +158,9 @@ public final class StatusReport {
         && RecoveredState.isFenced(route, catalog.floor(item.id()))) {
       unavailable.add(
           new RealmStatus.Problem(name, "its recovery is not finished", "run 'baton recover'"));
+      return Health.UNAVAILABLE;
+    } else if (refusing != null) {
+      unavailable.add(refusing);
       return Health.UNAVAILABLE;
     } else if (isLedOutOfReach && belowMinInSync == null) {
       degraded.add(
@@ -187,6 +192,9 @@ public final class StatusReport {
       degraded.add(
           new RealmStatus.Problem(
               name, "nodes " + down + " are down", "start them, or add a node to their zone"));
+      return Health.MEMBER_DOWN;
+    } else if (unstored != null) {
+      degraded.add(unstored);
       return Health.MEMBER_DOWN;
     } else if (!cutOff.isEmpty()) {
       degraded.add(

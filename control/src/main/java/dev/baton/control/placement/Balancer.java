@@ -105,6 +105,13 @@ public final class Balancer {
             STEPS_PER_SECOND * intervalMs / 1000, host.directory().nodesOf(host.cluster()).size());
   }
 
+  /** Whether seats must leave a low disk, or go back from a stand-in, even during a move. */
+  public boolean hasUrgentSeats(Placer placer) {
+    return placer.reports().hasStandIns()
+        || host.directory().nodesOf(host.cluster()).stream()
+            .anyMatch(node -> isOvercommitted(node.getId(), placer));
+  }
+
   /** Returns whether all partitions should be considered once more, with less regard for topics. */
   public boolean beginNextPass() {
     boolean worthwhile = putOff && stepsLeft > 0;
@@ -117,14 +124,13 @@ public final class Balancer {
   public void consider(Survey.Item item, Placer placer) {
     Route route = item.route();
     if (stepsLeft == 0
-        || (onlyOffload && !offload.isOverloaded(route.getLeader()))
         || route.hasPlanned()
         || placementClient.awaits(item)
         || item.id().topic() < PartitionId.GROUPS_TOPIC) {
       return;
     }
     List<Integer> members = Routes.nodes(route.getLeg());
-    if (spansACut(members)) {
+    if ((onlyOffload && !isUrgent(item, members, placer)) || spansACut(members)) {
       return;
     }
     boolean allUp = members.stream().allMatch(this::isUp);
@@ -134,12 +140,24 @@ public final class Balancer {
       stepsLeft--;
     } else if (allUp && route.getUnreleased()) {
       stepsLeft -= returnSeat(item, members, placer) ? 1 : 0;
+    } else if (onlyOffload) {
+      return;
     } else if (allUp && copies < MAX_COPIES && evenOut(item, members, placer)) {
       copies++;
       stepsLeft--;
     } else if (allUp && swapLeader(item, members, placer)) {
       stepsLeft--;
     }
+  }
+
+  private boolean isUrgent(Survey.Item item, List<Integer> members, Placer placer) {
+    return offload.isOverloaded(item.route().getLeader())
+        || placer.reports().standIn(item.id()) != 0
+        || members.stream().anyMatch(node -> isOvercommitted(node, placer));
+  }
+
+  private boolean isOvercommitted(int node, Placer placer) {
+    return placer.disks().isOvercommitted(node, HealthGate.isDiskLow(host.directory(), node));
   }
 
   /**
@@ -158,7 +176,7 @@ public final class Balancer {
             takers(placer),
             (giver, taker) ->
                 isUp(giver)
-                    && (disks.isOvercommitted(giver)
+                    && (isOvercommitted(giver, placer)
                         || (isWhole && disks.relieves(giver, taker, bytes))),
             placer);
   }
@@ -169,7 +187,7 @@ public final class Balancer {
     return swapSeat(
         item,
         members,
-        Routes.formerNodes(item.route()).stream().filter(this::mayTakeSeats).toList(),
+        Routes.formerNodes(item.route()).stream().filter(this::isFit).toList(),
         (giver, taker) ->
             members.contains(standIn)
                 ? giver == standIn
@@ -232,7 +250,7 @@ public final class Balancer {
       takers =
           Stream.<IntToDoubleFunction>of(
                   placer::seats, node -> disks.share(node, 0), node -> disks.fill(node, 0))
-              .flatMap(measure -> placer.leastOfEachZone(this::mayTakeSeats, measure).stream())
+              .flatMap(measure -> placer.leastOfEachZone(this::isFit, measure).stream())
               .distinct()
               .toList();
     }
@@ -329,12 +347,9 @@ public final class Balancer {
         && isSettled(host, node)
         && !Placer.isJoining(host.directory(), node)
         && !host.directory().isDraining(node)
+        && !HealthGate.isDiskLow(host.directory(), node)
         && !host.directory().isSlow(node)
         && !offload.spares(node);
-  }
-
-  private boolean mayTakeSeats(int node) {
-    return isFit(node) && !HealthGate.isDiskLow(host.directory(), node);
   }
 
   /** A copy that waits for room or for a node must not use up the turns of those that can end. */

@@ -11,7 +11,7 @@ import dev.baton.core.proto.Route;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -56,17 +56,25 @@ final class DiskLedger {
   private final DiskReports reports;
   private final Int2ObjectHashMap<Account> accounts = new Int2ObjectHashMap<>();
   private final double meanDiskBytes;
+  private final List<Disk> disks;
+
+  /** The space that a byte is taken to need, of those that are still to come. */
+  private double compression = 1;
 
   DiskLedger(String cluster, List<NodeInfo> nodes, DiskReports reports) {
     this.cluster = cluster;
     this.reports = reports;
+    disks = nodes.stream().flatMap(node -> Stream.ofNullable(reports.disk(node.getId()))).toList();
     meanDiskBytes =
-        nodes.stream()
-            .map(node -> reports.disk(node.getId()))
-            .filter(Objects::nonNull)
-            .mapToDouble(disk -> disk.space().totalBytes())
-            .average()
-            .orElse(Long.MAX_VALUE);
+        disks.stream().mapToDouble(it -> it.space().totalBytes()).average().orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Takes copies to compress as the cluster's records have. That suits a forecast: a controller
+   * does not rely on it, and places more as the room appears.
+   */
+  void expectCompression() {
+    compression = compression(disks);
   }
 
   /** Less than this is not worth a copy, and does not outweigh an even number of seats. */
@@ -121,13 +129,9 @@ final class DiskLedger {
       return true;
     }
     DiskSpace after = after(account, account.leavingBytes + size.bytes());
-    DiskSpace now = account.disk.space();
-    // What is on the disk shows how well the node's records compress, at least.
-    double used = now.totalBytes() - now.freeBytes();
-    double compression = Math.min(1, used / Math.max(1, account.disk.storedBytes()));
-    double growth = account.growthBytes * (account.disk.storedBytes() == 0 ? 1 : compression);
-    return !after.isLow()
-        && after.freeBytes() - after.reserveBytes() >= growth + size.growthBytes();
+    double growth =
+        account.growthBytes * compression(List.of(account.disk)) + size.growthBytes() * compression;
+    return !after.isLow() && after.freeBytes() - after.reserveBytes() >= growth;
   }
 
   /** Whether all that is entered for the node fits, as it must for a former member to return. */
@@ -137,9 +141,9 @@ final class DiskLedger {
   }
 
   /** Whether the node could not copy all that is to stay on it. */
-  boolean isOvercommitted(int node) {
+  boolean isOvercommitted(int node, boolean isLowNow) {
     Account account = account(node);
-    return account.disk != null && after(account, 0).isLow();
+    return account.disk != null && after(account, 0).isLow(isLowNow);
   }
 
   /** Whether the giver's disk is filling up, and would still be the fuller one without a seat. */
@@ -180,9 +184,20 @@ final class DiskLedger {
     return account.disk != null && after(account, moreBytes).isFilling();
   }
 
-  private static DiskSpace after(Account account, long moreBytes) {
+  /** The most that a stored byte can be taking, as other files count too. */
+  private static double compression(List<Disk> some) {
+    double used = 0;
+    double stored = 0;
+    for (Disk disk : some) {
+      used += (double) (disk.space().totalBytes() - disk.space().freeBytes());
+      stored += (double) disk.storedBytes();
+    }
+    return used < stored ? used / stored : 1;
+  }
+
+  private DiskSpace after(Account account, long moreBytes) {
     Disk disk = requireNonNull(account.disk);
-    double toCome = account.bytes + moreBytes - disk.storedBytes();
+    double toCome = compression * (account.bytes + moreBytes - disk.storedBytes());
     return new DiskSpace((long) (disk.space().freeBytes() - toCome), disk.space().totalBytes());
   }
 

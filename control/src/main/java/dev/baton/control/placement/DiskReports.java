@@ -78,6 +78,10 @@ public final class DiskReports {
     return (int) standIns.get(partition.packed());
   }
 
+  boolean hasStandIns() {
+    return !standIns.isEmpty();
+  }
+
   /** Null if the node has not answered, or has no measure of its disk. */
   @Nullable Disk disk(int node) {
     Disk disk = disks.get(node);
@@ -94,7 +98,7 @@ public final class DiskReports {
 
   /** Whether some disk has changed enough since the earlier reports to matter to placement. */
   boolean differsFrom(DiskReports earlier) {
-    return !standIns.isEmpty()
+    return hasStandIns()
         || disks.entrySet().stream()
             .anyMatch(it -> differ(it.getValue(), earlier.disks.get(it.getKey())));
   }

@@ -198,6 +198,7 @@ public final class Drainer {
             .filter(this::mayLead)
             .min(
                 Comparator.comparing((Integer node) -> host.directory().isSlow(node))
+                    .thenComparing(node -> HealthGate.isDiskLow(host.directory(), node))
                     .thenComparing(node -> !Balancer.isSettled(host, node))
                     .thenComparingInt(placer::leads));
     if (heir.isPresent()) {

@@ -43,6 +43,7 @@ public final class PlacementTrial {
 
   /** Finds other nodes for the seats of those that leave, or have begun to. */
   public void decommission(Consumer<Optional<String>> done) {
+    placer.disks().expectCompression();
     run(this::losesASeat, _ -> {}, this::reseat, done);
   }
 

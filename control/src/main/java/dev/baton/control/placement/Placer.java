@@ -328,6 +328,7 @@ public final class Placer {
                 .thenComparing(node -> isJoining(directory, node))
                 .thenComparing(directory::isSlow)
                 .thenComparing(directory::isDraining)
+                .thenComparing(node -> HealthGate.isDiskLow(directory, node))
                 .thenComparing(node -> spared.contains((int) node))
                 .thenComparingInt(this::leads)));
   }

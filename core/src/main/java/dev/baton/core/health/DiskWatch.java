@@ -68,17 +68,18 @@ public final class DiskWatch {
   public void setSpace(DiskSpace space) {
     NodeState before = directory.nodeState();
     boolean full = space.isFull(before.getDiskFull());
+    boolean low = space.isLow(before.getDiskLow());
     directory.setNodeState(
         before.toBuilder()
             .setDiskFilling(space.isFilling())
-            .setDiskLow(space.isLow())
+            .setDiskLow(low)
             .setDiskFull(full)
             .setWriteShare(writeShare(space)));
     if (full != before.getDiskFull()) {
       peers.announceNodeState();
-      warn(space, full ? "is full, so records are refused" : "has room for records again");
-    } else if (space.isLow() != before.getDiskLow()) {
-      warn(space, space.isLow() ? "is nearly full, so copies wait" : "has room for copies again");
+      warn(space, full ? "is full, so it stores no more records" : "has room for records again");
+    } else if (low != before.getDiskLow()) {
+      warn(space, low ? "is nearly full, so copies wait" : "has room for copies again");
     }
   }
 

@@ -43,8 +43,8 @@ final class Feed {
   /** Nothing follows a snapshot until it is answered, since it could be overtaken. */
   boolean awaitsSnapshot;
 
-  /** The receiver lacks the records up to here that it did not have before its last snapshot. */
-  long snapshotIndex;
+  /** The receiver may lack records up to here: it has had a snapshot, or its disk was full. */
+  long unstoredIndex;
 
   /** An entry has arrived damaged, and may well do so again. */
   boolean rests;

@@ -355,7 +355,7 @@ final class Feeds {
     feed.rewoundInRound = ++round;
     feed.sentIndex = persistent.commitIndex();
     feed.windowStart = feed.sentIndex;
-    feed.snapshotIndex = feed.sentIndex;
+    feed.unstoredIndex = feed.sentIndex;
     AppendMessage append = append(feed, feed.sentIndex);
     append.snapshot = persistent.state().snapshotToEncode();
     // A tree may change while the snapshot is on its way, so the assignment follows its answer.
@@ -380,12 +380,21 @@ final class Feeds {
       AppendMessage append = append(feed, feed.sentIndex);
       feed.sentIndex = log.endOfRun(feed.sentIndex, through, Math.min(window, MAX_APPEND_BYTES));
       addEntries(append, feed.sentIndex);
+      if (append.previousIndex < append.commitIndex
+          && FullDisks.isFull(replica.host().directory(), feed.node)) {
+        feed.unstoredIndex = Math.min(feed.sentIndex, append.commitIndex);
+      }
       send(feed, append);
     }
   }
 
   private long sendableIndex(Feed feed) {
-    return feed.toMember ? log.lastIndex() : persistent.commitIndex();
+    return feed.toMember && !isBypassed(feed) ? log.lastIndex() : persistent.commitIndex();
+  }
+
+  private boolean isBypassed(Feed feed) {
+    return FullDisks.isBypassed(replica.host().directory(), persistent.leg(), feed.node)
+        && replica.id().isData();
   }
 
   private long bytesInFlight(Feed feed) {

@@ -10,6 +10,7 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -20,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a leader seals its leg, and for whom: the planned nodes, or else the same nodes if
- * one has restarted and must be named anew. A leader that is drained or slow renews its leg with an
- * heir in first place, and leaves any plan to that one. No plan gives a seat to a drained node,
- * whose operator may have been told that it is safe to stop.
+ * one has restarted and must be named anew. A leader that is drained, slow or short of disk renews
+ * its leg with an heir in first place, and leaves any plan to that one. No plan gives a seat to a
+ * drained node, whose operator may have been told that it is safe to stop.
  *
  * <p>A leader that stays cut from a member or a planned node makes way for a member that reaches
  * them all. Otherwise one broken link would hold up the plan, the release and the last replica.
@@ -89,6 +90,15 @@ final class Handoff {
     if (wanted == null && planIsDue) {
       wanted = legOn(route.getPlanned());
     }
+    if (wanted == null && shortage(host.node()) > 0) {
+      wanted =
+          replica.election().successors().stream()
+              .filter(node -> shortage(node) < shortage(host.node()))
+              .filter(node -> stageOf(node) == NodeState.Stage.SERVING)
+              .min(Comparator.comparingInt(this::shortage))
+              .map(this::renewalLedBy)
+              .orElse(null);
+    }
     if (wanted == null) {
       wanted = renewalRoundACut(route);
     }
@@ -107,6 +117,11 @@ final class Handoff {
         host.scheduler().after(MINORITY_WAIT_MS + 1, this::wakeIfWaiting);
       }
     }
+  }
+
+  /** A leader must store all that it takes, so it hands over before its disk is full. */
+  private int shortage(int node) {
+    return replica.id().isData() ? FullDisks.shortage(host.directory(), node) : 0;
   }
 
   private boolean hasClients() {
@@ -174,7 +189,7 @@ final class Handoff {
       return null;
     }
     return replica.election().successors().stream()
-        .filter(member -> member != host.node())
+        .filter(member -> member != host.node() && shortage(member) <= shortage(host.node()))
         .filter(member -> running.stream().allMatch(node -> directory.reaches(member, node)))
         .findFirst()
         .map(this::renewalLedBy)

@@ -57,9 +57,14 @@ public final class InSyncReplicas {
     int count = 0;
     for (Member member : replica.persistent().leg().getMembersList()) {
       int node = member.getNode();
-      count += replica.host().directory().isUp(node) && keepsUp(node) ? 1 : 0;
+      count += replica.host().directory().isUp(node) && !isFull(node) && keepsUp(node) ? 1 : 0;
     }
     return count;
+  }
+
+  /** A member whose disk is full acknowledges records that it does not store. */
+  private boolean isFull(int node) {
+    return FullDisks.isFull(replica.host().directory(), node);
   }
 
   private boolean keepsUp(int node) {
@@ -124,7 +129,9 @@ public final class InSyncReplicas {
     int count = 0;
     for (Member member : replica.persistent().leg().getMembersList()) {
       Feed feed = replica.feeds().to(member.getNode());
-      boolean skipped = feed != null && feed.snapshotIndex >= waiter.index() && !waiter.isRetry();
+      boolean skipped =
+          isFull(member.getNode())
+              || (feed != null && feed.unstoredIndex >= waiter.index() && !waiter.isRetry());
       count += !skipped && matchIndex.applyAsLong(member.getNode()) >= waiter.index() ? 1 : 0;
     }
     return count >= waiter.copies();

@@ -5,8 +5,8 @@ package dev.baton.core.model;
  *
  * <pre>
  * filling   status warns
- * low       no history is copied to the node, and it is given no more partitions
- * full      its partitions refuse records, which leaves it the reserve
+ * low       no history is copied to the node, it is given no more partitions, and it hands over leads
+ * full      it stores no more records, which leaves it the reserve
  * </pre>
  *
  * The reserve pays for what is already on its way, for the journal, for the replay at a start, and
@@ -40,6 +40,11 @@ public record DiskSpace(long freeBytes, long totalBytes) {
 
   public boolean isLow() {
     return bytesForCopies() < 0;
+  }
+
+  /** It must regain as much as a full one, so that leaders do not go back and forth. */
+  public boolean isLow(boolean wasLow) {
+    return bytesForCopies() < (wasLow ? reserveBytes() / 8 : 0);
   }
 
   /** A full disk must regain an eighth of its reserve, so that it does not flap. */

@@ -3,6 +3,7 @@ package dev.baton.core.service;
 import dev.baton.core.call.Service;
 import dev.baton.core.codec.Payloads;
 import dev.baton.core.codec.Stamp;
+import dev.baton.core.leg.FullDisks;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
@@ -224,7 +225,7 @@ final class DataService implements Service {
   private void appendOrRefuse(Records records, Consumer<Reply> done) {
     boolean needsMore = needsMoreCopies(records);
     Reply tooFew = needsMore ? minInSync.refusal() : null;
-    int full = host.directory().memberWithFullDisk(replica.route().getLeg());
+    int full = FullDisks.refusingMember(host.directory(), replica.route().getLeg(), host.node());
     if (!Payloads.areIntact(records)) {
       host.observer().on(Observer.Event.DAMAGE_REFUSED, replica.id());
       done.accept(Replies.of(Status.OVERLOADED, "the batch was damaged on its way to the leader"));

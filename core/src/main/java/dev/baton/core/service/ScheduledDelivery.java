@@ -1,6 +1,7 @@
 package dev.baton.core.service;
 
 import dev.baton.core.history.Reader;
+import dev.baton.core.leg.FullDisks;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
@@ -192,7 +193,7 @@ final class ScheduledDelivery {
   }
 
   private void startRound(long maxBytes) {
-    if (host.directory().memberWithFullDisk(replica.route().getLeg()) != 0) {
+    if (FullDisks.refusingMember(host.directory(), replica.route().getLeg(), host.node()) != 0) {
       host.scheduler().after(FULL_DISK_RETRY_MS, this::resume);
     } else if (host.journal().isOverrun()) {
       host.scheduler().after(RETRY_MS, this::resume);

@@ -86,10 +86,7 @@ class DiskRoomStoriesTest extends MaintenanceStories {
 
     assertThat(plan().blocker().orElseThrow().detail()).contains("orders-0 needs", "--accept disk");
 
-    var anyway =
-        new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, false, List.of(Risk.DISK));
-    scenario.order("start move", (operator, done) -> operator.startMove(anyway, done));
-    scenario.runUntil("the others have moved", () -> isOnNew(batches.size() - 1));
+    startMoveAnyway();
     scenario.runUntil("status says why", () -> problems().contains("the move waits: orders-0"));
     scenario.runUntil(
         "the move's status says why",
@@ -111,6 +108,36 @@ class DiskRoomStoriesTest extends MaintenanceStories {
     assertThat(refusal.getReason()).contains("without nodes [4]", "needs");
     resize(realm.machine(1), 2 * DISK_BYTES);
     assertThat(order((core, done) -> core.decommission(List.of(4), done)).getReason()).isEmpty();
+  }
+
+  @Test
+  void oneWhoseRecordsFitOnlyBecauseTheyCompressIsCarriedOutInSteps() {
+    start(3, 6, 24);
+    scenario.startMove(OLD, NEW);
+    new Recovery(scenario).demandThatTheMoveEnds();
+    fill(_ -> 36);
+    scenario.runFor(5_000);
+    realm.cluster(NEW).forEach(machine -> resize(machine, DISK_BYTES / 2));
+
+    assertThat(order((core, done) -> core.decommission(List.of(14), done)).getReason()).isEmpty();
+
+    assertThat(bytesOn(realm.machine(11))).isGreaterThan(DISK_BYTES / 2);
+  }
+
+  @Test
+  void seatsLeaveALowDiskWhileAMoveWaitsForRoom() {
+    start(3, 6, 12);
+    fill(index -> index == 0 ? 200 : 1);
+    realm.cluster(NEW).forEach(machine -> resize(machine, DISK_BYTES / 4));
+    startMoveAnyway();
+    scenario.runFor(10_000);
+    Machine low = realm.machine(11);
+    assertThat(bytesOn(low)).isPositive();
+
+    low.drive().shrink(DISK_BYTES / 4, 20_000);
+
+    scenario.runUntil("its seats have left", () -> bytesOn(low) == 0);
+    assertThat(isOn(OLD)).isTrue();
   }
 
   @Test
@@ -145,6 +172,14 @@ class DiskRoomStoriesTest extends MaintenanceStories {
     scenario.runFor(20_000);
 
     assertThat(fullestOverMean(List.of(1, 2, 3, 4, 5, 6))).isLessThan(1.1);
+  }
+
+  /** Returns once all partitions but one have moved. */
+  private void startMoveAnyway() {
+    var anyway =
+        new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, false, List.of(Risk.DISK));
+    scenario.order("start move", (operator, done) -> operator.startMove(anyway, done));
+    scenario.runUntil("the others have moved", () -> isOnNew(batches.size() - 1));
   }
 
   /** Writes to each partition so many batches, by its index. */

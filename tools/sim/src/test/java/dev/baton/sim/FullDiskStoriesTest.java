@@ -10,6 +10,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.Producer;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -49,32 +51,103 @@ class FullDiskStoriesTest extends Stories {
 
   @ParameterizedTest
   @ValueSource(strings = {OLD, NEW})
-  void oneFullFollowerStopsWritesUntilRetentionHasMadeRoom(String cluster) {
+  void twoFullMembersStopWritesUntilRetentionHasMadeRoom(String cluster) {
     startOn(cluster);
-    Machine full = follower(0);
-    full.drive().shrink(DISK_BYTES, ROOM_BYTES);
+    List<Machine> full = List.of(follower(0), follower(1));
+    full.forEach(machine -> machine.drive().shrink(DISK_BYTES, ROOM_BYTES));
     scenario.runFor(1_000);
-    assertThat(problems()).containsExactly("node " + full.id() + ": its disk is filling up");
+    assertThat(problems()).hasSize(2).allMatch(it -> it.endsWith("its disk is filling up"));
 
     Producer producer = writeUntilRefused();
     assertThat(producer.toString()).contains("DISK_FULL");
-    assertThat(problems()).singleElement().asString().contains("its disk is full");
+    assertThat(problems().getFirst()).contains("its disk is full");
+    assertThat(problems()).anyMatch(it -> it.startsWith("orders-0: it refuses writes"));
+    assertThat(leader().process().status().unavailable()).isOne();
+
+    limitRetention(TopicSetting.RETENTION_MS, 1_000);
+    scenario.drain(List.of(producer));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"old, true", "old, false", "new, true", "new, false"})
+  void writesGoOnPastOneFullMemberWhichCopiesThemOnceItHasRoom(String cluster, boolean leads) {
+    startOn(cluster);
+    Machine full = leads ? leader() : follower(0);
+    full.drive().shrink(DISK_BYTES, ROOM_BYTES);
+
+    scenario.write(partition, 4_000);
+
+    assertThat(count(Event.SKIPPED_FOR_DISK)).isPositive();
+    assertThat(count(Event.REFUSED_FOR_DISK)).isZero();
+    RealmStatus status = leader().process().status();
+    assertThat(List.of(status.unavailable(), status.degraded())).containsExactly(0, 1);
+    scenario.recover();
+    assertThat(full.process().store().firstMissing(partition, 0))
+        .isEqualTo(bounds(leader()).orElseThrow().getOffset());
+  }
+
+  @Test
+  void aFullMemberIsInNoRecordsQuorum() {
+    start(3, 0);
+    Machine full = follower(0);
+    Machine other = follower(1);
+    full.drive().shrink(DISK_BYTES, -1);
+    scenario.runFor(1_000);
+    scenario.write(partition, 1);
+    other.drive().slowDownEvenly(1_500);
+
+    var producer = new Producer(scenario.clients(), partition);
+    producer.produce(1);
+    scenario.runFor(1_000);
+
+    assertThat(producer.isDrained()).isFalse();
+    scenario.drain(List.of(producer));
+  }
+
+  @Test
+  void withAnotherMemberDownItRefusesRecordsButStillVotesForTheTrimThatFreesIt() {
+    start(3, 0);
+    scenario.write(partition, 500);
+    follower(0).drive().shrink(DISK_BYTES, -1);
+    follower(1).kill();
+    scenario.runFor(1_000);
+
+    Producer producer = writeUntilRefused();
+    assertThat(leader().process().status().unavailable()).isOne();
 
     limitRetention(TopicSetting.RETENTION_MS, 1_000);
     scenario.drain(List.of(producer));
   }
 
   @Test
-  void itHoldsBackScheduledMessagesToo() {
+  void aFullMemberDoesNotCountForMinInSyncReplicas() {
     start(3, 0);
+    configure(TopicSetting.MIN_INSYNC_REPLICAS, 3);
     Machine full = follower(0);
-    scenario.schedule(partition, List.of(3_000L));
     full.drive().shrink(DISK_BYTES, -1);
+    scenario.runFor(1_000);
+
+    var producer = new Producer(scenario.clients(), partition);
+    producer.produce(1);
+    scenario.runFor(3_000);
+
+    assertThat(producer.isDrained()).isFalse();
+    assertThat(leader().process().status().unavailable()).isOne();
+    full.drive().heal();
+    scenario.drain(List.of(producer));
+  }
+
+  @Test
+  void scheduledMessagesWaitForAQuorumWithRoom() {
+    start(3, 0);
+    List<Machine> full = List.of(follower(0), follower(1));
+    scenario.schedule(partition, List.of(3_000L));
+    full.forEach(machine -> machine.drive().shrink(DISK_BYTES, -1));
 
     scenario.runFor(6_000);
 
     assertThat(count(Event.DELIVERED)).isZero();
-    full.drive().heal();
+    full.getFirst().drive().heal();
     scenario.runUntil("the delivery", () -> count(Event.DELIVERED) > 0);
   }
 
@@ -92,6 +165,9 @@ class FullDiskStoriesTest extends Stories {
         "the renewal", () -> route().getLeg().getMembersList().contains(full.process().member()));
     scenario.runFor(1_000);
     wires.drop((from, _, message) -> from == rival && isOurs(message) && message.hasVoteRequest());
+
+    // It would otherwise hand over to a member with room.
+    wires.drop((from, _, message) -> from == full.id() && appending(Entry::hasSeal).test(message));
 
     Machine replaced = depose(Machine::wipe);
     replaced.start();

@@ -38,6 +38,7 @@ final class Flood {
   private static final String TOPIC = "flood";
   private static final int PARTITIONS = 6;
   private static final int RECORD_BYTES = 200_000;
+  private static final long RECORDS_OF_A_DISK = DISK_BYTES / RECORD_BYTES;
 
   private final Trial trial;
   private final List<Node> small;
@@ -55,7 +56,7 @@ final class Flood {
   static Scenario scenario() {
     return new Scenario(
         "flood",
-        "a topic fills all the disks of one cluster, and one disk of the other",
+        "a topic fills all the disks of one cluster, and one disk of the other, which stops no write",
         Setup.SMALL,
         trial -> {
           new Flood(trial, trial.realm.cluster(Realm.OLD)).play(Flood::deleteTopic);
@@ -75,15 +76,16 @@ final class Flood {
     }
     try (Admin admin = Admin.create(client)) {
       admin.createTopics(List.of(new NewTopic(TOPIC, PARTITIONS, (short) 3))).all().get();
-      do {
-        writeUntilRefused();
-        trial.watch.sleep(Duration.ofSeconds(2));
-      } while (trial.watch.ask(trial.watch::fullDisks).isEmpty());
+      if (small.size() > 1) {
+        fillUntilRefused();
+      } else {
+        fillAndWriteOn();
+      }
       trial.log.note("%d records filled %s".formatted(acknowledged.size(), small));
 
       trial.realm.kill(trial.realm.cluster(small.getFirst().cluster()));
       trial.heal();
-      trial.watch.awaitAvailable();
+      trial.watch.awaitReadable();
       readBack();
 
       relief.apply(admin);
@@ -92,16 +94,38 @@ final class Flood {
     }
   }
 
-  private void writeUntilRefused() throws IOException, InterruptedException {
+  private void fillUntilRefused() throws IOException, InterruptedException {
+    do {
+      if (write(RECORDS_OF_A_DISK + 1 - acknowledged.size())) {
+        throw new Broken("more was acknowledged than the disks of " + small + " can hold");
+      }
+      trial.watch.sleep(Duration.ofSeconds(2));
+    } while (trial.watch.ask(trial.watch::fullDisks).isEmpty());
+  }
+
+  /** The flood may outrun the handover of the full node's leaders, but nothing after that. */
+  private void fillAndWriteOn() throws IOException, InterruptedException {
+    while (acknowledged.size() < RECORDS_OF_A_DISK) {
+      write(RECORDS_OF_A_DISK - acknowledged.size());
+      trial.watch.sleep(Duration.ofSeconds(2));
+    }
+    if (!write(RECORDS_OF_A_DISK / 2)) {
+      throw new Broken("the one full disk of " + small + " has stopped writes");
+    }
+    if (trial.watch.ask(trial.watch::fullDisks).isEmpty()) {
+      throw new Broken("status does not say that the disk of " + small + " is full");
+    }
+  }
+
+  /** Writes until so many more records are acknowledged. Returns false if a disk refuses first. */
+  private boolean write(long records) throws IOException, InterruptedException {
+    long enough = acknowledged.size() + records;
     var settings = new HashMap<>(client);
     settings.putAll(Map.of("enable.idempotence", false, "acks", "all", "retries", 0));
     var refused = new AtomicBoolean();
     var bytes = new ByteArraySerializer();
     try (var producer = new KafkaProducer<>(settings, bytes, bytes)) {
-      for (int sent = 0; !refused.get(); sent++) {
-        if (acknowledged.size() > DISK_BYTES / RECORD_BYTES) {
-          throw new Broken("more was acknowledged than the disks of " + small + " can hold");
-        }
+      for (int sent = 0; !refused.get() && acknowledged.size() < enough; sent++) {
         byte[] value = new byte[RECORD_BYTES];
         trial.random.nextBytes(value);
         byte first = value[0];
@@ -121,6 +145,7 @@ final class Flood {
         }
       }
     }
+    return !refused.get();
   }
 
   private void requireSmallJournals() throws IOException {

@@ -96,6 +96,16 @@ public final class Watch {
     await("all is available", () -> inEveryView(RealmStatus::unavailable));
   }
 
+  /** The same, but partitions may refuse writes because disks are full. */
+  public void awaitReadable() throws IOException, InterruptedException {
+    await("all can be read", () -> inEveryView(it -> it.unavailable() - refusingWrites(it)));
+  }
+
+  private static int refusingWrites(RealmStatus status) {
+    return (int)
+        status.problems().stream().filter(it -> it.cause().startsWith("it refuses writes")).count();
+  }
+
   /**
    * Waits until, besides, no node sees a degraded or moving partition. Only then may a disk be
    * damaged.

@@ -1,0 +1,49 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.NodeState;
+
+/**
+ * A member whose disk is full counts as down for records, and as up for everything else.
+ *
+ * <p>While the others make a quorum, the leader sends it only what has committed without it. So it
+ * is in no record's quorum, and may fold the record in without storing it ({@link Follower}). Once
+ * they do not, the leader refuses records and sends it everything again, since the Trim or the
+ * deletion that would free its disk then needs its vote.
+ */
+public final class FullDisks {
+  private FullDisks() {}
+
+  public static boolean isFull(NodeDirectory directory, int node) {
+    NodeState state = directory.nodeState(node);
+    return state != null && state.getDiskFull();
+  }
+
+  /** A member for whose full disk the leader must refuse records, or zero. */
+  public static int refusingMember(NodeDirectory directory, Leg leg, int leader) {
+    int full = directory.memberWithFullDisk(leg);
+    if (full != 0 && isFull(directory, leader)) {
+      return leader;
+    }
+    return full == 0 || hasQuorumWithRoom(directory, leg) ? 0 : full;
+  }
+
+  /** Whether the member is to be sent only what has committed. */
+  static boolean isBypassed(NodeDirectory directory, Leg leg, int member) {
+    return directory.memberWithFullDisk(leg) != 0
+        && isFull(directory, member)
+        && hasQuorumWithRoom(directory, leg);
+  }
+
+  /** Zero for a disk with room, one if it is low, and two if it is full. */
+  static int shortage(NodeDirectory directory, int node) {
+    NodeState state = directory.nodeState(node);
+    return state == null ? 0 : state.getDiskFull() ? 2 : state.getDiskLow() ? 1 : 0;
+  }
+
+  private static boolean hasQuorumWithRoom(NodeDirectory directory, Leg leg) {
+    return Quorum.isReached(
+        leg, node -> isFull(directory, node) ? null : directory.incarnation(node));
+  }
+}
