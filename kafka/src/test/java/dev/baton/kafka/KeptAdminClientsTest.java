@@ -1,5 +1,8 @@
 package dev.baton.kafka;
 
+import dev.baton.core.proto.Status;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
 import static dev.baton.kafka.Samples.TOPIC;
 import static dev.baton.kafka.Samples.hello;
 import static dev.baton.kafka.Samples.metadata;
@@ -64,6 +67,37 @@ class KeptAdminClientsTest extends OnFakeRealm {
     realm.skipMs(500);
 
     awaitAdmission().close();
+  }
+
+  @Test
+  void aNamesakeThatKeepsDiallingIsLetInWithinASecond() throws Exception {
+    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    lookUpGroup();
+    realm.skipMs(8_000);
+    lookUpGroup();
+    moveEverything();
+    assertThat(client.isClosedByBroker()).isTrue();
+    realm.stopClock();
+
+    for (int backoffMs : List.of(100, 200, 400)) {
+      assertThat(isTurnedAway()).isTrue();
+      realm.skipMs(backoffMs);
+    }
+
+    assertThat(isTurnedAway()).isFalse();
+    assertThat(isTurnedAway()).as("the monitor, at its next call").isTrue();
+  }
+
+  private void lookUpGroup() throws IOException {
+    realm.run(() -> realm.old.callStatus = Status.OVERLOADED);
+    client.call(new OffsetFetchRequestData(), 7, OffsetFetchResponseData.class);
+  }
+
+  private boolean isTurnedAway() throws IOException {
+    try (var again = new RawClient(realm.old)) {
+      again.send(hello("librdkafka"), 3);
+      return again.isClosedByBroker();
+    }
   }
 
   @Test

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  *
  * <p>It looks a coordinator up again only when it fails to connect to it with a call waiting. So a
  * monitor that has been dismissed is turned away until its next call is due. Any other client with
- * the same {@link ClientName} is turned away too, from a node that leads nothing.
+ * the same {@link ClientName} is turned away too, from a node that leads nothing. But one failure
+ * sends a monitor on, so a client that keeps dialling has nowhere else to go, and is let in.
  *
  * <p>It learns of new leaders only from the Metadata that it asks for when it connects. So one that
  * needs both is let back in first, and turned away after its next dismissal.
@@ -45,7 +46,29 @@ public final class LagMonitors {
     }
   }
 
+  /** The dials of one name that have been turned away in a row. */
+  private record Dials(int count, long firstMs, long lastMs) {
+    /** librdkafka dials again after 0.1, 0.3, 0.7 and 1.5 s. */
+    private static final int INSISTENT_COUNT = 4;
+
+    private static final long INSISTENT_MS = 500;
+    private static final long LONGEST_GAP_MS = 1_500;
+
+    Dials then(Dials next) {
+      return next.lastMs - lastMs > LONGEST_GAP_MS
+          ? next
+          : new Dials(count + 1, firstMs, next.lastMs);
+    }
+
+    boolean areInsistent() {
+      return count >= INSISTENT_COUNT && lastMs - firstMs >= INSISTENT_MS;
+    }
+  }
+
   private final LongSupplier nowMs;
+
+  /** Only of names that are being turned away. */
+  private final Map<ClientName, Dials> dials = new ConcurrentHashMap<>();
 
   /** Bounded by the connections that were dismissed in the last 12 s. */
   private final Map<ClientName, Long> turnedAwayUntilMs = new ConcurrentHashMap<>();
@@ -59,7 +82,16 @@ public final class LagMonitors {
 
   /** For a client that has just said who it is. */
   public boolean turnsAway(Client client) {
-    return !turnedAwayUntilMs.isEmpty() && turnedAwayUntilMs.containsKey(new ClientName(client));
+    if (turnedAwayUntilMs.isEmpty()) {
+      return false;
+    }
+    var name = new ClientName(client);
+    if (!turnedAwayUntilMs.containsKey(name)) {
+      return false;
+    }
+    long atMs = nowMs.getAsLong();
+    Dials row = dials.merge(name, new Dials(1, atMs, atMs), Dials::then);
+    return !(row.areInsistent() && dials.remove(name, row));
   }
 
   /** For one that is let in. If it was dismissed, its calls will come as seldom as before. */
@@ -106,6 +138,7 @@ public final class LagMonitors {
 
   void forgetExpired() {
     turnedAwayUntilMs.values().removeIf(untilMs -> untilMs <= nowMs.getAsLong());
+    dials.keySet().retainAll(turnedAwayUntilMs.keySet());
     lookups.values().removeIf(it -> it.awaitedUntilMs() + REMEMBER_MS <= nowMs.getAsLong());
   }
 }
