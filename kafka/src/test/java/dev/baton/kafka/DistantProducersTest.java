@@ -94,26 +94,26 @@ class DistantProducersTest extends OnFakeRealm {
   }
 
   @Test
-  void kafkaPythonIsWokenByACloseIfItSleepsThroughItsPrompt() throws Exception {
+  void kafkaPythonIsWokenByASecondByteIfItSleepsThroughItsPrompt() throws Exception {
     promptKafkaPython();
 
     realm.skipMs(30_000);
 
-    assertThat(client.isClosedByBroker()).as("the prompt").isFalse();
-    assertThat(client.isClosedByBroker()).isTrue();
+    assertThat(client.isPrompted(2)).isTrue();
+    pass(85_000);
+    assertThat(only(write()).baseOffset()).as("one that was only paused").isOne();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a producer that is paused cannot be told from one that sleeps in its throttle",
-      withExceptions = AssertionError.class)
-  void kafkaPythonIsNotClosedHoweverLongItIsPaused() throws Exception {
+  void kafkaPythonIsClosedOnlyOnceItsBatchesInFlightHaveExpired() throws Exception {
     promptKafkaPython();
+    pass(30_000);
 
-    realm.skipMs(30_000);
+    realm.skipMs(95_000);
 
-    assertThat(client.isClosedByBroker()).as("the prompt").isFalse();
-    assertThatThrownBy(client::isClosedByBroker).isInstanceOf(SocketTimeoutException.class);
+    assertThat(client.isClosedByBroker()).as("the first prompt").isFalse();
+    assertThat(client.isClosedByBroker()).as("the second").isFalse();
+    assertThat(client.isClosedByBroker()).isTrue();
   }
 
   @Test

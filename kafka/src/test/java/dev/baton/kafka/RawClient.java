@@ -1,5 +1,6 @@
 package dev.baton.kafka;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.kafka.socket.Introduction;
@@ -50,7 +51,7 @@ final class RawClient implements AutoCloseable {
     socket.connect(broker.address);
     socket.setSoTimeout(20_000);
     socket.setTcpNoDelay(true);
-    ahead = new PushbackInputStream(socket.getInputStream());
+    ahead = new PushbackInputStream(socket.getInputStream(), 2);
     in = new DataInputStream(ahead);
   }
 
@@ -99,13 +100,15 @@ final class RawClient implements AutoCloseable {
     return ByteBuffer.wrap(in.readNBytes(in.readInt()));
   }
 
-  /** Waits for a byte that no request has asked for, and leaves it unread. */
+  /** Waits for so many bytes that no request has asked for, and leaves them unread. */
+  boolean isPrompted(int bytes) throws IOException {
+    byte[] first = in.readNBytes(bytes);
+    ahead.unread(first);
+    return Arrays.equals(first, new byte[bytes]);
+  }
+
   boolean isPrompted() throws IOException {
-    int first = in.read();
-    if (first >= 0) {
-      ahead.unread(first);
-    }
-    return first == 0;
+    return isPrompted(1);
   }
 
   /** Fails if the connection is reset instead. */

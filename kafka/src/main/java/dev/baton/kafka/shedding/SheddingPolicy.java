@@ -41,7 +41,7 @@ public final class SheddingPolicy {
       long ageMs,
       long quietMs,
       long jitterMs,
-      boolean prompted) {
+      int prompts) {
     public static Snapshot of(Client client, long nowMs) {
       return new Snapshot(
           client.profile(),
@@ -49,7 +49,7 @@ public final class SheddingPolicy {
           client.ageMs(),
           client.quietMs(),
           client.jitterMs(1_000),
-          client.isPrompted());
+          client.prompts());
     }
   }
 
@@ -79,9 +79,12 @@ public final class SheddingPolicy {
 
   /**
    * A kafka-python that reads a prompt together with its throttle can sleep until its batches
-   * expire. So it is closed after all, once it has been silent for its default request timeout.
+   * expire. So it is prompted once more. A close would wake it too, but it may just be paused.
    */
   private static final long UNHEEDED_PROMPT_MS = 30_000;
+
+  /** Past its default delivery timeout, it no longer sends again what it had in flight. */
+  private static final long KAFKA_PYTHON_GIVES_UP_MS = 125_000;
 
   /** In a wave of handoffs, a producer is made to reconnect at most this often. */
   private static final long MIN_CONNECTION_AGE_MS = 2_000;
@@ -178,10 +181,10 @@ public final class SheddingPolicy {
     if (!needsPrompt(client.profile())) {
       return Action.CLOSE_IF_QUIET;
     }
-    if (!client.prompted()) {
+    if (client.prompts() == 0 || (client.prompts() == 1 && client.quietMs() >= UNHEEDED_PROMPT_MS)) {
       return Action.PROMPT_IF_QUIET;
     }
-    return client.quietMs() >= UNHEEDED_PROMPT_MS ? Action.CLOSE_IF_QUIET : Action.KEEP;
+    return client.quietMs() >= KAFKA_PYTHON_GIVES_UP_MS ? Action.CLOSE_IF_QUIET : Action.KEEP;
   }
 
   /** How long after a throttled answer a producer that has sent nothing more is to be closed. */

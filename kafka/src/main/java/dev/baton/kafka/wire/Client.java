@@ -52,7 +52,7 @@ public final class Client {
   private Moment accepted = Moment.EARLIEST;
   private long lastBusyMs;
   private long requestsSeen;
-  private long requestsSeenAtPrompt = -1;
+  private int prompts;
   private int requestsInFlight;
 
   /** Another loop may ask, on behalf of the same client. */
@@ -209,19 +209,19 @@ public final class Client {
   }
 
   /**
-   * Sends the first byte of the next answer ahead of its request, unless one is in flight or has
+   * Sends one more byte of the next answer ahead of its request, unless one is in flight or has
    * begun to arrive. kafka-python closes a connection on which it awaits nothing and gets a byte.
    * If it does await an answer, it just reads on, and the stream stays valid.
    */
   public void promptIfQuiet() {
     long seen = requestsSeen;
-    requestsSeenAtPrompt = seen;
-    toSocket.execute(() -> connection.promptIfQuiet(seen));
+    int earlier = prompts++;
+    toSocket.execute(() -> connection.promptIfQuiet(seen, earlier));
   }
 
-  /** Whether it has sent nothing since {@link #promptIfQuiet}. */
-  public boolean isPrompted() {
-    return requestsSeenAtPrompt == requestsSeen;
+  /** How often it has been prompted since its last request. */
+  public int prompts() {
+    return prompts;
   }
 
   /** Answers the requests that have started, starts no more, and closes the connection. */
@@ -269,6 +269,7 @@ public final class Client {
     lastApi = exchange.header().apiKey();
     clientId = exchange.header().clientId();
     requestsSeen++;
+    prompts = 0;
     requestsInFlight++;
     ApiKeys key = exchange.header().apiKey();
     if (key != ApiKeys.API_VERSIONS) {

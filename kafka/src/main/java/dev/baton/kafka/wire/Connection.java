@@ -89,8 +89,8 @@ final class Connection implements ClientSocket.Owner {
   private long requestsStarted;
   private boolean resting;
 
-  /** The first byte of the next answer has been sent, and its request has yet to come. */
-  private boolean prompted;
+  /** So many bytes of the next answer have been sent, and its request has yet to come. */
+  private int prompts;
 
   /** The size of the next request, once the budget has granted it. */
   private int reservedBytes;
@@ -217,23 +217,23 @@ final class Connection implements ClientSocket.Owner {
   }
 
   private boolean beginAnswer(Exchange exchange) {
-    if (exchange.isNextToBeAnswered() && !exchange.isFinished() && !exchange.isAnswerBegun) {
-      exchange.isAnswerBegun = true;
-      sendFirstByte();
+    if (exchange.isNextToBeAnswered() && !exchange.isFinished() && exchange.bytesSentAhead == 0) {
+      exchange.bytesSentAhead = 1;
+      sendByteAhead();
     }
-    return exchange.isAnswerBegun && socket.unsentBytes() == 0;
+    return exchange.bytesSentAhead > 0 && socket.unsentBytes() == 0;
   }
 
-  /** An answer begins with its size, whose first byte is zero below 16 MiB. */
-  private void sendFirstByte() {
+  /** An answer begins with its size, whose first byte is zero below 16 MiB, and its second below 64 KiB. */
+  private void sendByteAhead() {
     socket.outgoing(1).put((byte) 0);
     socket.flush();
   }
 
-  void promptIfQuiet(long requestsSeen) {
-    if (state == State.OPEN && !prompted && isQuiet(requestsSeen)) {
-      prompted = true;
-      sendFirstByte();
+  void promptIfQuiet(long requestsSeen, int earlierPrompts) {
+    if (state == State.OPEN && prompts == earlierPrompts && isQuiet(requestsSeen)) {
+      prompts++;
+      sendByteAhead();
     }
   }
 
@@ -452,9 +452,9 @@ final class Connection implements ClientSocket.Owner {
       exchange = new Exchange(client, request.header(), size, room);
       if (request.isSentOnce() && request.header().apiKey() == ApiKeys.PRODUCE) {
         socket.resetOnClose();
-      } else if (prompted) {
-        prompted = false;
-        exchange.isAnswerBegun = true;
+      } else {
+        exchange.bytesSentAhead = prompts;
+        prompts = 0;
       }
       exchange.arrivedAfterMs = arrivals.afterMs();
       exchange.work = request.api().handler().prepare(exchange, request.body());
@@ -507,8 +507,8 @@ final class Connection implements ClientSocket.Owner {
           loop.forAnswerRoom().join(resumeAnswers);
           return false;
         }
-        if (exchange.isAnswerBegun) {
-          RequestCodec.encodeRest(exchange.header(), layout, socket.outgoing(bytes));
+        if (exchange.bytesSentAhead > 0) {
+          RequestCodec.encodeRest(exchange.header(), layout, exchange.bytesSentAhead, socket.outgoing(bytes));
         } else {
           RequestCodec.encode(exchange.header(), layout, socket.outgoing(bytes));
         }
@@ -519,7 +519,7 @@ final class Connection implements ClientSocket.Owner {
       } catch (RuntimeException | Error e) {
         drop("cannot encode the answer to " + exchange.header().apiKey().name + ": " + e);
       }
-    } else if (exchange.isAnswerBegun && state != State.MUTE) {
+    } else if (exchange.bytesSentAhead > 0 && state != State.MUTE) {
       closeNow();
     }
     loop.forAnswerRoom().leave(resumeAnswers);

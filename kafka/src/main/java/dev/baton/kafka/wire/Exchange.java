@@ -53,8 +53,8 @@ public final class Exchange implements Sender {
 
   private volatile @Nullable ClientLivenessCheck probe;
 
-  /** The first byte of its answer has gone ahead. */
-  boolean isAnswerBegun;
+  /** So many leading zeros of its answer have gone ahead. */
+  int bytesSentAhead;
 
   private boolean change;
   private boolean finished;

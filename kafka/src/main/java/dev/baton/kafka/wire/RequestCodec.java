@@ -107,16 +107,16 @@ final class RequestCodec {
     bytes.putInt(start, bytes.position() - start - PREFIX_BYTES);
   }
 
-  /** The same, but for the frame's first byte, which has been sent as a zero. */
-  static void encodeRest(Header request, Response response, ByteBuffer bytes) {
+  /** The same, but for the frame's first bytes, which have been sent as zeros. */
+  static void encodeRest(Header request, Response response, int sentBytes, ByteBuffer bytes) {
     int start = bytes.position();
     encode(request, response, bytes);
-    if (bytes.get(start) != 0) {
+    if (Integer.numberOfLeadingZeros(bytes.getInt(start)) < sentBytes * Byte.SIZE) {
       bytes.position(start);
-      throw new IllegalStateException("it has 16 MiB or more");
+      throw new IllegalStateException("it is too large for the zeros that were sent ahead");
     }
-    int end = bytes.position() - 1;
-    bytes.put(start, bytes, start + 1, end - start).position(end);
+    int end = bytes.position() - sentBytes;
+    bytes.put(start, bytes, start + sentBytes, end - start).position(end);
   }
 
   /** A client opens with its newest ApiVersions, and expects a refusal in the oldest layout. */
