@@ -8,10 +8,8 @@ import static dev.baton.kafka.Samples.metadata;
 import static dev.baton.kafka.Samples.only;
 import static dev.baton.kafka.Samples.produce;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;

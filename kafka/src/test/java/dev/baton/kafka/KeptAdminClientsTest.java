@@ -1,14 +1,12 @@
 package dev.baton.kafka;
 
-import dev.baton.core.proto.Status;
-import org.apache.kafka.common.message.OffsetFetchResponseData;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
 import static dev.baton.kafka.Samples.TOPIC;
 import static dev.baton.kafka.Samples.hello;
 import static dev.baton.kafka.Samples.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.baton.core.proto.Status;
 import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -24,6 +22,8 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -114,9 +114,6 @@ class KnownClientFailuresTest extends OnFakeRealm {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each partition's first batch waits for one that may be on its way to the old leader",
-      withExceptions = AssertionError.class)
   void aPlainProducerWithOneRequestInFlightIsNotStalledByAMove() throws IOException {
     int partitions = 32;
     realm.stopClock();

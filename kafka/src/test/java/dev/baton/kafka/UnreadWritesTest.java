@@ -47,6 +47,57 @@ class UnreadWritesTest extends OnFakeRealm {
     }
   }
 
+  @Test
+  void itClosesTheIdleConnectionThatLibrdkafkaHasLeftSoThatNoOtherPartitionWaitsForIt()
+      throws Exception {
+    realm.stopClock();
+    client.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    client.call(Samples.produce(0, Samples.batch(1)), 8, ProduceResponseData.class);
+    realm.skipMs(300);
+    ask(realm.old, "test", 1, 5).get();
+    client.call(Samples.produce(0, Samples.batch(1)), 8, ProduceResponseData.class);
+    realm.move(Samples.TOPIC, 0);
+    realm.skipMs(300);
+
+    ask(realm.old, "test", 0, 5).get();
+
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void oneWaitForLibrdkafkasBatchesInTransitDoesForThePartitionsThatMovedEarlier()
+      throws Exception {
+    realm.stopClock();
+    realm.createTopic("wide", 3);
+    try (var direct = new RawClient(realm.fresh)) {
+      direct.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
+      for (int index = 0; index < 3; index++) {
+        direct.call(Samples.metadata("wide"), 13, MetadataResponseData.class);
+        realm.move("wide", index);
+        realm.connections(realm.fresh);
+        realm.skipMs(10);
+      }
+      assertThat(isKnownForLong(direct, 1)).isFalse();
+      Thread.sleep(500);
+
+      assertThat(isKnownForLong(direct, 0)).isTrue();
+      assertThat(isKnownForLong(direct, 2)).as("one that it may have just heard of").isFalse();
+    }
+  }
+
+  private boolean isKnownForLong(RawClient producer, int index) throws Exception {
+    var request = Samples.produce(index, Samples.batch(1));
+    request.topicData().forEach(topic -> topic.setName("wide"));
+    realm.run(() -> realm.fresh.heldReplies = questions);
+    producer.send(request, 8);
+    realm.await(() -> !questions.isEmpty());
+    boolean known = lastQuestion().getKnownForLong();
+    answerQuestions();
+    producer.receive(ProduceResponseData.class);
+    realm.run(questions::clear);
+    return known;
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 1})
   void aNodeThatHasLedOnlyBrieflyAwaitsItsPredecessorAndIsAwaitedInTurn(int next) throws Exception {

@@ -146,7 +146,7 @@ public final class Calls {
     // Nothing would put plain batches in order again that went by different ways.
     pending.mayDetour = pending.line == null;
     if (request.hasWriter()) {
-      formerLeaders.onOwnBatch(partition, request.getWriter());
+      formerLeaders.onOwnBatch(partition, request);
     }
     if (Requests.isProduce(request)) {
       pending.producedAtMs = host.scheduler().nowMs();
@@ -168,8 +168,8 @@ public final class Calls {
    * Runs {@code done} once the node that is asked can store no more of the writer's earlier
    * batches.
    */
-  void awaitFormerLeader(PartitionId partition, Request.Barrier question, Runnable done) {
-    formerLeaders.await(partition, question, done);
+  void awaitFormerLeader(PartitionId partition, Request barrier, Runnable done) {
+    formerLeaders.await(partition, barrier, done);
   }
 
   /** The longest that a producer's batch has waited to be stored, since this was last asked. */
@@ -202,7 +202,7 @@ public final class Calls {
       return;
     }
     if (call.getRequest().hasWriter()
-        && formerLeaders.isFenced(from.getNode(), partition, call.getRequest().getWriter())) {
+        && formerLeaders.isFenced(from.getNode(), partition, call.getRequest())) {
       answer.accept(FormerLeaders.OVERTAKEN);
       return;
     }

@@ -1,11 +1,13 @@
 package dev.baton.core.call;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Call;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
@@ -22,6 +24,10 @@ import java.util.function.Consumer;
  * <p>Its first batch waits until such a node confirms that it has none, even through a stall of
  * that node. If the producer writes without a confirmation, the node is <em>fenced</em>: until it
  * does confirm, all that it forwards for that producer is refused, as a deposed Kafka leader's is.
+ *
+ * <p>Nothing in a plain batch names its producer, and every Java process calls its first one {@code
+ * producer-1}. So a fence goes by client id and address, or by the id alone for a node of another
+ * cluster, which may see the producer at another address.
  */
 final class FormerLeaders {
   static final Reply OVERTAKEN =
@@ -35,7 +41,9 @@ final class FormerLeaders {
    */
   private static final long LAST_TIMEOUT_MS = 600_000;
 
-  private record Key(int node, PartitionId partition, int writer) {}
+  private static final int ANY_HOST = 0;
+
+  private record Key(int node, PartitionId partition, int writer, int writerHost) {}
 
   private final Host host;
   private final NumberedCalls numbered;
@@ -49,9 +57,10 @@ final class FormerLeaders {
   }
 
   /** Runs {@code done} once the node has confirmed, or is fenced. */
-  void await(PartitionId partition, Request.Barrier question, Runnable done) {
+  void await(PartitionId partition, Request barrier, Runnable done) {
+    Request.Barrier question = barrier.getBarrier();
     int node = question.getBehindWritesAt();
-    var wait = new Wait(new Key(node, partition, question.getWriter()), done);
+    var wait = new Wait(keyOf(node, partition, barrier), done);
     long leftMs = numbered.patienceMs(node) - host.directory().downForMs(node);
     wait.limit = host.scheduler().after(Math.max(leftMs, 0), () -> wait.end(false));
     if (leftMs > 0) {
@@ -60,17 +69,28 @@ final class FormerLeaders {
   }
 
   /** A producer that leaves a silent node at its own timeout comes too late to be awaited. */
-  void onOwnBatch(PartitionId partition, int writer) {
+  void onOwnBatch(PartitionId partition, Request batch) {
     silent.removeIf(node -> host.directory().downForMs(node) > LAST_TIMEOUT_MS);
     for (int node : silent) {
       if (host.directory().downForMs(node) >= NodeDirectory.STALL_MS) {
-        fence(new Key(node, partition, writer));
+        fence(keyOf(node, partition, batch));
       }
     }
   }
 
-  boolean isFenced(int node, PartitionId partition, int writer) {
-    return !fenced.isEmpty() && fenced.contains(new Key(node, partition, writer));
+  boolean isFenced(int node, PartitionId partition, Request batch) {
+    return !fenced.isEmpty() && fenced.contains(keyOf(node, partition, batch));
+  }
+
+  /** A node of feature level 5 does not say which address its batches came from. */
+  private Key keyOf(int node, PartitionId partition, Request signed) {
+    NodeInfo info = host.directory().info(node);
+    boolean seesSameAddress =
+        info != null
+            && info.getCluster().equals(host.cluster())
+            && info.getMaxFeatureLevel() >= FeatureLevel.PROOFS;
+    return new Key(
+        node, partition, signed.getWriter(), seesSameAddress ? signed.getWriterHost() : ANY_HOST);
   }
 
   void onReset(int node) {

@@ -94,7 +94,7 @@ public final class UnsequencedWrites {
     int node = barrier.getBarrier().getBehindWritesAt();
     Route route = host.routes().get(partition);
     if (barrier.hasWriter()) {
-      calls.awaitFormerLeader(partition, barrier.getBarrier(), () -> done.accept(Replies.OK));
+      calls.awaitFormerLeader(partition, barrier, () -> done.accept(Replies.OK));
     } else if (route == null || node == host.node() || !host.directory().isUp(node)) {
       host.scheduler().soon(() -> done.accept(Replies.of(Status.NO_LEADER)));
     } else {

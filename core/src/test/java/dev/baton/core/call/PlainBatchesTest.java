@@ -161,6 +161,18 @@ class PlainBatchesTest {
   }
 
   @Test
+  void butNotForItsNamesakeOnAnotherHost() {
+    Request.Builder namesake = batch("any", WRITER).toBuilder();
+    realm.setWeather(SILENCE);
+    realm.scheduler.runFor(30_000);
+    fresh.calls.call(Samples.PARTITION, namesake.setWriterHost(1).build(), _ -> {});
+    heal();
+
+    assertThat(isRefused(namesake.setWriterHost(1).build())).isTrue();
+    assertThat(isRefused(namesake.setWriterHost(2).build())).isFalse();
+  }
+
+  @Test
   void butNotForOneThatStartsLongAfterwards() {
     realm.setWeather(SILENCE);
     realm.scheduler.runFor(700_000);
@@ -197,7 +209,8 @@ class PlainBatchesTest {
 
   private void awaitOldLeader() {
     var question = Request.Barrier.newBuilder().setBehindWritesAt(1).setWriter(WRITER).build();
-    fresh.calls.awaitFormerLeader(Samples.PARTITION, question, () -> released.add("batch"));
+    var barrier = Request.newBuilder().setBarrier(question).setWriter(WRITER).build();
+    fresh.calls.awaitFormerLeader(Samples.PARTITION, barrier, () -> released.add("batch"));
   }
 
   private void confirm() {
@@ -208,10 +221,13 @@ class PlainBatchesTest {
 
   /** One that is not refused waits for a leader. */
   private boolean isRefused(int writer) {
+    return isRefused(batch("late", writer));
+  }
+
+  private boolean isRefused(Request late) {
     int held = fresh.calls.heldCalls();
     var call = Call.newBuilder().setRouteVersion(2).setHoldMs(60_000);
-    fresh.calls.onCall(
-        old.host.self(), Samples.PARTITION, call.setRequest(batch("late", writer)).build());
+    fresh.calls.onCall(old.host.self(), Samples.PARTITION, call.setRequest(late).build());
     return fresh.calls.heldCalls() == held;
   }
 

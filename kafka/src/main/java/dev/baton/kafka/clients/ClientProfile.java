@@ -79,6 +79,7 @@ public final class ClientProfile {
   private long lullFromMs = NEVER;
   private long misdirectedAtMs = NEVER;
   private long refusedAtMs = NEVER;
+  private long knowsLeadersUpToMs = NEVER;
   private long toldOfVacancyAtMs = NEVER;
   private boolean knowsSuccessor;
 
@@ -394,6 +395,15 @@ public final class ClientProfile {
 
   public long refusedAtMs() {
     return refusedAtMs;
+  }
+
+  /** It has for some time known of the changes of leader that this node saw until then. */
+  public long knowsLeadersUpToMs() {
+    return knowsLeadersUpToMs;
+  }
+
+  public void knowsLeadersUpTo(long timeMs) {
+    knowsLeadersUpToMs = Math.max(knowsLeadersUpToMs, timeMs);
   }
 
   public boolean knowsSuccessor() {

@@ -19,6 +19,7 @@ import dev.baton.kafka.shedding.SheddingPolicy.Snapshot;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -35,7 +36,7 @@ import java.util.Set;
  */
 public final class ProducerTraffic {
   /** For batches that are still on their way to the old leader, of which no node can know. */
-  private static final long HEAD_START_MS = 100;
+  static final long HEAD_START_MS = 100;
 
   /** The longest wait for that confirmation, for a producer that is not known to need it. */
   static final long CONFIRMATION_MS = 2_000;
@@ -102,7 +103,8 @@ public final class ProducerTraffic {
       var admission = new Admission(client, partition, redirects.arrivalEpoch(partition));
       if ((last == null || last.epoch < admission.epoch()) && admitted.add(admission)) {
         Runnable release = held.hold(client, partition, admission.epoch(), write);
-        scheduler.after(HEAD_START_MS, () -> afterFormerLeaders(admission, release));
+        scheduler.after(
+            waitsAddUp(client) ? 0 : HEAD_START_MS, () -> afterFormerLeaders(admission, release));
         scheduler.after(Leaders.NEWCOMERS_MS, () -> admitted.remove(admission));
         return;
       }
@@ -127,7 +129,10 @@ public final class ProducerTraffic {
   /** Names the writer of a plain batch, if a later one of its may go another way meanwhile. */
   public static Request signed(Client client, Request request) {
     return overtakesItself(client)
-        ? request.toBuilder().setWriter(UnreadWrites.writerOf(client)).build()
+        ? request.toBuilder()
+            .setWriter(UnreadWrites.writerOf(client))
+            .setWriterHost(client.address().hashCode())
+            .build()
         : request;
   }
 
@@ -139,17 +144,46 @@ public final class ProducerTraffic {
     };
   }
 
+  /**
+   * librdkafka sends each partition in a request of its own, so with few requests in flight the
+   * partitions wait one after another. Its head start is therefore left to the old leader, which
+   * needs none once the producer has no connection there.
+   */
+  static boolean waitsAddUp(Client client) {
+    return client.profile().library() == ClientLibrary.LIBRDKAFKA;
+  }
+
+  /**
+   * librdkafka refreshes all its leaders at once. So a batch shows that it knows of every earlier
+   * change too, and one wait for batches in transit does for all of those partitions.
+   */
+  private boolean hasKnownForLong(Client client, PartitionId partition) {
+    OptionalLong changedAtMs = redirects.takenOverAtMs(partition);
+    if (!waitsAddUp(client) || changedAtMs.isEmpty()) {
+      return false;
+    }
+    if (changedAtMs.getAsLong() <= client.profile().knowsLeadersUpToMs()) {
+      return true;
+    }
+    scheduler.after(
+        HEAD_START_MS + UnreadWrites.RESEND_MS,
+        () -> client.profile().knowsLeadersUpTo(changedAtMs.getAsLong()));
+    return false;
+  }
+
   private void afterFormerLeaders(Admission admission, Runnable release) {
     Client client = admission.client();
     PartitionId partition = admission.partition();
     Scheduler.Timer limit =
         overtakesItself(client) ? () -> {} : scheduler.after(CONFIRMATION_MS, release);
+    boolean knownForLong = hasKnownForLong(client, partition);
     var gather = new Gather();
     for (int node : redirects.formerLeaders(partition)) {
       var barrier =
           Request.Barrier.newBuilder()
               .setBehindWritesAt(node)
               .setWriter(UnreadWrites.writerOf(client))
+              .setKnownForLong(knownForLong)
               .setWriterEpoch(admission.epoch());
       Request question = Request.newBuilder().setBarrier(barrier).build();
       mirror.call(partition, signed(client, question), gather.part(_ -> {}));

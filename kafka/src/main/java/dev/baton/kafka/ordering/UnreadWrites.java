@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
 import dev.baton.kafka.clients.ClientLibrary;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
@@ -31,16 +32,18 @@ public final class UnreadWrites {
   private static final long MAX_CHECKS = ProducerTraffic.CONFIRMATION_MS / TURN_MS;
 
   /** Linux sends a lost packet again after 200 ms. */
-  private static final long RESEND_MS = 250;
+  static final long RESEND_MS = 250;
 
   /** A measurement can be far too high, and writes may stall for only 3 s. */
   private static final long LONGEST_ROUND_TRIP_MS = 500;
+
+  private record Asker(int writer, boolean knownForLong) {}
 
   private final Mirror mirror;
   private final Scheduler scheduler;
   private final Clients clients;
   private final ProducerTraffic traffic;
-  private Map<Integer, List<Runnable>> asked = new HashMap<>();
+  private Map<Asker, List<Runnable>> asked = new HashMap<>();
 
   public UnreadWrites(Mirror mirror, Clients clients, ProducerTraffic traffic) {
     this.traffic = traffic;
@@ -61,12 +64,13 @@ public final class UnreadWrites {
     }
     Runnable confirm = () -> mirror.ask((_, _) -> done.run(), _ -> {});
     asked
-        .computeIfAbsent(question.getWriter(), _ -> new ArrayList<>())
+        .computeIfAbsent(
+            new Asker(question.getWriter(), question.getKnownForLong()), _ -> new ArrayList<>())
         .add(() -> traffic.afterHeld(partition, question, confirm));
   }
 
   private void startRound() {
-    Map<Integer, List<Runnable>> round = asked;
+    Map<Asker, List<Runnable>> round = asked;
     asked = new HashMap<>();
     scheduler.after(
         TURN_MS,
@@ -75,37 +79,62 @@ public final class UnreadWrites {
               clients.all().stream()
                   .filter(client -> transitMs(client) > 0 || mayHaveUnread(client))
                   .collect(groupingBy(UnreadWrites::writerOf));
-          round.forEach((writer, done) -> watch(writers.getOrDefault(writer, List.of()), done));
+          round.forEach(
+              (asker, done) -> watch(asker, writers.getOrDefault(asker.writer(), List.of()), done));
         });
   }
 
-  private void watch(List<Client> candidates, List<Runnable> round) {
-    long transitMs = candidates.stream().mapToLong(UnreadWrites::transitMs).max().orElse(0);
+  private void watch(Asker asker, List<Client> candidates, List<Runnable> round) {
+    long transitMs =
+        asker.knownForLong()
+            ? 0
+            : candidates.stream().mapToLong(UnreadWrites::transitMs).max().orElse(0);
     // The first check is a turn later, lest this node has stalled and has not polled since.
+    Runnable done =
+        () -> {
+          candidates.forEach(this::closeIfLeft);
+          round.forEach(Runnable::run);
+        };
     scheduler.after(
-        transitMs, () -> scheduler.after(TURN_MS, () -> check(candidates, MAX_CHECKS, round)));
+        transitMs, () -> scheduler.after(TURN_MS, () -> check(candidates, MAX_CHECKS, done)));
   }
 
-  private void check(List<Client> candidates, long checksLeft, List<Runnable> round) {
+  /** While its idle connection stays open, each of the producer's partitions waits for it anew. */
+  private void closeIfLeft(Client client) {
+    PartitionId last = client.profile().lastProducedTo();
+    Route route = last == null ? null : mirror.route(last);
+    if (route != null
+        && route.getLeader() != mirror.self().getId()
+        && ProducerTraffic.waitsAddUp(client)
+        && client.profile().hasProducedWithoutIdempotence()
+        && !client.profile().hasProducedWithoutAcks()
+        && client.quietMs() >= RESEND_MS) {
+      client.closeIfQuiet();
+    }
+  }
+
+  private void check(List<Client> candidates, long checksLeft, Runnable done) {
     List<Client> behind = candidates.stream().filter(UnreadWrites::mayHaveUnread).toList();
     if (behind.isEmpty() || checksLeft == 0) {
       // Requests that have been read are yet to reach their handlers.
-      scheduler.after(TURN_MS, () -> round.forEach(Runnable::run));
+      scheduler.after(TURN_MS, done);
     } else {
-      scheduler.after(TURN_MS, () -> check(behind, checksLeft - 1, round));
+      scheduler.after(TURN_MS, () -> check(behind, checksLeft - 1, done));
     }
   }
 
   /** For how long a batch may be on its way. Only Java's round trip can be measured. */
   private static long transitMs(Client client) {
     ClientProfile profile = client.profile();
-    if (client.isClosing()
-        || !profile.hasProducedWithoutIdempotence()
-        || !ProducerTraffic.overtakesItself(client)) {
+    if (client.isClosing() || !ProducerTraffic.overtakesItself(client)) {
       return 0;
     }
+    long headStartMs = ProducerTraffic.waitsAddUp(client) ? ProducerTraffic.HEAD_START_MS : 0;
+    if (!profile.hasProducedWithoutIdempotence()) {
+      return profile.hasDoneWork() ? 0 : headStartMs;
+    }
     long roundTripMs = profile.library() == ClientLibrary.JAVA ? profile.roundTripMs() : 0;
-    return RESEND_MS + Math.min(roundTripMs, LONGEST_ROUND_TRIP_MS);
+    return headStartMs + RESEND_MS + Math.min(roundTripMs, LONGEST_ROUND_TRIP_MS);
   }
 
   private static boolean mayHaveUnread(Client client) {

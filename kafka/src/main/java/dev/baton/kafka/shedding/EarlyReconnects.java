@@ -49,7 +49,10 @@ public final class EarlyReconnects {
     boolean mayBeIt =
         profile.library() == ClientLibrary.UNKNOWN
             || profile.library() == ClientLibrary.KAFKA_PYTHON;
-    if (!mayBeIt || client.prompts() > 0 || client.isClosed() || profile.servedAtMs() != ClientProfile.NEVER) {
+    if (!mayBeIt
+        || client.prompts() > 0
+        || client.isClosed()
+        || profile.servedAtMs() != ClientProfile.NEVER) {
       return;
     }
     if (client.quietMs() >= SILENCE_MS) {

@@ -9,6 +9,7 @@ import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Client;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -169,6 +170,14 @@ public final class Redirects {
     }
     nodes.remove(self);
     return nodes;
+  }
+
+  /** When this node took the partition over. Empty unless it leads, and had not just before. */
+  public OptionalLong takenOverAtMs(PartitionId partition) {
+    Route route = mirror.route(partition);
+    return route != null && isLedHere(route) && !leaders.formerLeaders(partition).contains(self)
+        ? OptionalLong.of(leaders.leaderSinceMs(partition))
+        : OptionalLong.empty();
   }
 
   /** A client may hear of a seal before the next leader does, and must not be sent back. */

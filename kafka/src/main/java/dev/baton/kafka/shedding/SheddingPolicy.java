@@ -36,12 +36,7 @@ public final class SheddingPolicy {
    * @param jitterMs its own part of a second, which keeps clients from all acting at once
    */
   public record Snapshot(
-      ClientProfile profile,
-      long nowMs,
-      long ageMs,
-      long quietMs,
-      long jitterMs,
-      int prompts) {
+      ClientProfile profile, long nowMs, long ageMs, long quietMs, long jitterMs, int prompts) {
     public static Snapshot of(Client client, long nowMs) {
       return new Snapshot(
           client.profile(),
@@ -181,7 +176,8 @@ public final class SheddingPolicy {
     if (!needsPrompt(client.profile())) {
       return Action.CLOSE_IF_QUIET;
     }
-    if (client.prompts() == 0 || (client.prompts() == 1 && client.quietMs() >= UNHEEDED_PROMPT_MS)) {
+    if (client.prompts() == 0
+        || (client.prompts() == 1 && client.quietMs() >= UNHEEDED_PROMPT_MS)) {
       return Action.PROMPT_IF_QUIET;
     }
     return client.quietMs() >= KAFKA_PYTHON_GIVES_UP_MS ? Action.CLOSE_IF_QUIET : Action.KEEP;

@@ -224,7 +224,10 @@ final class Connection implements ClientSocket.Owner {
     return exchange.bytesSentAhead > 0 && socket.unsentBytes() == 0;
   }
 
-  /** An answer begins with its size, whose first byte is zero below 16 MiB, and its second below 64 KiB. */
+  /**
+   * An answer begins with its size, whose first byte is zero below 16 MiB, and its second below 64
+   * KiB.
+   */
   private void sendByteAhead() {
     socket.outgoing(1).put((byte) 0);
     socket.flush();
@@ -508,7 +511,8 @@ final class Connection implements ClientSocket.Owner {
           return false;
         }
         if (exchange.bytesSentAhead > 0) {
-          RequestCodec.encodeRest(exchange.header(), layout, exchange.bytesSentAhead, socket.outgoing(bytes));
+          RequestCodec.encodeRest(
+              exchange.header(), layout, exchange.bytesSentAhead, socket.outgoing(bytes));
         } else {
           RequestCodec.encode(exchange.header(), layout, socket.outgoing(bytes));
         }
