@@ -21,6 +21,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Forgetting producers](forgetting-producers.md): bounding the table without storing a retry twice.
 - [Offsets live in the data partition](commits-in-the-partition.md): so that they move at its seal.
 - [Kafka's coordinator classes](group-coordinator.md): running them on one thread and our log.
+- [Members that must rejoin](forced-rejoins.md): true answers, forwarding, and what still skips.
+- [Seeks and repeats](seeks-and-repeats.md): when a lower commit is stored.
 - [Late commits](late-commits.md): fencing a commit that is read after its client has left.
 - [Late leaves](late-leaves.md): a KIP-848 leave that arrives after its member is back.
 

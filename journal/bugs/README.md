@@ -175,6 +175,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A move made Sarama and kafkajs groups skip messages on partitions with no commit](move-skips-uncommitted-partitions.md)
 - [Java members that closed during a planned move lost their leave](move-swallows-leave.md)
 - [`move wait` failed after `abandon`, if a start had been refused before it](move-wait-fails-after-abandon.md)
+- [Losing the source voided a moved partition's commits](moved-commits-forgotten.md)
 - [The new command could not slow or undo a move through nodes of 0.1.0](new-command-cannot-steer-old-nodes.md)
 - [A node with an empty disk killed the nodes that filled it](new-disk-kills-its-teachers.md)
 - [A node that was added during a cut never served, yet led partitions](node-added-in-cut-never-serves.md)

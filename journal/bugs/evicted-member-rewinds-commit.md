@@ -15,9 +15,10 @@ under the epoch that it had by then, which was none or a new one.
 `UNKNOWN_MEMBER_ID` for a commit that lowers an offset, until it has read the group's offsets, which a `commitSync` in progress keeps it from, or for Java's 60 s of retries.
 Of 24 paused Java 4.4 members whose coordinators had been killed, 11 rewound their successors' offsets before, and none after.
 
-**What remains.** The note lasts only for the term, so a second change of coordinator between that heartbeat and the repeat loses it. A member that has also passed
-`max.poll.interval.ms` may drop its epoch with no heartbeat, and its commit is then stored if the group is empty. Kafka stores both.
-`MemberEpochTest.itDoesNotRewindIfTheCoordinatorChangesAgainBeforeItsRepeat` is expected to fail.
+**Third fix.** The note lasted only for the term, so a second change of coordinator between that heartbeat and the repeat lost it. The shard now logs it, in one write before the answer and one to drop it.
+A new term keeps it for 60 s again (`MemberEpochTest.itDoesNotRewindIfTheCoordinatorChangesAgainBeforeItsRepeat`).
+
+**What remains.** A member that has also passed `max.poll.interval.ms` may drop its epoch with no heartbeat, and its commit is then stored if the group is empty, as in Kafka.
 
 **Cost.** The first commit on a connection is validated twice. For 60 s after its eviction, a member that reads no offsets, as it seeks in its listener, cannot lower one.
 

@@ -1,5 +1,7 @@
 # A kafkajs retry rewound a committed offset
 
+**Changed since.** A lower commit is now [held, and stored unless a higher one follows](../seeks-and-repeats.md). What follows is how it stood before.
+
 **Found by** a model tester (the changes to consumers).
 
 **How it showed.** Members committed rising offsets, and did not await each answer. After a node had been paused for 3 s, their stored

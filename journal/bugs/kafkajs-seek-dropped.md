@@ -1,5 +1,7 @@
 # kafkajs dropped a seek back just after it had had to rejoin
 
+**Changed since.** A lower commit is now [held, and stored unless a higher one follows](../seeks-and-repeats.md). What follows is how it stood before.
+
 **Found by** a model tester, who had [the fix for rejoins](move-skips-uncommitted-partitions.md) to break.
 
 **How it showed.** A drain made a member rejoin, and a second later it sought to offset 0. It read on from 89, and its application

@@ -1,5 +1,7 @@
 # A kafkajs member that resumed minutes after a move skipped all that had come in its pause
 
+**Replaced since.** The earlier offsets that were given for the end, and their tests, [are gone](../forced-rejoins.md).
+
 **Found by** a model tester, on real processes.
 
 **How it showed.** Paused members had no commit. Their topic moved, and they resumed 130 s later. They skipped 72 of 72 records, and none if they resumed after 20 s.

@@ -1,5 +1,7 @@
 # A move made Sarama and kafkajs groups skip messages on partitions with no commit
 
+**Replaced since.** The earlier offsets that were given for the end, and their tests, [are gone](../forced-rejoins.md).
+
 **Found by** the model tester of clients and connectors.
 
 **How it showed.** Both start at the end by default. While each of 240 partitions got its first record during two moves, Sarama's groups

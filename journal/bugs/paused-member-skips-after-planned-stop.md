@@ -1,5 +1,7 @@
 # A paused member skipped records if one node was removed and another drained within a minute
 
+**Replaced since.** The earlier offsets that were given for the end, and their tests, [are gone](../forced-rejoins.md).
+
 **Found by** a model tester, on real processes.
 
 **How it showed.** Paused kafkajs members had no commit. One node was decommissioned, and then their coordinator was drained. They skipped 8 of 192 records,

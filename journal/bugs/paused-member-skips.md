@@ -1,5 +1,7 @@
 # A paused member with no commit skipped records in a drain
 
+**Replaced since.** The earlier offsets that were given for the end, and their tests, [are gone](../forced-rejoins.md).
+
 **Found by** reading what [the fix for rejoins](move-skips-uncommitted-partitions.md) left open, and then shown on real processes.
 
 **How it showed.** Ten groups of kafkajs, kafka-go and Sarama 1.45 and 1.50 started at the end, and were paused. Each of six partitions got two records, and a minute

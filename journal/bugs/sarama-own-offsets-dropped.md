@@ -1,6 +1,8 @@
 # A drain makes a lagging Sarama member drop the offsets that it keeps elsewhere
 
-**Open.** **Found by** a model tester, who had [the fix for paused members](paused-member-skips.md) to break. It came with that fix.
+**Fixed since.** ListOffsets [always gives the true end](../forced-rejoins.md). What follows is how it stood before.
+
+**Found by** a model tester, who had [the fix for paused members](paused-member-skips.md) to break. It came with that fix.
 
 **How it showed.** A member never committed, set its offset in `Setup`, and had `OffsetOldest` as its fallback. It had worked on one fetch for over a minute
 when a drain made it rejoin. It had read from 1000 to 1684, and went on from 0.

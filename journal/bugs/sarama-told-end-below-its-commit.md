@@ -1,5 +1,7 @@
 # Sarama was told an end below its commit, and read its partition again
 
+**Replaced since.** The earlier offsets that were given for the end, and their tests, [are gone](../forced-rejoins.md).
+
 **Found by** a model tester, who had [the fix for rejoins](move-skips-uncommitted-partitions.md) to break. No release had this bug.
 
 **How it showed.** Just after a drain, a group had a second member for 7 s, and another group started on that host. The first member

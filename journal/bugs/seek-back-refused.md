@@ -1,5 +1,7 @@
 # A true seek back was refused just after a change of coordinator
 
+**Changed since.** A lower commit is now [held, and stored unless a higher one follows](../seeks-and-repeats.md). What follows is how it stood before.
+
 **Found by** reading the list of promises against the manual.
 
 **How it showed.** For 10 s a member's lower commit got `INVALID_COMMIT_OFFSET_SIZE`, whatever its library. kafkajs commits on each `seek`.

@@ -1,5 +1,7 @@
 # A drain took a member that had sought to the end back to its generation's start
 
+**Replaced since.** The earlier offsets that were given for the end, and their tests, [are gone](../forced-rejoins.md).
+
 **Found by** a model tester, who had [the fix for paused members](paused-member-skips.md) to break. No release had it.
 
 **How it showed.** A kafkajs member read and committed 100 records, and skipped 50 by a seek to the end. Its coordinator was drained before the next record came,

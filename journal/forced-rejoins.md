@@ -1,0 +1,45 @@
+# Members that must rejoin
+
+**Problem.** kafkajs, kafka-go and an idle Sarama follow a coordinator only by rejoining, and kafkajs a leader too. They then forget their positions. Where one has no commit
+and starts at the end, it asks for the end again, and skips what came meanwhile. Kafka has that too, but a move changes every leader.
+
+The release of level 5 [gave such a member its old position for the end](bugs/move-skips-uncommitted-partitions.md). ListOffsets names no group, so the answer went to every client of that address and
+client id. [Sarama dropped the offsets that it kept elsewhere](bugs/sarama-own-offsets-dropped.md), and read from 0 again. An unrelated client was told that a log of 4,000 ended at 1,000.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Narrow the guess further | No answer serves both a paused member and one with its own offsets. It is deleted, in "Give only true ends, and let a member seek back after a move" |
+| Forward a member with no commit until its node must go | **Chosen.** Its connection has seen its OffsetFetch and its commits, so no other node is asked. One that has reconnected counts as having none |
+| Forward every such library's members | Not built. Each commit would take a hop more for the whole move, and kafkajs does not get over a killed coordinator |
+| Forward kafkajs's fetches | **Chosen.** It finds the leader with no rejoin at its own refresh. The old node may have no replica, so it asks the leader for the end, every 50 to 400 ms |
+| Move kafkajs by `preferred_read_replica`, or by a close | By its source, the first stalls a partition for 5 minutes if it does not know that node. The second crashes it if all its brokers close within one poll |
+| Give the logged start in OffsetFetch | **Chosen, where no record lies before it.** Elsewhere a paused member that starts at the earliest offset would skip its whole backlog |
+| The same for a group that has never committed | It may have read everything, and would do so again at every upgrade. So only up to 100 records, which covers a first record that comes during the rejoin |
+| Store that start as a commit | A group that never commits would go back to it at every restart |
+| Infer the reset policy from fetches or first commits | Each rule that we tried on paper takes a paused member with a namesake for one that starts at the end |
+| Hold writes to those partitions during the rejoin | Sound, and the only way left to close the gap. Not built: a drain changes those leaders at that very time, and one consumer would stall all producers of a partition |
+
+A record that comes while a forwarded poll waits only ends that poll. By kafkajs's source, it would otherwise be handled twice if the client had turned to the leader meanwhile.
+
+A node of level 5 still asks others for a consumer's position, in `Request.Barrier`. It gives clients whatever offset comes back, so the field is kept and the answer is `NOT_FOUND`.
+
+## Measured
+
+Default clients that start at the end, one member to a group, on two topics of 60 partitions. One was empty, and the other had an old record on each. Each partition then got
+a record, 0.6 s apart, while three nodes were drained in turn. The machine had three busy cores, so the waits are rough. Nothing was doubled, nothing of the empty topic was skipped, and Sarama skipped nothing.
+
+| Build | Runs | Skipped of 61 on the other topic: two kafkajs groups | kafka-go | Worst delivery, kafkajs; kafka-go |
+|---|---|---|---|---|
+| Level 5, with its false ends | 1 | 0 | 0 | 12.1 s; 10.3 s |
+| True ends, forwarding and the first offset | 1 | 3 and 4 | 13 | 3.1 s; 1.1 s |
+| And polls end with the pause | 3 | 17 to 36 | 0 to 2 | 11.1 s; 2.0 s |
+| And only the first refused heartbeat waits (**now**) | 2 | 2 to 3 | 0 to 1 | 2.7 s; 0.9 s |
+
+So a drain now skips where the last release did not. In a move under the same load, with `retire` after the last record, no group skipped (one run).
+
+**Wrong guess.** We took the third row for harm done by ending the polls. But kafkajs sends a heartbeat for each partition of a fetch's answer, and goes on doing so after the first is refused.
+Each refusal waited 200 ms for the pause, so a rejoin took 12 s. The last release had that wait too.
+
+**Tests.** `RejoinTest` and `StartingPointTest`. `oneThatBeganAtTheEndOfOlderRecordsGoesOnFromThere` is expected to fail.
