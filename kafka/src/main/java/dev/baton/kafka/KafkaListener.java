@@ -26,6 +26,7 @@ import dev.baton.kafka.wire.ClientKinds;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -74,7 +75,7 @@ public final class KafkaListener implements AutoCloseable {
   /**
    * Binds the port. Call it off the protocol loop, once the node may serve.
    *
-   * @param server names the client loops, which must use epoll
+   * @param server names the loop that accepts and the client loops, which must use epoll
    * @param sasl how clients log in, if they must
    * @throws UncheckedIOException if the address cannot be bound
    */
@@ -86,10 +87,7 @@ public final class KafkaListener implements AutoCloseable {
       Optional<TlsPort> tls,
       Optional<SaslSettings> sasl) {
     Invariants.check(!protocolLoop.inEventLoop(), "the listener starts off the protocol loop");
-    List<EventLoop> loops =
-        StreamSupport.stream(server.config().childGroup().spliterator(), false)
-            .map(EventLoop.class::cast)
-            .toList();
+    List<EventLoop> loops = loopsOf(server.config().childGroup());
     var shared =
         new ClientServices.Shared(
             sasl,
@@ -110,7 +108,7 @@ public final class KafkaListener implements AutoCloseable {
     }
     var stalls =
         new Stalls(
-            Stream.concat(loops.stream(), Stream.of(protocolLoop)).toList(),
+            Stream.of(loops, loopsOf(server.config().group()), List.of(protocolLoop)).flatMap(List::stream).toList(),
             broker.scheduler()::lostMs);
     var acceptor = new Acceptor(handlers, protocolLoop, broker.scheduler()::nowMs, stalls, tls);
     // Netty insists on a handler for the accepted channels, though the acceptor passes none on.
@@ -207,6 +205,10 @@ public final class KafkaListener implements AutoCloseable {
       visits = visits.thenRunAsync(() -> visit.accept(each.getValue()), each.getKey());
     }
     var _ = visits.whenComplete((_, _) -> protocolLoop.execute(done));
+  }
+
+  private static List<EventLoop> loopsOf(EventLoopGroup group) {
+    return StreamSupport.stream(group.spliterator(), false).map(EventLoop.class::cast).toList();
   }
 
   private static <T> T on(EventLoop loop, Callable<T> work) {

@@ -34,6 +34,7 @@ final class KafkaPort {
   private final Optional<TlsPort> tls;
   private final Optional<SaslSettings> sasl;
   private final ProtocolLoop protocolLoop;
+  private final EventLoopGroup acceptLoop;
   private final EventLoopGroup clientLoops;
   private volatile @Nullable KafkaListener listener;
   private @Nullable Signpost signpost;
@@ -43,12 +44,14 @@ final class KafkaPort {
       Optional<TlsPort> tls,
       Optional<SaslSettings> sasl,
       ProtocolLoop protocolLoop,
+      EventLoopGroup acceptLoop,
       EventLoopGroup clientLoops) {
     this.address = config.listen();
     this.advertised = config.advertise().toString();
     this.tls = tls;
     this.sasl = sasl;
     this.protocolLoop = protocolLoop;
+    this.acceptLoop = acceptLoop;
     this.clientLoops = clientLoops;
   }
 
@@ -65,7 +68,7 @@ final class KafkaPort {
           KafkaListener.start(
               broker,
               protocolLoop,
-              Sockets.server(clientLoops, protocolLoop::fail),
+              Sockets.server(acceptLoop, clientLoops, protocolLoop::fail),
               address,
               tls,
               sasl);

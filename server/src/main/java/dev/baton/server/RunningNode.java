@@ -67,6 +67,10 @@ final class RunningNode implements AutoCloseable {
 
   private final EventLoopGroup adminLoop = Sockets.newLoops("admin", 1);
   private final EventLoopGroup transferLoop = Sockets.newLoops("transfers", 1);
+
+  /** Behind a busy loop's turns, a storm of reconnects would overflow the kernel's queue. */
+  private final EventLoopGroup acceptLoop = Sockets.newLoops("accept", 1);
+
   private final EventLoopGroup clientLoops;
   private final KafkaPort kafka;
   private final BlockingQueue<Turn> turns = new LinkedBlockingQueue<>();
@@ -85,7 +89,7 @@ final class RunningNode implements AutoCloseable {
         config.clientThreads() == 0 ? loop : Sockets.newLoops("clients", config.clientThreads());
     kafka =
         new KafkaPort(
-            config.kafka(), security.onKafkaPort(), config.security().sasl(), loop, clientLoops);
+            config.kafka(), security.onKafkaPort(), config.security().sasl(), loop, acceptLoop, clientLoops);
   }
 
   /** Returns once the journal is replayed, and the peer and admin ports are open. */
@@ -144,7 +148,7 @@ final class RunningNode implements AutoCloseable {
 
   /** Closes every socket and ends the core. Any thread may call it, more than once. */
   void stop() {
-    var groups = List.of(clientLoops, loop, transferLoop, adminLoop);
+    var groups = List.of(acceptLoop, clientLoops, loop, transferLoop, adminLoop);
     var endings =
         groups.stream()
             .map(group -> group.shutdownGracefully(0, STOP_TIMEOUT_MS, MILLISECONDS))

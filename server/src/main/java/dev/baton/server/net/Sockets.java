@@ -63,7 +63,7 @@ public final class Sockets {
    *
    * @param fatal hears if the port can never accept again
    */
-  public static ServerBootstrap server(EventLoopGroup loops, Consumer<Throwable> fatal) {
+  public static ServerBootstrap server(EventLoopGroup accepting, EventLoopGroup serving, Consumer<Throwable> fatal) {
     ChannelFactory<ServerChannel> ports =
         () -> {
           ServerChannel port = new EpollServerSocketChannel();
@@ -75,7 +75,7 @@ public final class Sockets {
             .respectMaybeMoreData(false)
             .maxMessagesPerRead(ACCEPTS_PER_TURN);
     return new ServerBootstrap()
-        .group(loops)
+        .group(accepting, serving)
         .channelFactory(ports)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.RECVBUF_ALLOCATOR, acceptMany);
@@ -98,7 +98,7 @@ public final class Sockets {
 
   /** Its connections probe a silent sender, so that those abandoned during a cut are closed. */
   private static ServerBootstrap listener(EventLoopGroup loops, Consumer<Throwable> fatal) {
-    return server(loops, fatal)
+    return server(loops, loops, fatal)
         .childOption(ChannelOption.TCP_NODELAY, true)
         .childOption(ChannelOption.SO_KEEPALIVE, true)
         .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)

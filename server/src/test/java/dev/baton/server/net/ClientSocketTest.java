@@ -284,7 +284,7 @@ class ClientSocketTest implements ClientSocket.Owner {
           }
         };
     return Loopback.portOf(
-        Sockets.server(loop, failures::add)
+        Sockets.server(loop, loop, failures::add)
             .handler(acceptor)
             .childHandler(new ChannelInboundHandlerAdapter())
             .bind(Loopback.ANY_PORT));
