@@ -13,6 +13,9 @@ import dev.baton.core.proto.Suspect;
  * @param points what it adds to a {@link Suspicion}. Zero if the peer was not late
  */
 record Evidence(Suspect.Cause cause, int points) {
+  /** The least that an interval counts against a peer that serves nobody. */
+  static final int HOPELESS_POINTS = 5;
+
   /** A shorter wait harms nobody, and a collector's pause may last that long. */
   static final long MIN_LATE_MS = 80;
 
@@ -24,6 +27,9 @@ record Evidence(Suspect.Cause cause, int points) {
 
   /** Worth a handoff even from a peer that is full of work, if it lasts and the work fits. */
   private static final long LONGEST_MS = 1_000;
+
+  private static final int PLENTY_OF_CPU_PERCENT = 50;
+  private static final int HOPELESS_TIMES_THE_USUAL = 8;
 
   /** The judge shares partitions with the peer, so it may inherit up to half of the peer's work. */
   static Evidence against(NodeState peer, NodeState judge, long roundTripMs, long syncMs) {
@@ -44,6 +50,25 @@ record Evidence(Suspect.Cause cause, int points) {
     return new Evidence(
         syncMs > roundTripMs ? Suspect.Cause.DISK : Suspect.Cause.LINK,
         late ? (fits ? 3 : 2) : fits && waitMs > LONGEST_MS ? 1 : 0);
+  }
+
+  /**
+   * Whether the peer serves nobody, for a cause that is its own.
+   *
+   * @param usualMs what the judge has lately waited for its other peers
+   */
+  static boolean isHopeless(NodeState peer, NodeState judge, RoundTrips trips, long usualMs) {
+    if (Starvation.isShortOfCpu(judge)) {
+      return false;
+    }
+    if (Starvation.hasAlmostNoCpu(peer)) {
+      // On a crowded host each node has little CPU at times, but not for long, or beside much here.
+      return Starvation.isLasting(peer) || judge.getBusyPercent() >= PLENTY_OF_CPU_PERCENT;
+    }
+    // Slow disks stall at different times, and the judge's would do no better for long.
+    long waitMs = Headroom.of(judge).disk() > 0 ? trips.waitMs() : trips.roundTripMs();
+    return Headroom.of(peer).cpu() > 0
+        && waitMs >= Math.max(LONGEST_MS, HOPELESS_TIMES_THE_USUAL * usualMs);
   }
 
   /** As in any queue, waits grow ever faster as room runs out: 480 ms with half of it left. */

@@ -87,7 +87,9 @@ public final class PeerLatencyProbes {
       followNeighbours();
       judge(nowMs);
       publishAccusations();
-      directory.starvation().setBehindAllPeers(isBehindAll(nowMs));
+      if (isBehindAll(nowMs)) {
+ directory.starvation().onBehindAllPeers();
+}
       probed.values().forEach(peer -> probe(peer, nowMs));
     } else {
       probed.values().forEach(peer -> peer.trips.forget());
@@ -151,22 +153,11 @@ public final class PeerLatencyProbes {
               Evidence.MIN_LATE_MS,
               ReactionBudget.TIMES_THE_USUAL * usualMs(peer, RoundTrips::recentMs));
       Throttle throttle = peer.link.throttle;
-      Evidence evidence =
-          Evidence.against(
-              peer.link.nodeState,
-              directory.nodeState(),
-              peer.trips.roundTripMs(),
-              peer.trips.diskMs());
-      boolean plain = isPlainlyStarved(peer);
-      if (evidence.points() > 0
-          && (plain || peer.trips.waitMs() > limitMs)
-          && mayAccuse(peer, evidence.cause())) {
-        // While the others are late too there is less to gain.
+      Evidence evidence = weigh(peer, limitMs);
+      if (evidence.points() > 0) {
         peer.suspicion.onLate(
             peer.heardSequence != peer.link.receivedSequence || isTrickling(peer, nowMs),
-            plain || usualMs(peer, RoundTrips::waitMs) <= Evidence.MIN_LATE_MS
-                ? evidence.points()
-                : 1,
+            evidence.points(),
             nowMs);
         accuse(peer, evidence.cause());
       } else if (!isFlapping(peer)) {
@@ -194,15 +185,31 @@ public final class PeerLatencyProbes {
         && peer.trips.overdueMs(nowMs) > PATIENCE_FOR_AN_ENVELOPE_MS;
   }
 
-  /** Busy peers make waits of 100 ms or more, and four times theirs would be found out too late. */
-  private boolean isPlainlyStarved(Peer peer) {
-    return Starvation.hasAlmostNoCpu(peer.link.nodeState)
-        && !Starvation.isShortOfCpu(directory.nodeState())
-        && (peer.suspicion.isSuspected() || peer.trips.waitMs() >= Evidence.FALLING_BEHIND_MS);
+  /** What counts of the last interval, given the other peers' waits and the budget. */
+  private Evidence weigh(Peer peer, long limitMs) {
+    NodeState stands = peer.link.nodeState;
+    NodeState own = directory.nodeState();
+    Evidence evidence = Evidence.against(stands, own, peer.trips.roundTripMs(), peer.trips.diskMs());
+    boolean hopeless =
+        Evidence.isHopeless(stands, own, peer.trips, usualMs(peer, RoundTrips::recentMs));
+    // Busy peers make waits of 100 ms or more, and four times theirs would be found out too late.
+    boolean plain =
+        (hopeless || (Starvation.hasAlmostNoCpu(stands) && !Starvation.isShortOfCpu(own)))
+            && (peer.suspicion.isSuspected() || peer.trips.waitMs() >= Evidence.FALLING_BEHIND_MS);
+    int points = evidence.points();
+    if (!(plain || peer.trips.waitMs() > limitMs) || !mayAccuse(peer, evidence.cause(), hopeless)) {
+      points = 0;
+    } else if (hopeless && peer.trips.waitMs() > Evidence.MIN_LATE_MS) {
+      points = Math.max(points, Evidence.HOPELESS_POINTS);
+    } else if (!plain && usualMs(peer, RoundTrips::waitMs) > Evidence.MIN_LATE_MS) {
+      // While the others are late too there is less to gain.
+      points = Math.min(points, 1);
+    }
+    return new Evidence(evidence.cause(), points);
   }
 
   /** A verdict that stands costs nothing more, and to lift it would bring the leaders back. */
-  private boolean mayAccuse(Peer peer, Suspect.Cause cause) {
+  private boolean mayAccuse(Peer peer, Suspect.Cause cause, boolean hopeless) {
     int node = peer.link.node();
     NodeState stands = peer.link.nodeState;
     ReactionBudget budget = directory.budget();
@@ -213,13 +220,12 @@ public final class PeerLatencyProbes {
     if (stands.getHeir() && cause != Suspect.Cause.DISK && !Starvation.isShortOfCpu(stands)) {
       return false;
     }
-    // So would leaders that go to heirs whose own packets already queue.
-    if (cause == Suspect.Cause.LINK
-        && usualMs(peer, RoundTrips::recentRoundTripMs) > Evidence.MIN_LATE_MS) {
-      return false;
-    }
-    return budget.allowsEvacuating(node)
-        || (budget.allowsRescuing(node)
+    boolean heirsPacketsQueue =
+        cause == Suspect.Cause.LINK
+            && usualMs(peer, RoundTrips::recentRoundTripMs) > Evidence.MIN_LATE_MS;
+    return (!heirsPacketsQueue && budget.allowsEvacuating(node))
+        || (hopeless
+            && budget.allowsRescuing(node)
             && probed.values().stream().allMatch(it -> it == peer || !it.suspicion.isSuspected()));
   }
 

@@ -23,8 +23,6 @@ public final class ReactionBudget {
   /** Nodes that share their CPUs run by turns, so a full one may seem to have room for a moment. */
   private static final long MEMORY_MS = 1_000;
 
-  private static final int PLENTY_OF_CPU_PERCENT = 50;
-
   /** A node stands out only if it is this many times as slow as most others. */
   public static final int TIMES_THE_USUAL = 4;
 
@@ -45,18 +43,11 @@ public final class ReactionBudget {
   }
 
   /**
-   * Whether the node gets so little CPU that it serves nobody, and even full heirs do better. But
-   * they are given only one such node's work at a time.
+   * The same for a node that serves nobody, so that even full heirs do better. They are given only
+   * one such node's work at a time.
    */
   public boolean allowsRescuing(int node) {
-    NodeState starved = stateOf(node);
-    NodeState own = directory.nodeState();
-    // On a crowded host each node has little CPU at times, but not for long, or beside much here.
-    return Starvation.hasAlmostNoCpu(starved)
-        && !Starvation.isShortOfCpu(own)
-        && (Starvation.isLasting(starved) || own.getBusyPercent() >= PLENTY_OF_CPU_PERCENT)
-        && !own.getHeir()
-        && connectionsFit(node, heirsOf(node));
+    return !directory.nodeState().getHeir() && connectionsFit(node, heirsOf(node));
   }
 
   /** Whether this node's disk has stalled by itself. Storage that many share stalls for all. */

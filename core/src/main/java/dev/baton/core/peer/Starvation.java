@@ -24,7 +24,6 @@ public final class Starvation {
   private final Scheduler scheduler;
   private Runnable listener = () -> {};
   private boolean dire;
-  private boolean behind;
   private long untilMs;
 
   Starvation(NodeDirectory directory, Scheduler scheduler) {
@@ -33,7 +32,7 @@ public final class Starvation {
   }
 
   public boolean isOn() {
-    return behind || scheduler.nowMs() < untilMs;
+    return scheduler.nowMs() < untilMs;
   }
 
   /** The one listener is called inside the core's own work, and must not call back into it. */
@@ -49,7 +48,7 @@ public final class Starvation {
     return node.getLagMs() >= LAG_MS && node.getBusyPercent() < CPU_PERCENT / 2;
   }
 
-  static boolean isLasting(NodeState node) {
+  public static boolean isLasting(NodeState node) {
     return node.getLagMs() >= LASTING_LAG_MS;
   }
 
@@ -73,15 +72,20 @@ public final class Starvation {
     if (haveClientsABetterPlace()) {
       boolean wasOn = isOn();
       untilMs = scheduler.nowMs() + CLOSED_MS;
-      tellUnless(wasOn);
+      if (!wasOn) {
+        listener.run();
+      }
     }
   }
 
-  /** A node that is far behind all its peers may take many seconds to read their accusations. */
-  public void setBehindAllPeers(boolean isBehind) {
-    boolean wasOn = isOn();
-    behind = isBehind && isShortOfCpu(directory.nodeState()) && haveClientsABetterPlace();
-    tellUnless(wasOn);
+  /**
+   * Such a node may take many seconds to read its peers' accusations. And if it opened its port
+   * while its link is full, it would keep clients waiting for routes that are out of date.
+   */
+  public void onBehindAllPeers() {
+    if (isShortOfCpu(directory.nodeState()) || directory.isSlow(self())) {
+      begin();
+    }
   }
 
   /** With too few heirs to find it slow, it would keep its leaders and turn their clients away. */
@@ -90,12 +94,6 @@ public final class Starvation {
     return directory.isSlow(self())
         || (budget.heirsOf(self()).size() >= SlowNodes.MIN_ACCUSERS
             && budget.allowsEvacuating(self()));
-  }
-
-  private void tellUnless(boolean wasOn) {
-    if (isOn() && !wasOn) {
-      listener.run();
-    }
   }
 
   private boolean names(NodeState peer) {
