@@ -108,7 +108,9 @@ public final class KafkaListener implements AutoCloseable {
     }
     var stalls =
         new Stalls(
-            Stream.of(loops, loopsOf(server.config().group()), List.of(protocolLoop)).flatMap(List::stream).toList(),
+            Stream.of(loops, loopsOf(server.config().group()), List.of(protocolLoop))
+                .flatMap(List::stream)
+                .toList(),
             broker.scheduler()::lostMs);
     var acceptor = new Acceptor(handlers, protocolLoop, broker.scheduler()::nowMs, stalls, tls);
     // Netty insists on a handler for the accepted channels, though the acceptor passes none on.

@@ -89,7 +89,12 @@ final class RunningNode implements AutoCloseable {
         config.clientThreads() == 0 ? loop : Sockets.newLoops("clients", config.clientThreads());
     kafka =
         new KafkaPort(
-            config.kafka(), security.onKafkaPort(), config.security().sasl(), loop, acceptLoop, clientLoops);
+            config.kafka(),
+            security.onKafkaPort(),
+            config.security().sasl(),
+            loop,
+            acceptLoop,
+            clientLoops);
   }
 
   /** Returns once the journal is replayed, and the peer and admin ports are open. */

@@ -57,7 +57,9 @@ final class WriteWaits {
     // Requests that the port holds back or refuses wait where nothing times them.
     Headroom room = Headroom.of(nodeState);
     boolean pushesBack =
-        nodeState.getOccupiedPercent() == 100 || room.connections() == 0 || (room.disk() == 0 && nodeState.getBacklogPercent() > 0);
+        nodeState.getOccupiedPercent() == 100
+            || room.connections() == 0
+            || (room.disk() == 0 && nodeState.getBacklogPercent() > 0);
     boolean inCharge =
         !host.directory().isSlow(host.node())
             && host.directory().nearPeers().anyMatch(host.directory()::isUp);

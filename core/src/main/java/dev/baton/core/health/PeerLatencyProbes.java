@@ -88,8 +88,8 @@ public final class PeerLatencyProbes {
       judge(nowMs);
       publishAccusations();
       if (isBehindAll(nowMs)) {
- directory.starvation().onBehindAllPeers();
-}
+        directory.starvation().onBehindAllPeers();
+      }
       probed.values().forEach(peer -> probe(peer, nowMs));
     } else {
       probed.values().forEach(peer -> peer.trips.forget());
@@ -189,7 +189,8 @@ public final class PeerLatencyProbes {
   private Evidence weigh(Peer peer, long limitMs) {
     NodeState stands = peer.link.nodeState;
     NodeState own = directory.nodeState();
-    Evidence evidence = Evidence.against(stands, own, peer.trips.roundTripMs(), peer.trips.diskMs());
+    Evidence evidence =
+        Evidence.against(stands, own, peer.trips.roundTripMs(), peer.trips.diskMs());
     boolean hopeless =
         Evidence.isHopeless(stands, own, peer.trips, usualMs(peer, RoundTrips::recentMs));
     // Busy peers make waits of 100 ms or more, and four times theirs would be found out too late.

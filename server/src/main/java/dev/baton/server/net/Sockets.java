@@ -63,7 +63,8 @@ public final class Sockets {
    *
    * @param fatal hears if the port can never accept again
    */
-  public static ServerBootstrap server(EventLoopGroup accepting, EventLoopGroup serving, Consumer<Throwable> fatal) {
+  public static ServerBootstrap server(
+      EventLoopGroup accepting, EventLoopGroup serving, Consumer<Throwable> fatal) {
     ChannelFactory<ServerChannel> ports =
         () -> {
           ServerChannel port = new EpollServerSocketChannel();

@@ -52,7 +52,8 @@ public final class Simulate implements Callable<Integer> {
   @Option(
       names = "--kind",
       paramLabel = "KIND",
-      description = "Make every run one of storms, wipes, abandon, recover, restore or revive.")
+      description =
+          "Make every run one of storms, overload, wipes, abandon, recover, restore or revive.")
   Simulation.@Nullable Kind kind;
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")

@@ -10,6 +10,7 @@ import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Workload;
 import dev.baton.sim.fault.FaultBound;
 import dev.baton.sim.fault.Storm;
+import dev.baton.sim.world.Cpu;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
@@ -36,6 +37,7 @@ public final class Simulation {
   /** What a run is about. The seed picks it, unless the caller does. */
   public enum Kind {
     STORMS,
+    OVERLOAD,
     WIPES,
     ABANDON,
     RECOVER,
@@ -50,6 +52,7 @@ public final class Simulation {
   private final Scenario scenario;
   private final Realm realm;
   private final boolean restores;
+  private final Dice shortages;
   private final boolean revives;
   private final List<Committer> committers = new ArrayList<>();
 
@@ -64,6 +67,7 @@ public final class Simulation {
           new ProducerLimits(
               crowding.between(2, 6), crowding.spread(4, 40), crowding.spread(50, 2_000)));
     }
+    shortages = new Dice(Long.reverse(seed));
     restores = crowding.chance(0.03);
     revives = crowding.chance(0.04);
   }
@@ -97,7 +101,8 @@ public final class Simulation {
     scenario.createTopic("a", dice.between(1, 3));
     Kind drawn = drawKind();
     switch (wanted == null ? drawn : wanted) {
-      case STORMS -> stayWithinTheBound();
+      case STORMS -> stayWithinTheBound(() -> {});
+      case OVERLOAD -> stayWithinTheBound(this::overload);
       case WIPES -> goBeyondTheBound();
       case ABANDON -> new Disaster(scenario, dice).play();
       case RECOVER -> new DiskLoss(scenario, dice, false).play();
@@ -116,10 +121,30 @@ public final class Simulation {
     if (dice.chance(0.06)) {
       return Kind.RECOVER;
     }
-    return restores ? Kind.RESTORE : revives ? Kind.REVIVE : Kind.STORMS;
+    return restores ? Kind.RESTORE : revives ? Kind.REVIVE : drawStorms();
   }
 
-  private void stayWithinTheBound() {
+  private Kind drawStorms() {
+    return shortages.chance(0.1) ? Kind.OVERLOAD : Kind.STORMS;
+  }
+
+  /** Leaves every node short of CPU, disk or packets, until the realm is healed. */
+  private void overload() {
+    int kinds = shortages.between(1, 7);
+    for (Machine machine : realm.machines()) {
+      if ((kinds & 1) != 0) {
+        machine.limitCpu(new Cpu(shortages.spread(100, 3_000), shortages.between(10, 100)));
+      }
+      if ((kinds & 2) != 0) {
+        machine.drive().limitTasks(shortages.spread(2, 100));
+      }
+      if ((kinds & 4) != 0) {
+        realm.wires().limitPackets(machine, shortages.spread(20, 500));
+      }
+    }
+  }
+
+  private void stayWithinTheBound(Runnable beforeEachStorm) {
     var bound = new FaultBound(realm, dice.fork(), false);
     boolean mayRetire = dice.chance(0.3);
     Soak soak = dice.chance(0.1) ? new Soak(scenario) : null;
@@ -127,6 +152,7 @@ public final class Simulation {
       soak.goOut(dice);
     }
     for (int storms = dice.spread(1, 3); storms > 0; storms--) {
+      beforeEachStorm.run();
       Workload workload = storm(bound, soak == null ? it -> it.meddle(mayRetire) : _ -> {});
       workload.stop();
       committers.addAll(workload.committers());

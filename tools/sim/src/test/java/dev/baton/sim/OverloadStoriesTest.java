@@ -98,6 +98,25 @@ class OverloadStoriesTest extends Stories {
     assertThat(realm.timeline().runUntil(() -> leads(dead) == 0, 15_000)).isTrue();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CPU", "DISK", "PACKETS"})
+  void aNodeThatServesNobodyLosesItsLeadersEvenToFullHeirs(Shortage ailment) {
+    startLoad();
+    Machine victim = leader();
+    realm.allBut(List.of(victim)).forEach(heir -> heir.limitCpu(new Cpu(500, 100)));
+    sendEveryMs = 50;
+    scenario.runFor(3_000);
+
+    switch (ailment) {
+      case CPU, SHARED_CPU -> victim.limitCpu(new Cpu(500, 5));
+      case DISK -> victim.drive().slowDownEvenly(2_500);
+      case PACKETS -> wires.narrow(victim, 5_000);
+    }
+
+    assertThat(realm.timeline().runUntil(() -> leads(victim) == 0, 4_000)).isTrue();
+    assertThat(realm.allBut(List.of(victim))).noneMatch(it -> it.process().broker().isSlow());
+  }
+
   @Test
   void aNodeThatIsFullOfConnectionsIsGivenNoLeadersAndShedsSome() {
     startLoad();

@@ -95,7 +95,9 @@ final class Loop implements Scheduler {
 
   @Override
   public void soon(Runnable action) {
-    timeline.afterMicros(0, () -> run(action));
+    // A full loop ends each turn with these, so they wait neither for its sockets nor later timers.
+    Runnable task = cpu.stepMicros() > 0 ? new Task(action) : action;
+    timeline.afterMicros(0, () -> run(task));
   }
 
   /** Runs the action now, or when the pause ends. */
