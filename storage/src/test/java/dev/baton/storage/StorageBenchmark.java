@@ -6,7 +6,12 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Journal;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.JournalRecord;
+import dev.baton.core.model.DiskSpace;
+import dev.baton.storage.host.StorageSettings;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -110,6 +115,49 @@ class StorageBenchmark {
           openSeconds * 1e3,
           megabytes / secondsSince(start));
     }
+  }
+
+  /** How fast a copy of one-record JSON batches can go, by the store's own signal. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 1, 4, 1, 4})
+  void copyIntoPacks(int writers) throws Exception {
+    var random = new SplittableRandom(1);
+    List<ByteString> payloads =
+        Stream.generate(() -> json(random)).limit(DISTINCT_PAYLOADS).toList();
+    var usual = StorageSettings.fitting(new DiskSpace(0, 1L << 40), 2L << 30);
+    var settings =
+        new StorageSettings(
+            usual.journalFileBytes(), usual.unwrittenBytes(), usual.cacheBytes(), usual.blockBytes(), usual.runBytes(),
+            usual.packBytes(), usual.tailBytes(), usual.minTailPartitions(), writers, usual.flushGapMs());
+    var bytes = new AtomicLong();
+    try (var node = new LocalNode(dir, StoreFormat.PACKS, settings, _ -> {})) {
+      long start = System.nanoTime();
+      for (int round = 0; round < 600; round++) {
+        var partition = new PartitionId(16, round / 20);
+        long first = round % 20 * 6_000L;
+        Consumer<Consumer<Boolean>> add =
+            done -> {
+              for (long offset = first; offset < first + 6_000; offset++) {
+                ByteString payload = payloads.get((int) (offset % DISTINCT_PAYLOADS));
+                node.storage.store().add(partition, Samples.batch(offset, 1, offset, payload));
+                bytes.addAndGet(payload.size());
+              }
+              done.accept(true);
+            };
+        node.await(node.<Boolean>ask(done -> node.storage.store().whenRoom(() -> add.accept(done))));
+      }
+      node.flush();
+      System.out.printf(
+          ">> copy into packs, %d writers: %.0f MB/s%n", writers, bytes.get() / 1e6 / secondsSince(start));
+    }
+  }
+
+  private static ByteString json(SplittableRandom random) {
+    var text = new StringBuilder("{");
+    while (text.length() < 600) {
+      text.append("\"field_%d\":%d,".formatted(random.nextInt(40), random.nextInt(1_000_000)));
+    }
+    return ByteString.copyFromUtf8(text + "}");
   }
 
   /** What live writes wait while a copy fills the store as fast as it can, and flushes. */

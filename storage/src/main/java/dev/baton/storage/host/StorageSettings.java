@@ -68,6 +68,11 @@ public record StorageSettings(
         1_000);
   }
 
+  /** Whether the node, which counts what waits in memory as used, may call such a disk full. */
+  public boolean mayRefuseWrites(DiskSpace disk) {
+    return new DiskSpace(disk.freeBytes() - restingBytes(), disk.totalBytes()).isFull(true);
+  }
+
   /** So much starts no write, and can stay in memory for as long as no more records come. */
   public long restingBytes() {
     return unwrittenBytes / 2;

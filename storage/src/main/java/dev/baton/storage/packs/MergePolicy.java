@@ -71,7 +71,6 @@ final class MergePolicy {
   private final long liveBytes;
   private final long deadBytes;
 
-  /** Whether writes may be refused already. The node counts what waits in memory as used. */
   private final boolean isFull;
 
   /** What a merge can take and not make the disk count as full. */
@@ -86,7 +85,7 @@ final class MergePolicy {
     restingBytes = settings.restingBytes();
     liveBytes = packs.stream().mapToLong(Usage::liveBytes).sum();
     deadBytes = packs.stream().mapToLong(Usage::deadBytes).sum();
-    isFull = new DiskSpace(space.freeBytes() - restingBytes, space.totalBytes()).isFull(true);
+    isFull = settings.mayRefuseWrites(space);
     spareBytes = Math.max(0, space.freeBytes() - restingBytes - space.reserveBytes());
     long fittingBytes = Math.min(liveBytes / MIN_FULL_PACKS, spareBytes / 4);
     fullBytes = Math.min(settings.packBytes(), Math.max(fittingBytes, 2 * restingBytes));

@@ -30,6 +30,7 @@ import java.util.regex.Pattern;
 final class Segment {
   static final String DRAFT_SUFFIX = ".tmp";
 
+  private static final String SUFFIX = ".segment";
   private static final Pattern NAME =
       Pattern.compile("(\\d{1,10})-(\\d{1,10})-(\\d{1,19})-(\\d{1,18})\\.(?:segment|index)");
   private static final int HEADER_BYTES = FileKind.headerBytes(0);
@@ -47,7 +48,7 @@ final class Segment {
     this.folder = folder;
     this.settings = settings;
     String stem = partition.topic() + "-" + partition.index() + "-" + offset + "-" + number;
-    var file = new RunFile(number, stem + ".segment", stem + ".index");
+    var file = new RunFile(number, stem + SUFFIX, stem + ".index");
     run = Run.empty(file, partition, offset, HEADER_BYTES);
     recordedAsDurable = run;
   }
@@ -63,6 +64,10 @@ final class Segment {
     long offset = Long.parseLong(parts.group(3));
     return Optional.of(
         new Segment(folder, settings, partition, offset, Long.parseLong(parts.group(4))));
+  }
+
+  static boolean isSegment(RunFile file) {
+    return file.name().endsWith(SUFFIX);
   }
 
   Run run() {

@@ -44,36 +44,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The {@code segments} format. A batch goes to the segment that ends at its offset, so the live end
- * and each hole being filled have a segment of their own. No file stays open between calls.
+ * The {@code segments} format, in which small writes wait in shared files ({@link Tails}) before
+ * they go to their {@link Segments}.
  *
- * <p>Small writes wait in shared files first ({@link Tails}). At a start, a segment hides a tail
- * file whatever their numbers. That is right, because offsets that any segment's file has, even
- * removed ones, never go to a tail file.
+ * <p>At a start, a segment hides a tail file whatever their numbers. That is right, because offsets
+ * that any segment's file has, even removed ones, never go to a tail file.
  */
-public final class SegmentFiles extends RecordFiles {
+public final class SegmentFiles extends Segments {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
 
-  /** The list of full segments is written again once a 64th of it has changed, or 8 entries. */
-  private static final int LISTED_FOR_A_CHANGE = 64;
-
-  private static final int MIN_CHANGES_TO_LIST = 8;
-
-  /** A range of a segment that has been written, and not yet sent on to the device. */
-  private record Appended(String name, long from, long to) {}
-
-  private final StorageSettings settings;
   private final Tails tails;
-  private final Map<PartitionId, SortedMap<Long, Segment>> byPartitionAndNumber = new HashMap<>();
-  private final SortedMap<Long, Segment> unsynced = new TreeMap<>();
-  private final SortedMap<Long, Segment> byNumber = new TreeMap<>();
-  private final Queue<RunFile> unused;
-  private boolean namesUnsynced;
-  private int listedSegments;
-  private int changesSinceListed;
-
-  /** By partition, an offset that none of its segments has passed. */
-  private final Map<PartitionId, Long> highestEnds = new HashMap<>();
 
   /** While it is null, tail files must not outlast a start. */
   private volatile Workers.@Nullable Task shutOutEarlierBuilds;
@@ -81,22 +61,17 @@ public final class SegmentFiles extends RecordFiles {
   /** Tail files that a start would set aside. */
   private final Set<RunFile> damaged = ConcurrentHashMap.newKeySet();
 
-  /** A sync takes segments off the list before they are durable, so another must wait for it. */
-  private final Object syncing = new Object();
-
-  private boolean lastSyncEnded = true;
-
-  private SegmentFiles(Disk folder, StorageSettings settings, Queue<RunFile> unused)
-      throws IOException {
-    super(folder, unused::add);
-    this.unused = unused;
-    this.settings = settings;
+  private SegmentFiles(Disk folder, StorageSettings settings) throws IOException {
+    super(folder, settings);
     tails = new Tails(settings);
   }
 
   public static SegmentFiles open(Disk folder, StorageSettings settings) throws IOException {
-    var files = new SegmentFiles(folder, settings, new ConcurrentLinkedQueue<>());
-    files.recover();
+    var files = new SegmentFiles(folder, settings);
+    List<String> names = folder.list();
+    files.nextNumber.accumulateAndGet(
+        Pack.recoverAll(folder, names, Tails.SUFFIX, files::useTails), Math::max);
+    files.recoverSegments(names);
     return files;
   }
 
@@ -149,17 +124,9 @@ public final class SegmentFiles extends RecordFiles {
 
   @Override
   public boolean tidy(Rest rest) throws IOException {
-    while (!unused.isEmpty() && rest.take(0)) {
-      RunFile file = unused.remove();
-      if (isSegment(file)) {
-        shrink(file.name(), rest);
-        delete(file.number());
-      }
-    }
+    deleteUnusedSegments(rest);
     // A disk that may be refusing writes needs back what has moved or been removed.
-    DiskSpace space = folder.space();
-    boolean isFull =
-        new DiskSpace(space.freeBytes() - settings.restingBytes(), space.totalBytes()).isFull(true);
+    boolean isFull = settings.mayRefuseWrites(folder.space());
     if (isFull || !damaged.isEmpty()) {
       moveTails(run -> isFull || damaged.contains(run.file()));
     }
@@ -289,238 +256,5 @@ public final class SegmentFiles extends RecordFiles {
         }
       }
     }
-  }
-
-  private void listFullSegmentsIfDue() throws IOException {
-    List<Run> full;
-    synchronized (this) {
-      boolean listsOnlyDeleted = listedSegments > 0 && byNumber.isEmpty();
-      int due = Math.max(MIN_CHANGES_TO_LIST, listedSegments / LISTED_FOR_A_CHANGE);
-      if (changesSinceListed < due && !listsOnlyDeleted) {
-        return;
-      }
-      full = byNumber.values().stream().filter(Segment::isFinal).map(Segment::run).toList();
-      listedSegments = full.size();
-      changesSinceListed = 0;
-    }
-    FullSegments.save(folder, full);
-  }
-
-  private void syncSegments(Predicate<PartitionId> partitions) throws IOException {
-    synchronized (syncing) {
-      if (!lastSyncEnded) {
-        throw new IOException("an earlier sync in " + folder + " has failed");
-      }
-      lastSyncEnded = false;
-      syncUnsynced(partitions);
-      lastSyncEnded = true;
-    }
-  }
-
-  /** This may take a sync for each partition, so writes go on meanwhile. */
-  private void syncUnsynced(Predicate<PartitionId> partitions) throws IOException {
-    List<Run> runs;
-    boolean syncNames;
-    synchronized (this) {
-      runs =
-          unsynced.values().stream()
-              .map(Segment::run)
-              .filter(run -> partitions.test(run.partition()))
-              .toList();
-      runs.forEach(run -> unsynced.remove(run.file().number()));
-      syncNames = namesUnsynced;
-      namesUnsynced = false;
-    }
-    boolean allAtOnce = folder.syncAllInPlaceOf(runs.size());
-    for (Run run : runs) {
-      try (DiskFile file = openIfWhole(run)) {
-        if (file != null) {
-          if (!allAtOnce) {
-            file.sync();
-          }
-          recordAsDurable(run);
-        }
-      }
-    }
-    if (syncNames) {
-      folder.syncNames();
-    }
-  }
-
-  private synchronized List<Appended> appendSome(BatchCursor batch, IntConsumer progress)
-      throws IOException {
-    Segment segment = extensible(batch.partition(), batch.offset(), batch.limitOffset());
-    if (segment == null) {
-      segment =
-          new Segment(
-              folder, settings, batch.partition(), batch.offset(), nextNumber.getAndIncrement());
-      namesUnsynced = true;
-    }
-    long from = segment.run().end().position();
-    if (segment.append(batch, Writeback.STEP_BYTES, progress)) {
-      use(segment);
-      return List.of(
-          new Appended(segment.run().file().name(), from, segment.run().end().position()));
-    }
-    lose(segment.run());
-    return List.of();
-  }
-
-  private synchronized void recover() throws IOException {
-    List<String> names = folder.list();
-    nextNumber.accumulateAndGet(
-        Pack.recoverAll(folder, names, Tails.SUFFIX, this::useTails), Math::max);
-    Map<Long, FullSegments.Entry> listed = FullSegments.load(folder);
-    listed.keySet().forEach(number -> nextNumber.accumulateAndGet(number + 1, Math::max));
-    listedSegments = listed.size();
-    var found = new TreeMap<Long, Segment>();
-    for (String name : names) {
-      Segment.named(folder, settings, name).ifPresent(it -> found.put(numberOf(it), it));
-      if (name.endsWith(Segment.DRAFT_SUFFIX)
-          && (listed.isEmpty() || !name.equals(FullSegments.FILE))) {
-        folder.delete(name);
-      }
-    }
-    boolean listIsStale = false;
-    Set<String> present = new HashSet<>(names);
-    for (Segment segment : found.values()) {
-      nextNumber.accumulateAndGet(numberOf(segment) + 1, Math::max);
-      RunFile file = segment.run().file();
-      FullSegments.Entry entry = listed.get(file.number());
-      if (present.contains(file.name())) {
-        boolean hasIndex = present.contains(file.indexName());
-        if (entry != null && hasIndex) {
-          segment.recover(entry);
-        } else {
-          listIsStale |= entry != null;
-          segment.recover(hasIndex);
-          changesSinceListed += segment.isFinal() ? 1 : 0;
-        }
-      }
-      if (segment.run().bytes() == 0) {
-        segment.delete();
-      } else {
-        use(segment);
-      }
-    }
-    if (listIsStale) {
-      // A listed segment has lost its index, and may have been cut short and so grow again.
-      folder.delete(FullSegments.FILE);
-      changesSinceListed += listed.size();
-    }
-    folder.syncNames();
-  }
-
-  /**
-   * The segment that can take the first of these offsets. One that has lost records to a removal
-   * takes no more, or a slow partition would never free its space. Nor does one whose new records
-   * would, at the next start, be hidden by a later segment's removed copy, or by an erasure.
-   */
-  private @Nullable Segment extensible(PartitionId partition, long from, long to) {
-    Range<Run> before = extents.at(partition, from - 1);
-    if (before == null
-        || !isSegment(before.value().file())
-        || before.from() != before.value().firstOffset()
-        || before.value().endOffset() != from
-        || erasures.voidFrom(before.value()) != Long.MAX_VALUE) {
-      return null;
-    }
-    long number = before.value().file().number();
-    Segment segment = Objects.requireNonNull(byNumber.get(number));
-    return segment.isFull() || anySegmentOverlaps(partition, number + 1, from, to) ? null : segment;
-  }
-
-  /** What a segment's file has counts, even if it has been removed. */
-  private boolean anySegmentOverlaps(PartitionId partition, long fromNumber, long from, long to) {
-    SortedMap<Long, Segment> segments = byPartitionAndNumber.get(partition);
-    return segments != null
-        && from < highestEnd(partition)
-        && segments.tailMap(fromNumber).values().stream()
-            .anyMatch(it -> it.run().firstOffset() < to && it.run().endOffset() > from);
-  }
-
-  private long highestEnd(PartitionId partition) {
-    return highestEnds.getOrDefault(partition, 0L);
-  }
-
-  private static boolean isSegment(RunFile file) {
-    return !file.name().contains(Tails.SUFFIX);
-  }
-
-  private void use(Segment segment) {
-    long number = numberOf(segment);
-    Run run = segment.run();
-    if (byNumber.put(number, segment) == null && run.firstOffset() < highestEnd(run.partition())) {
-      noteRepairs(run);
-    }
-    highestEnds.merge(run.partition(), run.endOffset(), Math::max);
-    segmentsOf(segment.run().partition()).put(number, segment);
-    if (segment.mayBeUnsynced()) {
-      unsynced.put(number, segment);
-    }
-    hold(segment.run());
-  }
-
-  /** A new segment that starts inside an older one may stand in for a damaged block of it. */
-  private void noteRepairs(Run added) {
-    for (Segment older : segmentsOf(added.partition()).values()) {
-      Run run = older.run();
-      if (run.firstOffset() <= added.firstOffset() && added.firstOffset() < run.endOffset()) {
-        older.noteRepair();
-        unsynced.put(numberOf(older), older);
-      }
-    }
-  }
-
-  /**
-   * Gives null for a segment that is no longer used, or was deleted from outside, or cut short
-   * before its records were durable. Reads find what a later cut has taken, and the rest stays.
-   */
-  private synchronized @Nullable DiskFile openIfWhole(Run run) throws IOException {
-    Segment segment = byNumber.get(run.file().number());
-    if (segment == null) {
-      return null;
-    }
-    try {
-      DiskFile file = folder.open(run.file().name());
-      if (file.size() >= run.end().position() || !segment.hasUnsyncedRecords()) {
-        return file;
-      }
-      file.close();
-    } catch (NoSuchFileException _) {
-      // It is as lost as one that is cut short.
-    }
-    lose(segment.run());
-    return null;
-  }
-
-  private synchronized void recordAsDurable(Run synced) throws IOException {
-    Segment segment = byNumber.get(synced.file().number());
-    if (segment != null) {
-      segment.recordAsDurable(synced);
-      changesSinceListed += segment.isFinal() ? 1 : 0;
-    }
-  }
-
-  private synchronized void delete(long number) throws IOException {
-    Segment segment = Objects.requireNonNull(byNumber.remove(number));
-    segment.delete();
-    namesUnsynced = true; // An older segment may now grow over these offsets.
-    unsynced.remove(number);
-    changesSinceListed += segment.isFull() ? 1 : 0;
-    SortedMap<Long, Segment> siblings = segmentsOf(segment.run().partition());
-    siblings.remove(number);
-    if (siblings.isEmpty()) {
-      byPartitionAndNumber.remove(segment.run().partition());
-      highestEnds.remove(segment.run().partition());
-    }
-  }
-
-  private SortedMap<Long, Segment> segmentsOf(PartitionId partition) {
-    return byPartitionAndNumber.computeIfAbsent(partition, _ -> new TreeMap<>());
-  }
-
-  private static long numberOf(Segment segment) {
-    return segment.run().file().number();
   }
 }

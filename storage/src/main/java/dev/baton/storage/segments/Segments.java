@@ -1,0 +1,323 @@
+package dev.baton.storage.segments;
+
+import dev.baton.core.codec.BatchCursor;
+import dev.baton.core.model.DiskSpace;
+import dev.baton.core.model.PartitionId;
+import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.Writeback;
+import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.Workers;
+import dev.baton.storage.packs.Pack;
+import dev.baton.storage.packs.PackWriter;
+import dev.baton.storage.run.CompressionPolicy;
+import dev.baton.storage.run.DamagedRecordsException;
+import dev.baton.storage.run.RangeMap;
+import dev.baton.storage.run.RangeMap.Range;
+import dev.baton.storage.run.RecordFiles;
+import dev.baton.storage.run.Rest;
+import dev.baton.storage.run.Run;
+import dev.baton.storage.run.RunFile;
+import dev.baton.storage.run.Unwritten;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store's segments. A batch goes to the segment that ends at its offset, so the live end and each
+ * hole being filled have a segment of their own. No file stays open between calls.
+ */
+abstract class Segments extends RecordFiles {
+  /** The list of full segments is written again once a 64th of it has changed, or 8 entries. */
+  private static final int LISTED_FOR_A_CHANGE = 64;
+
+  private static final int MIN_CHANGES_TO_LIST = 8;
+
+  /** A range of a segment that has been written, and not yet sent on to the device. */
+  record Appended(String name, long from, long to) {}
+
+  final StorageSettings settings;
+
+  private final Map<PartitionId, SortedMap<Long, Segment>> byPartitionAndNumber = new HashMap<>();
+  private final SortedMap<Long, Segment> unsynced = new TreeMap<>();
+  private final SortedMap<Long, Segment> byNumber = new TreeMap<>();
+  private final Queue<RunFile> unused;
+  private boolean namesUnsynced;
+  private int listedSegments;
+  private int changesSinceListed;
+
+  /** By partition, an offset that none of its segments has passed. */
+  private final Map<PartitionId, Long> highestEnds = new HashMap<>();
+
+  /** A sync takes segments off the list before they are durable, so another must wait for it. */
+  private final Object syncing = new Object();
+
+  private boolean lastSyncEnded = true;
+
+  Segments(Disk folder, StorageSettings settings) throws IOException {
+    this(folder, settings, new ConcurrentLinkedQueue<>());
+  }
+
+  private Segments(Disk folder, StorageSettings settings, Queue<RunFile> unused) throws IOException {
+    super(folder, unused::add);
+    this.unused = unused;
+    this.settings = settings;
+  }
+
+  final void deleteUnusedSegments(Rest rest) throws IOException {
+    while (!unused.isEmpty() && rest.take(0)) {
+      RunFile file = unused.remove();
+      if (Segment.isSegment(file)) {
+        shrink(file.name(), rest);
+        delete(file.number());
+      }
+    }
+  }
+
+  final void listFullSegmentsIfDue() throws IOException {
+    List<Run> full;
+    synchronized (this) {
+      boolean listsOnlyDeleted = listedSegments > 0 && byNumber.isEmpty();
+      int due = Math.max(MIN_CHANGES_TO_LIST, listedSegments / LISTED_FOR_A_CHANGE);
+      if (changesSinceListed < due && !listsOnlyDeleted) {
+        return;
+      }
+      full = byNumber.values().stream().filter(Segment::isFinal).map(Segment::run).toList();
+      listedSegments = full.size();
+      changesSinceListed = 0;
+    }
+    FullSegments.save(folder, full);
+  }
+
+  final void syncSegments(Predicate<PartitionId> partitions) throws IOException {
+    synchronized (syncing) {
+      if (!lastSyncEnded) {
+        throw new IOException("an earlier sync in " + folder + " has failed");
+      }
+      lastSyncEnded = false;
+      syncUnsynced(partitions);
+      lastSyncEnded = true;
+    }
+  }
+
+  /** This may take a sync for each partition, so writes go on meanwhile. */
+  private void syncUnsynced(Predicate<PartitionId> partitions) throws IOException {
+    List<Run> runs;
+    boolean syncNames;
+    synchronized (this) {
+      runs =
+          unsynced.values().stream()
+              .map(Segment::run)
+              .filter(run -> partitions.test(run.partition()))
+              .toList();
+      runs.forEach(run -> unsynced.remove(run.file().number()));
+      syncNames = namesUnsynced;
+      namesUnsynced = false;
+    }
+    boolean allAtOnce = folder.syncAllInPlaceOf(runs.size());
+    for (Run run : runs) {
+      try (DiskFile file = openIfWhole(run)) {
+        if (file != null) {
+          if (!allAtOnce) {
+            file.sync();
+          }
+          recordAsDurable(run);
+        }
+      }
+    }
+    if (syncNames) {
+      folder.syncNames();
+    }
+  }
+
+  final synchronized List<Appended> appendSome(BatchCursor batch, IntConsumer progress)
+      throws IOException {
+    Segment segment = extensible(batch.partition(), batch.offset(), batch.limitOffset());
+    if (segment == null) {
+      segment =
+          new Segment(
+              folder, settings, batch.partition(), batch.offset(), nextNumber.getAndIncrement());
+      namesUnsynced = true;
+    }
+    long from = segment.run().end().position();
+    if (segment.append(batch, Writeback.STEP_BYTES, progress)) {
+      use(segment);
+      return List.of(
+          new Appended(segment.run().file().name(), from, segment.run().end().position()));
+    }
+    lose(segment.run());
+    return List.of();
+  }
+
+  /** Takes the folder's names. Segments hide whatever is held already. */
+  final synchronized void recoverSegments(List<String> names) throws IOException {
+    Map<Long, FullSegments.Entry> listed = FullSegments.load(folder);
+    listed.keySet().forEach(number -> nextNumber.accumulateAndGet(number + 1, Math::max));
+    listedSegments = listed.size();
+    var found = new TreeMap<Long, Segment>();
+    for (String name : names) {
+      Segment.named(folder, settings, name).ifPresent(it -> found.put(numberOf(it), it));
+      if (name.endsWith(Segment.DRAFT_SUFFIX)
+          && (listed.isEmpty() || !name.equals(FullSegments.FILE))) {
+        folder.delete(name);
+      }
+    }
+    boolean listIsStale = false;
+    Set<String> present = new HashSet<>(names);
+    for (Segment segment : found.values()) {
+      nextNumber.accumulateAndGet(numberOf(segment) + 1, Math::max);
+      RunFile file = segment.run().file();
+      FullSegments.Entry entry = listed.get(file.number());
+      if (present.contains(file.name())) {
+        boolean hasIndex = present.contains(file.indexName());
+        if (entry != null && hasIndex) {
+          segment.recover(entry);
+        } else {
+          listIsStale |= entry != null;
+          segment.recover(hasIndex);
+          changesSinceListed += segment.isFinal() ? 1 : 0;
+        }
+      }
+      if (segment.run().bytes() == 0) {
+        segment.delete();
+      } else {
+        use(segment);
+      }
+    }
+    if (listIsStale) {
+      // A listed segment has lost its index, and may have been cut short and so grow again.
+      folder.delete(FullSegments.FILE);
+      changesSinceListed += listed.size();
+    }
+    folder.syncNames();
+  }
+
+  /**
+   * The segment that can take the first of these offsets. One that has lost records to a removal
+   * takes no more, or a slow partition would never free its space. Nor does one whose new records
+   * would, at the next start, be hidden by a later segment's removed copy, or by an erasure.
+   */
+  private @Nullable Segment extensible(PartitionId partition, long from, long to) {
+    Range<Run> before = extents.at(partition, from - 1);
+    if (before == null
+        || !Segment.isSegment(before.value().file())
+        || before.from() != before.value().firstOffset()
+        || before.value().endOffset() != from
+        || erasures.voidFrom(before.value()) != Long.MAX_VALUE) {
+      return null;
+    }
+    long number = before.value().file().number();
+    Segment segment = Objects.requireNonNull(byNumber.get(number));
+    return segment.isFull() || anySegmentOverlaps(partition, number + 1, from, to) ? null : segment;
+  }
+
+  /** What a segment's file has counts, even if it has been removed. */
+  final boolean anySegmentOverlaps(PartitionId partition, long fromNumber, long from, long to) {
+    SortedMap<Long, Segment> segments = byPartitionAndNumber.get(partition);
+    return segments != null
+        && from < highestEnd(partition)
+        && segments.tailMap(fromNumber).values().stream()
+            .anyMatch(it -> it.run().firstOffset() < to && it.run().endOffset() > from);
+  }
+
+  private long highestEnd(PartitionId partition) {
+    return highestEnds.getOrDefault(partition, 0L);
+  }
+
+  private void use(Segment segment) {
+    long number = numberOf(segment);
+    Run run = segment.run();
+    if (byNumber.put(number, segment) == null && run.firstOffset() < highestEnd(run.partition())) {
+      noteRepairs(run);
+    }
+    highestEnds.merge(run.partition(), run.endOffset(), Math::max);
+    segmentsOf(segment.run().partition()).put(number, segment);
+    if (segment.mayBeUnsynced()) {
+      unsynced.put(number, segment);
+    }
+    hold(segment.run());
+  }
+
+  /** A new segment that starts inside an older one may stand in for a damaged block of it. */
+  private void noteRepairs(Run added) {
+    for (Segment older : segmentsOf(added.partition()).values()) {
+      Run run = older.run();
+      if (run.firstOffset() <= added.firstOffset() && added.firstOffset() < run.endOffset()) {
+        older.noteRepair();
+        unsynced.put(numberOf(older), older);
+      }
+    }
+  }
+
+  /**
+   * Gives null for a segment that is no longer used, or was deleted from outside, or cut short
+   * before its records were durable. Reads find what a later cut has taken, and the rest stays.
+   */
+  private synchronized @Nullable DiskFile openIfWhole(Run run) throws IOException {
+    Segment segment = byNumber.get(run.file().number());
+    if (segment == null) {
+      return null;
+    }
+    try {
+      DiskFile file = folder.open(run.file().name());
+      if (file.size() >= run.end().position() || !segment.hasUnsyncedRecords()) {
+        return file;
+      }
+      file.close();
+    } catch (NoSuchFileException _) {
+      // It is as lost as one that is cut short.
+    }
+    lose(segment.run());
+    return null;
+  }
+
+  private synchronized void recordAsDurable(Run synced) throws IOException {
+    Segment segment = byNumber.get(synced.file().number());
+    if (segment != null) {
+      segment.recordAsDurable(synced);
+      changesSinceListed += segment.isFinal() ? 1 : 0;
+    }
+  }
+
+  private synchronized void delete(long number) throws IOException {
+    Segment segment = Objects.requireNonNull(byNumber.remove(number));
+    segment.delete();
+    namesUnsynced = true; // An older segment may now grow over these offsets.
+    unsynced.remove(number);
+    changesSinceListed += segment.isFull() ? 1 : 0;
+    SortedMap<Long, Segment> siblings = segmentsOf(segment.run().partition());
+    siblings.remove(number);
+    if (siblings.isEmpty()) {
+      byPartitionAndNumber.remove(segment.run().partition());
+      highestEnds.remove(segment.run().partition());
+    }
+  }
+
+  private SortedMap<Long, Segment> segmentsOf(PartitionId partition) {
+    return byPartitionAndNumber.computeIfAbsent(partition, _ -> new TreeMap<>());
+  }
+
+  private static long numberOf(Segment segment) {
+    return segment.run().file().number();
+  }
+}
