@@ -1,27 +1,27 @@
 package dev.baton.storage;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Journal;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.JournalRecord;
-import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.host.StorageSettings;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rough speeds on real files. It runs only when asked for by name, as docs/testing.md shows. */
 class StorageBenchmark {
@@ -127,8 +127,16 @@ class StorageBenchmark {
     var usual = StorageSettings.fitting(new DiskSpace(0, 1L << 40), 2L << 30);
     var settings =
         new StorageSettings(
-            usual.journalFileBytes(), usual.unwrittenBytes(), usual.cacheBytes(), usual.blockBytes(), usual.runBytes(),
-            usual.packBytes(), usual.tailBytes(), usual.minTailPartitions(), writers, usual.flushGapMs());
+            usual.journalFileBytes(),
+            usual.unwrittenBytes(),
+            usual.cacheBytes(),
+            usual.blockBytes(),
+            usual.runBytes(),
+            usual.packBytes(),
+            usual.tailBytes(),
+            usual.minTailPartitions(),
+            writers,
+            usual.flushGapMs());
     var bytes = new AtomicLong();
     try (var node = new LocalNode(dir, StoreFormat.PACKS, settings, _ -> {})) {
       long start = System.nanoTime();
@@ -144,11 +152,13 @@ class StorageBenchmark {
               }
               done.accept(true);
             };
-        node.await(node.<Boolean>ask(done -> node.storage.store().whenRoom(() -> add.accept(done))));
+        node.await(
+            node.<Boolean>ask(done -> node.storage.store().whenRoom(() -> add.accept(done))));
       }
       node.flush();
       System.out.printf(
-          ">> copy into packs, %d writers: %.0f MB/s%n", writers, bytes.get() / 1e6 / secondsSince(start));
+          ">> copy into packs, %d writers: %.0f MB/s%n",
+          writers, bytes.get() / 1e6 / secondsSince(start));
     }
   }
 

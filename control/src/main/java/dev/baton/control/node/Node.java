@@ -139,6 +139,7 @@ public final class Node {
   private final HistoryPeers historyPeers;
   private final Releases releases;
   private final HistoryRepair historyRepair;
+  private final DataFolder folder;
   private final Scrubber scrubber;
   private final Leftovers leftovers;
   private final EarlyCopies earlyCopies = new EarlyCopies();
@@ -166,6 +167,7 @@ public final class Node {
 
   public Node(Config config, Ports ports) {
     Scheduler scheduler = ports.scheduler();
+    folder = ports.folder();
     var directory = new NodeDirectory(config.self(), config.info(), scheduler, ports.observer());
     directory.setNodeState(NodeState.newBuilder().setBranches(true));
     List<String> greet = Stream.concat(config.seeds().stream(), config.link().stream()).toList();
@@ -406,6 +408,7 @@ public final class Node {
         firstLegs.onCatalogChanged(catalog.content());
         services.onCatalogChanged();
         lifecycle.onCatalogChanged();
+        folder.enterFeatureLevel(catalog.content().maintenance().featureLevel());
         drainer.reconsider();
         counter.onCatalogChanged();
         upgradeWatch.look();

@@ -4,7 +4,6 @@ import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -58,7 +57,6 @@ public final class Leftovers {
       return;
     }
     folder.enterRealm(realmId);
-    followFeatureLevel();
     for (DataFolder.SetAside aside : folder.setAside()) {
       if (aside.realmId() == realmId || aside.realmId() == 0) {
         unproved.add(aside.store());
@@ -70,14 +68,6 @@ public final class Leftovers {
         .filter(key -> replicas.state(key.owner()) == null)
         .forEach(key -> left.add(new Leftover(host.store(), key)));
     sweep();
-  }
-
-  private void followFeatureLevel() {
-    int level = host.directory().nodeState().getFeatureLevel();
-    folder.enterFeatureLevel(level);
-    if (level < FeatureLevel.LATEST) {
-      host.scheduler().after(SWEEP_MS, this::followFeatureLevel);
-    }
   }
 
   /** A store that an earlier release wrote names no realm until one of its chunks is proved. */

@@ -1,47 +1,31 @@
 package dev.baton.storage.segments;
 
 import dev.baton.core.codec.BatchCursor;
-import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.Writeback;
 import dev.baton.storage.host.StorageSettings;
-import dev.baton.storage.host.Workers;
-import dev.baton.storage.packs.Pack;
-import dev.baton.storage.packs.PackWriter;
-import dev.baton.storage.run.CompressionPolicy;
-import dev.baton.storage.run.DamagedRecordsException;
-import dev.baton.storage.run.RangeMap;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
-import dev.baton.storage.run.Unwritten;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A store's segments. A batch goes to the segment that ends at its offset, so the live end and each
@@ -78,7 +62,8 @@ abstract class Segments extends RecordFiles {
     this(folder, settings, new ConcurrentLinkedQueue<>());
   }
 
-  private Segments(Disk folder, StorageSettings settings, Queue<RunFile> unused) throws IOException {
+  private Segments(Disk folder, StorageSettings settings, Queue<RunFile> unused)
+      throws IOException {
     super(folder, unused::add);
     this.unused = unused;
     this.settings = settings;
