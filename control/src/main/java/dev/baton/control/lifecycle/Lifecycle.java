@@ -110,7 +110,9 @@ public final class Lifecycle {
     host.directory()
         .setNodeState(
             host.directory().nodeState().toBuilder().setFeatureLevel(maintenance.featureLevel()));
-    host.directory().setCatalogNodes(catalog.content().nodes());
+    if (catalog.content().hasNode(host.node())) {
+      host.directory().noteEnlisted();
+    }
     changeLogger.onChanged(catalog.content());
     raiseToOldestLevel();
     for (Cluster cluster : catalog.content().clusters()) {

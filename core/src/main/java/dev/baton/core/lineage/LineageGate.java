@@ -1,7 +1,5 @@
 package dev.baton.core.lineage;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
@@ -45,28 +43,6 @@ public final class LineageGate {
   /** By then every running node that knows a blank one has greeted it, and so shown its past. */
   private static final long LISTENING_MS = 750;
 
-  private static final class Peer {
-    final Member member;
-    final NodeInfo info;
-    final LineageStamps.Receiver receiver;
-    ByteString encoded = ByteString.EMPTY;
-    Lineage lineage = Lineage.getDefaultInstance();
-    NodeState state = NodeState.getDefaultInstance();
-    Standing standing = Standing.CLEAR;
-    Standing ownStanding = Standing.CLEAR;
-    boolean ignored;
-    boolean wasTrusted;
-    long heardAtMs;
-    long greetedAtMs = Long.MIN_VALUE;
-    long prevailsSinceMs = Long.MAX_VALUE;
-
-    Peer(Member member, NodeInfo info, LineageStamps.Receiver receiver) {
-      this.member = member;
-      this.info = info;
-      this.receiver = receiver;
-    }
-  }
-
   private final Host host;
   private final NodeDirectory directory;
   private final OwnLineage own;
@@ -103,22 +79,10 @@ public final class LineageGate {
     if (peer == null) {
       return successor == null;
     }
-    NodeState before = peer.state;
-    peer.state = header.getNodeState();
-    peer.heardAtMs = host.scheduler().nowMs();
     peer.receiver.onEnvelopeFrom(header, host.self().getIncarnation());
-    boolean hasNews = !header.getLineage().isEmpty() && !header.getLineage().equals(peer.encoded);
-    if (hasNews) {
-      peer.encoded = header.getLineage();
-      peer.lineage = parse(peer.encoded);
-    }
-    if (hasNews
-        || before.getStage() != peer.state.getStage()
-        || before.getRealmId() != peer.state.getRealmId()
-        || before.getEnlistedAtVersion() != peer.state.getEnlistedAtVersion()) {
-      if (judge(peer, Standing.isRunning(peer.state)) || hasNoCatalog()) {
-        refresh(/* withProgress= */ false);
-      }
+    if (peer.hear(header, host.scheduler().nowMs())
+        && (judge(peer, Standing.isRunning(peer.state)) || hasNoCatalog())) {
+      refresh(/* withProgress= */ false);
     }
     yieldIfSuperseded(peer);
     if (isStillListening(peer)) {
@@ -139,7 +103,7 @@ public final class LineageGate {
   public List<String> successors() {
     return successor == null
         ? List.of()
-        : heard().filter(this::prevails).map(peer -> peer.info.getKafkaAddress()).toList();
+        : heard().filter(Peer::prevails).map(peer -> peer.info.getKafkaAddress()).toList();
   }
 
   /** Says how this node is known to lack what the realm had committed, if it is. */
@@ -163,18 +127,10 @@ public final class LineageGate {
                     new RealmStatus.Problem(
                         "node " + host.node(),
                         successor == null ? loss : "it is superseded, and takes no writes: " + loss,
-                        "stop one side, and restart the other. To keep both sides' records, put this side's backups back"
-                            + " with a 'restored' file, and run 'baton recover' with all nodes up"));
+                        "stop one side, and restart the other. To keep both, put this side's backups"
+                            + " back with a 'restored' file, and run 'baton recover'"));
     Stream<RealmStatus.Problem> ofOthers =
-        heard()
-            .filter(it -> it.ignored || haveRetiredEachOther(it))
-            .map(
-                peer ->
-                    new RealmStatus.Problem(
-                        "node " + peer.info.getId(),
-                        (peer.lineage.hasSupersededBy() ? "it is superseded: " : "it is ignored: ")
-                            + whyIgnored(peer),
-                        "stop one side. Its nodes can join the other with empty data folders"));
+        heard().filter(it -> it.ignored || haveRetiredEachOther(it)).map(Peer::asProblem);
     return Stream.concat(ofSelf.stream(), ofOthers).toList();
   }
 
@@ -200,7 +156,10 @@ public final class LineageGate {
         && !peer.info.getPeerAddress().equals(info.getPeerAddress())) {
       return null;
     }
-    peer = new Peer(from, info, stamps.at(info.getPeerAddress()));
+    // The verdict on a node that once had this address must not bar the one that has it now.
+    LineageStamps.Receiver receiver = stamps.at(info.getPeerAddress());
+    peers.values().removeIf(former -> former.receiver == receiver);
+    peer = new Peer(from, info, receiver);
     peers.put(from.getNode(), peer);
     judge(peer, /* runs= */ false);
     return peer;
@@ -242,20 +201,12 @@ public final class LineageGate {
     return heard()
         .filter(peer -> isOfOwnCluster(peer) && !peer.lineage.hasSupersededBy())
         .filter(peer -> peer.lineage.getRoster().getVersion() > 0)
-        .reduce(LineageGate::sounder)
+        .reduce(Peer::orSounder)
         .map(
             peer ->
                 (lineage.getLogsCount() == 0 ? peer.lineage : lineage)
                     .toBuilder().setRoster(peer.lineage.getRoster()).build())
         .orElse(lineage);
-  }
-
-  private static Peer sounder(Peer one, Peer other) {
-    Standing first = Standing.of(one.info, one.lineage, other.lineage);
-    Standing second = Standing.of(other.info, other.lineage, one.lineage);
-    boolean isBehind =
-        one.lineage.getRoster().getVersion() < other.lineage.getRoster().getVersion();
-    return first.yieldsTo(second) || (isBehind && !second.yieldsTo(first)) ? other : one;
   }
 
   /** The first copy of control that a blank node takes decides its side for good. */
@@ -281,7 +232,7 @@ public final class LineageGate {
             || peer.ownStanding.hasLostFacts();
     peer.receiver.barred = peer.ignored;
     if (peer.ignored && !wasIgnored) {
-      host.observer().warn("ignoring node " + peer.info.getId() + ": " + whyIgnored(peer));
+      host.observer().warn("ignoring node " + peer.info.getId() + ": " + peer.whyIgnored());
       host.scheduler().soon(() -> host.peers().connectionLost(peer.member));
     }
     if (peer.ignored || peer.standing.departed()) {
@@ -306,7 +257,7 @@ public final class LineageGate {
 
   /** Only to a peer that has just been heard, as one that has died must stop nobody. */
   private void yieldIfSuperseded(Peer peer) {
-    if (successor != null || !prevails(peer) || !Standing.isRunning(directory.nodeState())) {
+    if (successor != null || !peer.prevails() || !Standing.isRunning(directory.nodeState())) {
       peer.prevailsSinceMs = Long.MAX_VALUE;
       return;
     }
@@ -337,10 +288,6 @@ public final class LineageGate {
         && Standing.isRunning(directory.nodeState());
   }
 
-  private boolean prevails(Peer peer) {
-    return Standing.isRunning(peer.state) && peer.ownStanding.yieldsTo(peer.standing);
-  }
-
   /** A catalog that has gone back may since have enlisted as many nodes as it forgot. */
   private boolean isForgotten(Peer peer) {
     CatalogContent catalog = own.catalog();
@@ -348,15 +295,6 @@ public final class LineageGate {
     return enlistedAt != 0
         && enlistedAt <= catalog.version()
         && !catalog.hasNode(peer.info.getId());
-  }
-
-  private String whyIgnored(Peer peer) {
-    if (!peer.standing.equals(Standing.CLEAR)) {
-      return "it " + peer.standing.describe();
-    }
-    return peer.lineage.hasSupersededBy()
-        ? "node " + peer.lineage.getSupersededBy().getId() + " has superseded it"
-        : "it shows that this node " + peer.ownStanding.describe();
   }
 
   private Stream<Peer> heard() {
@@ -376,13 +314,5 @@ public final class LineageGate {
     shape.getLogsBuilderList().forEach(Lineage.Log.Builder::clearReached);
     shape.getRosterBuilder().clearVersion();
     return shape.build();
-  }
-
-  private static Lineage parse(ByteString encoded) {
-    try {
-      return Lineage.parseFrom(encoded);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalArgumentException(e);
-    }
   }
 }

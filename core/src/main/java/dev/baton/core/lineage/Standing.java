@@ -47,7 +47,7 @@ record Standing(boolean departed, boolean wentBack, boolean forgot) {
    * other has, only an operator can choose. An abandonment may forget nodes, and stands anyway.
    */
   boolean yieldsTo(Standing other) {
-    return !equals(CLEAR) && !other.departed && !other.wentBack;
+    return (departed || hasLostFacts()) && !other.departed && !other.wentBack;
   }
 
   /** Completes a sentence whose subject is the node. */

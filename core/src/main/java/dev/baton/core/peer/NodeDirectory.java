@@ -28,7 +28,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that this one knows of, itself included, and how each of them stands. */
@@ -58,7 +57,6 @@ public final class NodeDirectory {
   private WriterPool outboxBuffers = new WriterPool(0);
   private final Set<String> retiredClusters = new HashSet<>();
   private final Set<Integer> enlisted = new HashSet<>();
-  private final IntHashSet catalogNodes = new IntHashSet();
   private NodeState nodeState = NodeState.getDefaultInstance();
   private @Nullable List<NodeInfo> sortedNodes;
   private @Nullable Map<String, List<NodeInfo>> nodesByCluster;
@@ -124,11 +122,9 @@ public final class NodeDirectory {
     catalogVersion = version;
   }
 
-  /** Takes all that the catalog has enlisted by that version, removed and retired ones too. */
-  public void setCatalogNodes(Collection<NodeInfo> nodes) {
-    catalogNodes.clear();
-    nodes.forEach(node -> catalogNodes.add(node.getId()));
-    if (nodeState.getEnlistedAtVersion() == 0 && catalogNodes.contains(self.getNode())) {
+  /** Tells peers that the catalog has this node, so one whose later catalog lacks it can tell. */
+  public void noteEnlisted() {
+    if (nodeState.getEnlistedAtVersion() == 0) {
       setNodeState(nodeState.toBuilder().setEnlistedAtVersion(catalogVersion));
     }
   }
@@ -449,12 +445,6 @@ public final class NodeDirectory {
     if (envelope.getToNode() != 0 && envelope.getToNode() != self.getNode()) {
       return ignore(from, "it takes this node's address for that of node " + envelope.getToNode());
     }
-    if (isForgotten(from.getNode(), envelope.getNodeState())) {
-      return ignore(
-          from,
-          "this node's catalog went back to before it joined, so each has records that the other"
-              + " lacks. Stop one side, and empty its data folders");
-    }
     if (!envelope.hasHello()) {
       return links.get(from.getNode());
     }
@@ -552,16 +542,6 @@ public final class NodeDirectory {
   public boolean isGoneForGood(Link link) {
     return retiredClusters.contains(link.info.getCluster())
         || duties.of(link.node()) == Duty.REMOVED;
-  }
-
-  /**
-   * No catalog drops a node. So a later version that lacks one comes from a recovery which never
-   * heard of it. Its leaps would overrule all that such a node holds, so they must not meet.
-   */
-  boolean isForgotten(int node, NodeState state) {
-    return state.getEnlistedAtVersion() != 0
-        && state.getEnlistedAtVersion() <= catalogVersion
-        && !catalogNodes.contains(node);
   }
 
   boolean knowsAddress(String address) {

@@ -425,11 +425,7 @@ public final class Peers {
     }
   }
 
-  /** A node that started blank can have met a forgotten one before it got its catalog. */
   private void transmit(Link link) {
-    if (directory.isForgotten(link.node(), link.nodeState)) {
-      link.outbox.clear();
-    }
     link.outbox.send(envelopeFor(link), network, link.info.getPeerAddress());
   }
 

@@ -4,6 +4,7 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.FeatureLevel;
@@ -13,14 +14,19 @@ import dev.baton.core.proto.Route;
 import dev.baton.sim.Revival.Parting;
 import dev.baton.sim.Revival.Twist;
 import dev.baton.sim.world.Dice;
+import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that have left start again on old snapshots, and later meet those that went on. */
 class RevivalStoriesTest extends Stories {
@@ -80,6 +86,39 @@ class RevivalStoriesTest extends Stories {
     assertThat(realm.cluster(OLD))
         .allSatisfy(
             it -> assertThat(causesAt(it).getFirst()).contains("superseded, and takes no writes"));
+  }
+
+  /** A lone disk stops nobody, but it is proof. */
+  @Test
+  void verifyCallsNothingIntactWhileANodeShowsThatTheRealmWentBack() {
+    start(3, 3);
+    Map<Machine, MemoryDisk> snapshots = new LinkedHashMap<>();
+    realm.cluster(OLD).forEach(it -> snapshots.put(it, it.drive().backup()));
+    scenario.write(partition, 3);
+    scenario.startMove(OLD, NEW);
+    new Recovery(scenario).demandThatTheMoveEnds();
+    scenario.runFor(1_000);
+    scenario.checks().witnesses().forEach(realm::removeWitness);
+    realm.machines().forEach(Machine::powerOff);
+    snapshots.forEach(Machine::restore);
+    realm.cluster(OLD).forEach(Machine::start);
+    scenario.runFor(10_000);
+    assertThat(scenario.inspect(Inspection.Depth.ALL)).isPresent();
+
+    realm.cluster(NEW).getFirst().start();
+    scenario.runFor(3_000);
+
+    assertThat(scenario.inspect(Inspection.Depth.ALL)).isEmpty();
+    assertThat(realm.serving()).map(Incarnation::machine).isEqualTo(realm.cluster(OLD));
+    assertThat(causesAt(realm.machine(1)).getFirst()).startsWith("node 1 went back to snapshots");
+  }
+
+  @Test
+  @ExpectedToFail("Below that level no log notes its restarts, and the catalog has nothing to say")
+  void norDoesASourceThatIsNotRetiredBelowLevel6() {
+    start(Layout.of(3, 3), 3, booting -> booting.foundAt(FeatureLevel.CLUSTER_LEASES));
+
+    revival().play(Parting.RELEASED, AHEAD);
   }
 
   @Test

@@ -1,0 +1,61 @@
+package dev.baton.core.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.proto.Lineage;
+import dev.baton.core.proto.Timeline;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class TimelinesTest {
+  @Test
+  void aCopyThatOnlyLagsAgrees() {
+    assertThat(Timelines.agree(log(39, 10), log(90, 10, 40, 70))).isTrue();
+  }
+
+  @Test
+  void aRestartAmongCommittedEntriesIsAFork() {
+    assertThat(Timelines.wentBack(log(900, 10, 40), log(40, 10))).isTrue();
+    assertThat(Timelines.wentBack(log(40, 10), log(900, 10, 40))).isFalse();
+  }
+
+  @Test
+  void ofTwoBranchesThatHaveRestartedTheEarlierForkWentBack() {
+    assertThat(Timelines.wentBack(log(900, 40), log(95, 91))).isTrue();
+    assertThat(Timelines.wentBack(log(95, 91), log(900, 40))).isFalse();
+  }
+
+  @Test
+  void ofTwoStartsOfOneSnapshotTheLaterWentBack() {
+    Lineage.Log.Builder later = log(50, 40).toBuilder();
+    later.getTimelineBuilder().getRestartsBuilder(0).setAtMs(1);
+
+    assertThat(Timelines.wentBack(later.build(), log(90, 40))).isTrue();
+    assertThat(Timelines.wentBack(log(90, 40), later.build())).isFalse();
+  }
+
+  @Test
+  void aRestartThatIsNoLongerListedProvesNothing() {
+    long[] many =
+        LongStream.rangeClosed(1, Timelines.MAX_RESTARTS + 5).map(it -> it * 10).toArray();
+
+    assertThat(log(900, many).getTimeline().getRestartsCount()).isEqualTo(Timelines.MAX_RESTARTS);
+    assertThat(Timelines.agree(log(25, 10, 20), log(900, many))).isTrue();
+  }
+
+  @Test
+  void norDoesOneOfAnotherEra() {
+    Lineage.Log.Builder recovered = log(900).toBuilder();
+    recovered.getTimelineBuilder().setEra(7);
+
+    assertThat(Timelines.wentBack(log(50, 40), recovered.build())).isFalse();
+  }
+
+  private static Lineage.Log log(long reached, long... restarts) {
+    Timeline timeline = Timeline.getDefaultInstance();
+    for (long index : restarts) {
+      timeline = Timelines.with(timeline, Timeline.Restart.newBuilder().setIndex(index).build());
+    }
+    return Lineage.Log.newBuilder().setTimeline(timeline).setReached(reached).build();
+  }
+}
