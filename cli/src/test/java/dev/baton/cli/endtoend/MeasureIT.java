@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Small versions of the jobs of scripts/measure. They check every answer, and no speed. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -54,6 +56,34 @@ class MeasureIT {
           .matches(
               "Result: stress-counts FAILED; worst wait [0-9].* 0 violations.* moved [0-9]+ of [1-9].*");
     }
+  }
+
+  /**
+   * Of 100 messages a second, none is acknowledged from second 10 to 40, or else all are. The
+   * backlog of 3,000 takes 10 s, as 400 a second fit.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "5000, 0, 57, recovered 7 s late",
+    "5000, 100, 57, recovered 17 s late",
+    "5000, 0, 90, waits NEVER came back",
+    "0, 0, 90, waits NEVER came back",
+    "20, 100, 57, 'waits stayed under 90 ms, so this was no overload'",
+  })
+  void countsARecoveryFromWhenTheBacklogCouldHaveBeenServed(
+      int waitMs, int served, int until, String verdict) throws Exception {
+    String filter =
+        """
+        include "report";
+        {traffic: {intendedPerSecond: 100}, timeline: [range(90) | {
+          ackMs: (if . >= 10 and . < %d then %d else 20 end),
+          deliveryMs: 0,
+          acknowledged: (if . >= 10 and . < 40 then %d else 100 end)}]}
+        | recovery(10; 30; 1; 400) | recovery_text
+        """
+            .formatted(until, waitMs, served);
+
+    assertThat(Program.run("jq", "-rn", "-L", "../scripts/measuring", filter)).startsWith(verdict);
   }
 
   @Test

@@ -107,6 +107,25 @@ class CrowdTest {
   }
 
   @Test
+  void aSurgeMultipliesTheTrafficThatIsDueInIt() throws Exception {
+    long secondNanos = Duration.ofSeconds(1).toNanos();
+    recorder.clock.startTiming();
+    try (ToyBroker broker = new ToyBroker(Flaw.NONE);
+        Crowd crowd = new Crowd(plan(Delays.NONE, List.of(), 0), broker.address(), recorder)) {
+      crowd.start();
+      await(crowd::unsettledProducers);
+      long before = recorder.sent.sum();
+      long fromNanos = recorder.clock.nowNanos() + secondNanos;
+      crowd.surge(fromNanos, fromNanos + secondNanos / 2, 10);
+      crowd.stopSendingAt(fromNanos + secondNanos);
+      crowd.stopProducers(PATIENCE);
+
+      // 200 a second for 1.5 s, and 2,000 for 0.5 s.
+      assertThat(recorder.sent.sum() - before).isBetween(1_100L, 1_900L);
+    }
+  }
+
+  @Test
   void aNewcomerThatMeetsSilenceIsServedOverAnotherConnection() throws Exception {
     recorder.clock.startTiming();
     try (ToyBroker broker = new ToyBroker(Flaw.NONE);
