@@ -50,6 +50,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Admission on an overloaded node](admission.md): bounding the work that clients hand to the protocol loop.
 - [Retry storms](retry-storms.md): waits while thousands of producers reconnect at once.
 - [Full disks](full-disks.md): refusing records while a reserve is left.
+- [Placing by bytes](placing-by-bytes.md): where sizes come from, what fits, and what that costs in peers.
+- [Stand-ins](stand-ins.md): why a restart starts no copy of the history.
 - [Recovering in place](recovery-in-place.md): going on behind a gap after most disks are lost.
 
 ## Storage

@@ -31,3 +31,17 @@ resend comes exactly when there is room, with no timer.
 of 4 MiB overshot files of 3 MB, and recycled files kept their size. Frames of an eighth of a file still gave 40.5 MB: a file
 also grew while the next was not ready. Now the writer waits for it. The next run gave 46 MB: a checkpoint copies the uncommitted entries, and the journal was
 allowed 8 times the last checkpoint, so a burst in flight counted as state.
+
+## One full member is a minority's fault
+
+The choice above had a price: one full disk stopped all its partitions, where one *dead* disk stopped none, and `status` called them available.
+
+| Option | Verdict |
+|---|---|
+| The full member acknowledges records, and does not store them | An acknowledged record could be on one disk |
+| It acknowledges nothing | With another member down, the `Trim` that would free it has no quorum |
+| Acknowledgements that count for some entries and not for others | A second quorum rule |
+| **The leader sends it only what has committed, while the others make a quorum** | Chosen (`FullDisks`). To Raft it is a follower that lags. With no such quorum, the leader refuses records and sends it everything |
+
+A leader must store what it takes, so it hands over while its disk is only low. That mark got a hysteresis, or the balancer would have handed the lead straight back.
+`min.insync.replicas` does not count a full member. The member's journal still takes every entry, inside the reserve.
