@@ -328,11 +328,10 @@ final class DataService implements Service {
   }
 
   private Stamp stamp(Records records) {
-    int level = host.directory().nodeState().getFeatureLevel();
-    boolean ages = records.hasProducerId() && level >= FeatureLevel.STEADY_AGES;
+    boolean ages = records.hasProducerId();
     long nowMs = scheduledDelivery.appendMsFor(records, clocks.appendMs());
     return new Stamp(
-        ages ? Math.min(level, FeatureLevel.FENCES) : 0,
+        ages ? FeatureLevel.FENCES : 0,
         nowMs,
         retention.chunkToClose(nowMs),
         records.getReceivedBy() == 0 ? host.node() : records.getReceivedBy(),

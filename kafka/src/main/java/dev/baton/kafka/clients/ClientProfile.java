@@ -40,10 +40,6 @@ public final class ClientProfile {
   private static final Set<ClientLibrary.Trait> SAFE_TO_SUSPECT =
       Set.of(ClientLibrary.Trait.OVERLOOKS_CLOSE, ClientLibrary.Trait.FOLLOWS_BY_COMMITS);
 
-  private static final Pattern JAVA_4_OR_LATER = Pattern.compile("([4-9]|\\d\\d+)\\.");
-
-  private static final Pattern JAVA_40_TO_43 = Pattern.compile("4\\.[0-3]\\.");
-
   private static final Pattern SARAMA_46_TO_49 = Pattern.compile("v1\\.4[6-9]\\.");
 
   /** A wrapper's own version may come first. */
@@ -56,6 +52,7 @@ public final class ClientProfile {
   private final AdminCalls adminCalls = new AdminCalls();
   private final UncommittedPartitions uncommitted = new UncommittedPartitions();
   private ClientLibrary library = ClientLibrary.UNKNOWN;
+  private JavaRelease javaRelease = JavaRelease.BEFORE_4;
   private String software = "";
   private String softwareVersion = "";
   private String clientId = "";
@@ -96,6 +93,9 @@ public final class ClientProfile {
     software = printable(name);
     softwareVersion = printable(version);
     apiVersionsVersion = requestVersion;
+    javaRelease =
+        JavaRelease.claimedBy(softwareVersion)
+            .atLeast(JavaRelease.provedBy(ApiKeys.API_VERSIONS, requestVersion));
     // An old Sarama may produce first.
     if (library != ClientLibrary.OLD_SARAMA && library != ClientLibrary.OLD_IDEMPOTENT_SARAMA) {
       library = ClientLibrary.named(name);
@@ -119,6 +119,7 @@ public final class ClientProfile {
   /** It has sent a request other than ApiVersions. */
   public void sent(ApiKeys key, short version, @Nullable String id) {
     mayBeOldSarama |= apiVersionsVersion < 0 && ClientLibrary.isDefaultOfOldSarama(key, version);
+    javaRelease = javaRelease.atLeast(JavaRelease.provedBy(key, version));
     streams |= key == ApiKeys.FETCH || key == ApiKeys.PRODUCE;
     sentAdminRequest |= NEVER_TO_CONSUMERS_COORDINATOR.contains(key);
     if (!doneWork) {
@@ -373,11 +374,11 @@ public final class ClientProfile {
 
   /** Whether such a call waits for that leader to be listed, even if it has gone for good. */
   public boolean awaitsRememberedLeaders() {
-    return library == ClientLibrary.JAVA && JAVA_40_TO_43.matcher(softwareVersion).lookingAt();
+    return library == ClientLibrary.JAVA && javaRelease == JavaRelease.FROM_4_0;
   }
 
   private boolean isJava4OrLater() {
-    return library == ClientLibrary.JAVA && JAVA_4_OR_LATER.matcher(softwareVersion).lookingAt();
+    return library == ClientLibrary.JAVA && javaRelease != JavaRelease.BEFORE_4;
   }
 
   public boolean isMisdirected() {
