@@ -167,15 +167,16 @@ class KeptAdminClientsTest extends OnFakeRealm {
   }
 
   @ParameterizedTest
-  @CsvSource({"3.9.1, false", "4.0.0, true", "4.1.0, true", "4.4.0, false"})
-  void javaThatWaitsForAFormerLeaderFindsItsIdAtALiveNode(String version, boolean listed)
-      throws Exception {
+  @CsvSource({"3.9.1, 12, false", "4.0.0, 13, true", "8.1.0-ccs, 13, true", "4.4.0, 13, false"})
+  void javaThatWaitsForAFormerLeaderFindsItsIdAtALiveNode(
+      String version, int metadata, boolean listed) throws Exception {
     var java = hello("apache-kafka-java").setClientSoftwareVersion(version);
     client.call(java, 3, ApiVersionsResponseData.class);
     realm.run(() -> realm.old.departed = List.of(7));
     realm.skipMs(1_000);
 
-    var brokers = brokersOnly(client).brokers();
+    var brokers =
+        client.call(new MetadataRequestData(), metadata, MetadataResponseData.class).brokers();
 
     assertThat(
             brokers.stream()

@@ -26,7 +26,10 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -180,14 +183,19 @@ class SilentNodeTest extends OnFakeRealm {
       throws IOException {
     realm.stopClock();
     introduce(client, software, version);
-    write(client, 0, idempotent ? idempotentBatch(0) : batch(1));
+    writeAsOfKafka39(idempotent ? idempotentBatch(0) : batch(1));
     failOver(silent);
 
-    assertThat(write(client, 0, idempotent ? idempotentBatch(1) : batch(1)).errorCode())
+    assertThat(writeAsOfKafka39(idempotent ? idempotentBatch(1) : batch(1)).errorCode())
         .isEqualTo(code);
     assertThat(view(client)).isEqualTo("brokers [1], leaders [1, 1]");
     realm.skipMs(100);
-    assertThat(write(client, 0, idempotent ? idempotentBatch(1) : batch(1)).errorCode()).isZero();
+    assertThat(writeAsOfKafka39(idempotent ? idempotentBatch(1) : batch(1)).errorCode()).isZero();
+  }
+
+  /** A later version of Produce would prove that a Java client is newer than it says. */
+  private PartitionProduceResponse writeAsOfKafka39(MemoryRecords batch) throws IOException {
+    return Samples.only(client.call(Samples.produce(0, batch), 11, ProduceResponseData.class));
   }
 
   @Test
