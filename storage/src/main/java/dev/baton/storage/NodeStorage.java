@@ -76,7 +76,10 @@ public final class NodeStorage implements AutoCloseable {
       Consumer<Throwable> fatal)
       throws IOException {
     var settings =
-        StorageSettings.fitting(LocalDisk.at(dataDir).space(), Runtime.getRuntime().maxMemory());
+        StorageSettings.fitting(
+            LocalDisk.at(dataDir).space(),
+            Runtime.getRuntime().maxMemory(),
+            Runtime.getRuntime().availableProcessors());
     return open(dataDir, nodeId, cluster, format, settings, protocolLoop, fatal);
   }
 

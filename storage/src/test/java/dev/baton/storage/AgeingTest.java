@@ -7,6 +7,7 @@ import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.StorageSettings.TailLimits;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +30,8 @@ class AgeingTest {
   private static final int BATCH_BYTES = BatchCursor.HEADER_BYTES + PAYLOAD_BYTES;
   private static final int BATCHES_A_MINUTE = 20;
   private static final StorageSettings SETTINGS =
-      new StorageSettings(16 << 10, 256 << 10, 0, 16 << 10, 32 << 10, 1 << 20, 1 << 20, 64, 1, 20);
+      new StorageSettings(
+          16 << 10, 256 << 10, 0, 16 << 10, 32 << 10, 1 << 20, new TailLimits(1, 1, 1), 1, 20);
 
   private final SimulatedNode node = new SimulatedNode(1, StoreFormat.PACKS, SETTINGS);
   private final List<Partition> partitions = new ArrayList<>();

@@ -7,6 +7,7 @@ import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.Journal;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.StorageSettings.TailLimits;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -92,8 +93,7 @@ class ManyPartitionsBenchmark {
         usual.blockBytes(),
         usual.runBytes(),
         usual.packBytes(),
-        usual.tailBytes(),
-        design == Design.TAIL_FILES ? usual.minTailPartitions() : Integer.MAX_VALUE,
+        design == Design.TAIL_FILES ? usual.tails() : new TailLimits(1, Integer.MAX_VALUE, 1),
         usual.packWriters(),
         usual.flushGapMs());
   }

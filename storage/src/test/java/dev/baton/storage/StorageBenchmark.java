@@ -133,8 +133,7 @@ class StorageBenchmark {
             usual.blockBytes(),
             usual.runBytes(),
             usual.packBytes(),
-            usual.tailBytes(),
-            usual.minTailPartitions(),
+            usual.tails(),
             writers,
             usual.flushGapMs());
     var bytes = new AtomicLong();

@@ -8,6 +8,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.StorageSettings.TailLimits;
 import dev.baton.storage.simulated.MemoryDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,7 +27,15 @@ class TailFilesTest {
   private static final long TAIL_BYTES = 1 << 20;
   private static final StorageSettings SETTINGS =
       new StorageSettings(
-          16 << 10, 256 << 10, 0, BLOCK_BYTES, 1 << 20, 1 << 20, TAIL_BYTES, 64, 1, 20);
+          16 << 10,
+          256 << 10,
+          0,
+          BLOCK_BYTES,
+          1 << 20,
+          1 << 20,
+          new TailLimits(TAIL_BYTES, 64, BLOCK_BYTES / 2),
+          1,
+          20);
 
   private final SimulatedNode node = new SimulatedNode(1, StoreFormat.SEGMENTS, SETTINGS);
   private MemoryDisk folder;

@@ -13,8 +13,7 @@ import dev.baton.core.model.DiskSpace;
  * @param blockBytes the size of a checksummed block of batches, and the spacing of index entries
  * @param runBytes the size at which a segment, or a partition's run in a pack, is closed
  * @param packBytes the size at which a pack is no longer merged with others
- * @param tailBytes how much the shared tail files of {@code segments} may hold
- * @param minTailPartitions a write with fewer quiet partitions makes no tail file
+ * @param tails when {@code segments} uses shared tail files
  * @param packWriters how many threads write packs at once, when one does not keep up
  * @param flushGapMs the pause before a flush of some partitions, and for which removals are
  *     gathered
@@ -26,11 +25,26 @@ public record StorageSettings(
     int blockBytes,
     long runBytes,
     long packBytes,
-    long tailBytes,
-    int minTailPartitions,
+    TailLimits tails,
     int packWriters,
     long flushGapMs) {
   public static final int MAX_PACK_WRITERS = 4;
+
+  /**
+   * Limits of the shared tail files.
+   *
+   * @param bytes how much they may hold together
+   * @param minPartitions a write with fewer quiet partitions makes none
+   * @param quietBytes a partition with this much in one write is cheaper to append to its segment
+   *     than to write twice. Smaller writes wait until they add up to four times as much.
+   */
+  public record TailLimits(long bytes, int minPartitions, int quietBytes) {
+    public TailLimits {
+      if (bytes <= 0 || minPartitions <= 0 || quietBytes <= 0) {
+        throw new IllegalArgumentException("the limits of tail files must be positive");
+      }
+    }
+  }
 
   public StorageSettings {
     if (packWriters < 1 || packWriters > MAX_PACK_WRITERS) {
@@ -39,8 +53,8 @@ public record StorageSettings(
     if (journalFileBytes <= 0 || unwrittenBytes <= 0 || blockBytes <= 0) {
       throw new IllegalArgumentException("journal, unwritten and block sizes must be positive");
     }
-    if (runBytes <= 0 || packBytes <= 0 || tailBytes <= 0 || minTailPartitions <= 0) {
-      throw new IllegalArgumentException("run, pack and tail sizes must be positive");
+    if (runBytes <= 0 || packBytes <= 0) {
+      throw new IllegalArgumentException("run and pack sizes must be positive");
     }
     if (cacheBytes < 0 || flushGapMs < 0) {
       throw new IllegalArgumentException("the cache size and the flush gap must not be negative");
@@ -53,6 +67,11 @@ public record StorageSettings(
    * each write gives a partition more.
    */
   public static StorageSettings fitting(DiskSpace disk, long heapBytes) {
+    return fitting(disk, heapBytes, Integer.MAX_VALUE);
+  }
+
+  /** The same on so many cores, of which the writers of packs leave one to the protocol loop. */
+  public static StorageSettings fitting(DiskSpace disk, long heapBytes, int cores) {
     long reserve = disk.reserveBytes();
     long unwrittenBytes = Math.clamp(Math.min(reserve / 8, heapBytes / 8), 1 << 20, 256 << 20);
     return new StorageSettings(
@@ -62,9 +81,9 @@ public record StorageSettings(
         64 << 10,
         Math.clamp(reserve / 16, 1 << 20, 64 << 20),
         Math.clamp(reserve / 3, 1 << 20, 4L << 30),
-        Math.clamp(Math.min(reserve / 4, 8 * unwrittenBytes), 1 << 20, 1 << 30),
-        64,
-        Math.clamp(Runtime.getRuntime().availableProcessors(), 1, MAX_PACK_WRITERS),
+        new TailLimits(
+            Math.clamp(Math.min(reserve / 4, 8 * unwrittenBytes), 1 << 20, 1 << 30), 64, 32 << 10),
+        Math.clamp(cores - 1, 1, MAX_PACK_WRITERS),
         1_000);
   }
 

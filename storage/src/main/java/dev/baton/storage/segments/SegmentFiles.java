@@ -52,7 +52,7 @@ public final class SegmentFiles extends Segments {
 
   private SegmentFiles(Disk folder, StorageSettings settings) throws IOException {
     super(folder, settings);
-    tails = new Tails(settings);
+    tails = new Tails(settings.tails());
   }
 
   public static SegmentFiles open(Disk folder, StorageSettings settings) throws IOException {
@@ -76,7 +76,7 @@ public final class SegmentFiles extends Segments {
       quiet = direct.values().stream().filter(this::suitsATail).toList();
       tails.overdue().forEach(partition -> direct.putIfAbsent(partition, List.of()));
     }
-    if (quiet.size() >= settings.minTailPartitions()) {
+    if (quiet.size() >= settings.tails().minPartitions()) {
       quiet.forEach(it -> direct.remove(it.getFirst().partition()));
       writeTails(quiet.stream().flatMap(List::stream).toList(), progress);
     }
@@ -101,9 +101,9 @@ public final class SegmentFiles extends Segments {
   /** While a sync must append to each partition's segment, it pays for a block of each. */
   @Override
   public long bytesWorthAFlush(int partitions) {
-    return shutOutEarlierBuilds != null || partitions < settings.minTailPartitions()
+    return shutOutEarlierBuilds != null || partitions < settings.tails().minPartitions()
         ? 0
-        : Math.min((long) partitions * settings.blockBytes(), settings.tailBytes() / 2);
+        : Math.min((long) partitions * settings.blockBytes(), settings.tails().bytes() / 2);
   }
 
   @Override

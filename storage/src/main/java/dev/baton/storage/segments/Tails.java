@@ -2,7 +2,7 @@ package dev.baton.storage.segments;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.FileKind;
-import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.StorageSettings.TailLimits;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 /**
  * Keeps track of the records that wait in shared files, and says when they move to segments.
  *
- * <p>Appending to a file costs as much as writing a block or two, however little is appended. So
+ * <p>Appending to a file costs as much as writing tens of kilobytes, however little is appended. So
  * each write of the store puts its quiet partitions in one <em>tail file</em>, laid out as a pack.
  * A partition's tail moves to its segment once it is worth the append, or has pinned an old file.
  *
@@ -25,19 +25,18 @@ final class Tails {
   static final String SUFFIX = ".tails";
 
   private static final int MAX_FILES = 64;
-  private static final int BLOCKS_WORTH_AN_APPEND = 2;
 
   /** One partition's runs, and how much had gone to tail files before the first of them. */
   private record Tail(long filesBefore, long bytesBefore, List<Run> runs) {}
 
-  private final StorageSettings settings;
+  private final TailLimits limits;
   private final Map<PartitionId, Tail> byPartition = new LinkedHashMap<>();
   private final Map<RunFile, Long> fileBytes = new LinkedHashMap<>();
   private long filesWritten;
   private long bytesWritten;
 
-  Tails(StorageSettings settings) {
-    this.settings = settings;
+  Tails(TailLimits limits) {
+    this.limits = limits;
   }
 
   static RunFile file(long number, boolean outlastsAStart) {
@@ -69,9 +68,8 @@ final class Tails {
   boolean takes(PartitionId partition, long bytes) {
     Tail tail = byPartition.get(partition);
     long waiting = tail == null ? 0 : tail.runs().stream().mapToLong(Run::bytes).sum();
-    // Half a block or more is cheaper to append at once than to write twice.
-    return bytes < settings.blockBytes() / 2
-        && waiting + bytes < (long) BLOCKS_WORTH_AN_APPEND * settings.blockBytes()
+    return bytes < limits.quietBytes()
+        && waiting + bytes < 4L * limits.quietBytes()
         && (tail == null || !isOverdue(partition, tail));
   }
 
@@ -110,7 +108,7 @@ final class Tails {
     double age =
         Math.max(
             (double) (filesWritten - tail.filesBefore()) / MAX_FILES,
-            (double) (bytesWritten - tail.bytesBefore()) / settings.tailBytes());
+            (double) (bytesWritten - tail.bytesBefore()) / limits.bytes());
     long hash = (partition.packed() * 0x9E3779B97F4A7C15L) >>> 56;
     return age >= 0.5 + hash / 512.0;
   }

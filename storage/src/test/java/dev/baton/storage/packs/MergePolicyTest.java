@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.StorageSettings.TailLimits;
 import dev.baton.storage.packs.MergePolicy.Merge;
 import dev.baton.storage.packs.MergePolicy.Usage;
 import dev.baton.storage.run.RunFile;
@@ -153,7 +154,8 @@ class MergePolicyTest {
   }
 
   private static StorageSettings settings(long fullBytes, long restingBytes) {
-    return new StorageSettings(1, 2 * restingBytes, 0, 1, 1, fullBytes, 1, 1, 1, 0);
+    return new StorageSettings(
+        1, 2 * restingBytes, 0, 1, 1, fullBytes, new TailLimits(1, 1, 1), 1, 0);
   }
 
   /** In a store that is large enough for packs of the full size. */

@@ -4,6 +4,7 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
@@ -16,6 +17,7 @@ import dev.baton.sim.world.Wires;
 import dev.baton.storage.simulated.MemoryDisk;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +25,28 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Replication under crashes and bad disks. The numbers are rows in known-failures.md. */
 class DiskStoriesTest extends Stories {
+  @Test
+  void quietPartitionsShareTailFilesThatOutlastAPowerCut() {
+    start(3, 0, 8);
+    List<PartitionId> quiet =
+        IntStream.range(0, 8).mapToObj(index -> new PartitionId(partition.topic(), index)).toList();
+    quiet.forEach(it -> scenario.write(it, 1));
+    List<List<Batch>> written = quiet.stream().map(scenario::readAll).toList();
+    Machine machine = leader();
+    machine.process().run(() -> machine.process().store().flush(() -> {}));
+    scenario.runFor(500);
+
+    machine.powerOff();
+
+    assertThat(machine.drive().contents().folder("segments").list())
+        .anyMatch(name -> name.endsWith(".tails"));
+    machine.start();
+    scenario.recover();
+    for (int index = 0; index < quiet.size(); index++) {
+      assertThat(scenario.readAll(quiet.get(index))).startsWith(written.get(index).getFirst());
+    }
+  }
+
   @ParameterizedTest // 17
   @EnumSource
   void leadersThatEachWriteAloneAndAreCutOffLeaveOneLog(Change change) {
