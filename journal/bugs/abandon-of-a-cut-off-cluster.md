@@ -17,3 +17,16 @@ first of these promises, and stop a healthy cluster in every long cut. A third s
 
 **Tests.** `OperatingTest.aClusterThatOnlyTheSurvivorsCannotReachIsNotAbandoned`, and for what is left
 `AbandonStoriesTest.aClusterThatIsCutOffFromTheOperatorTooAcknowledgesNothingOnceAbandoned`, which is expected to fail.
+
+## Later: the admin API too
+
+A model tester abandoned a cut-off cluster through `POST /v1/abandon`, and each side acknowledged 20 writes. The node now refuses until `stopped` lists every
+node of that cluster (`OperatorsWord`). `recover` demands the same for a node that has come back at another address, as only a node at its own address shows
+that its former process has ended. It sees that only while the catalog still has the old address.
+
+The command gives the word itself for a machine that refuses the connection, so the documented command lines work wherever that is a proof. A silent machine
+needs `--stopped`: the earlier check took silence for death. Demanding the flag always was rejected, as operators would add it by habit. A firewall that
+rejects connections passes for a stopped node.
+
+**Tests.** `AbandonStoriesTest.aClusterThatIsOnlySilentNeedsTheOperatorsWordOnEachNode`, `OperatingTest.oneWhoseMachinesDoNotAnswerNeedsTheOperatorsWord` and
+`RecoveryStoriesTest.aNodeThatIsReplacedAtAnotherAddressNeedsTheWordThatItsFormerProcessIsStopped`.

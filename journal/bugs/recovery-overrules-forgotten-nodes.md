@@ -21,3 +21,5 @@ earlier release say no version, and are still overruled. A blank node hears both
 
 **Tests.** `StaleCatalogStoriesTest.norDoesOneWhoseClusterHasRetiredSince`, `aClusterThatARecoveryHasForgottenKeepsItsRecords`, `evenIfOneOfItsNodesStartsBlank` and
 `aForgottenNodeIsHeardAgainOnceItIsBlank`. `andNoRecoveryForgetsOneThatIsOutOfReach` is expected to fail.
+
+The check has since moved into [the comparison of lineages](../two-pasts.md), which covers blank nodes, and stops the restored side once the two meet.
