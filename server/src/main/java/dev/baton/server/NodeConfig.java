@@ -187,7 +187,8 @@ public record NodeConfig(
 
   /**
    * Each busy loop costs a wake-up for every beat, but a single one is full before the protocol
-   * loop is. On two cores the hop costs more than a second loop gives. A storm of reconnects fills every loop, and beyond four the one that accepts is the limit.
+   * loop is. On two cores the hop costs more than a second loop gives. A storm of reconnects fills
+   * every loop, and beyond four the one that accepts is the limit.
    */
   private static long clientThreadsFor(long cores) {
     return cores <= 2 ? 0 : Math.clamp(cores / 2, 2, 4);

@@ -14,16 +14,7 @@ final class WriteWaits {
   private static final long INTERVAL_MS = 250;
   private static final int INTERVALS_KEPT = 4;
 
-  private static final int LONG_WAIT_MS = 500;
-
-  /** Nearly every turn of the loop takes over 100 ms, and a request needs several. */
-  private static final int LONG_LAG_MS = 80;
-
-  // A loop that shares its cores is full at any share of CPU. That shows beside its neighbours.
-  private static final int WEAK_LAG_MS = 2;
-  private static final int WEAK_WAIT_MS = 150;
-  private static final int TIMES_THE_USUAL = 2;
-
+  private static final int LONG_WAIT_MS = 150;
   private static final long LASTING_MS = 3_000;
 
   private final Host host;
@@ -43,32 +34,23 @@ final class WriteWaits {
     NodeState nodeState = host.directory().nodeState();
     // A request has waited for the loop before it is timed.
     longestMs[next] = takeLongestWriteMs.getAsLong() + nodeState.getLagMs();
-    boolean suffers = longestMs[next] >= LONG_WAIT_MS || nodeState.getLagMs() >= LONG_LAG_MS;
     next = (next + 1) % INTERVALS_KEPT;
     int waitMs = (int) Arrays.stream(longestMs).max().orElseThrow();
     if (waitMs != nodeState.getWriteWaitMs()) {
       host.directory().setNodeState(nodeState.toBuilder().setWriteWaitMs(waitMs));
     }
-    boolean weak =
-        !host.directory().starvation().isOn()
-            && nodeState.getLagMs() >= WEAK_LAG_MS
-            && waitMs >= WEAK_WAIT_MS
-            && waitMs >= TIMES_THE_USUAL * neighboursWaitMs();
     // Requests that the port holds back or refuses wait where nothing times them.
     Headroom room = Headroom.of(nodeState);
     boolean pushesBack =
         nodeState.getOccupiedPercent() == 100
             || room.connections() == 0
             || (room.disk() == 0 && nodeState.getBacklogPercent() > 0);
+    // A request needs several turns of a late loop, even if none is being timed.
+    boolean waitsLong = Math.max(waitMs, 2 * nodeState.getLagMs()) >= LONG_WAIT_MS;
     boolean inCharge =
         !host.directory().isSlow(host.node())
             && host.directory().nearPeers().anyMatch(host.directory()::isUp);
-    noteOverload(inCharge && (weak || pushesBack || (suffers && room.cpu() <= Headroom.RESERVE)));
-  }
-
-  /** The median, or else so long that no wait stands out. */
-  private long neighboursWaitMs() {
-    return host.directory().usualNearby(NodeState::getWriteWaitMs).orElse(Integer.MAX_VALUE);
+    noteOverload(inCharge && (pushesBack || (room.cpu() <= Headroom.RESERVE && waitsLong)));
   }
 
   private void noteOverload(boolean struggles) {

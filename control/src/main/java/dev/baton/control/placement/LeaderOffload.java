@@ -24,7 +24,8 @@ public final class LeaderOffload {
   private static final int LEAST_PART_PERCENT = 12;
 
   private final Host host;
-  private final Map<Integer, Long> overloadedAtMs = new HashMap<>();
+  private final Map<Integer, Long> relievedAtMs = new HashMap<>();
+  private final Set<Integer> overloaded = new HashSet<>();
 
   /** Those that had no room for more leaders or their clients as the round began. */
   private final Set<Integer> full = new HashSet<>();
@@ -41,8 +42,9 @@ public final class LeaderOffload {
   /** The placer is told whom to spare. */
   public void beginRound(Placer placer) {
     long nowMs = host.scheduler().nowMs();
-    overloadedAtMs.values().removeIf(atMs -> nowMs - atMs > SPARED_MS);
+    relievedAtMs.values().removeIf(atMs -> nowMs - atMs > SPARED_MS);
     full.clear();
+    overloaded.clear();
     for (NodeInfo node : host.directory().nodesOf(host.cluster())) {
       Headroom room = host.directory().headroom(node.getId());
       if (host.directory().isUp(node.getId())
@@ -50,10 +52,11 @@ public final class LeaderOffload {
         full.add(node.getId());
       }
       if (isOverloaded(node.getId())) {
-        overloadedAtMs.put(node.getId(), nowMs);
+        overloaded.add(node.getId());
       }
     }
-    overloadedAtMs.keySet().forEach(placer::spare);
+    overloaded.forEach(placer::spare);
+    relievedAtMs.keySet().forEach(placer::spare);
     full.stream()
         .filter(node -> host.directory().headroom(node).connections() <= Headroom.RESERVE)
         .forEach(placer::spare);
@@ -65,19 +68,17 @@ public final class LeaderOffload {
   }
 
   public boolean isNeeded() {
-    return overloadedAtMs.keySet().stream().anyMatch(this::isOverloaded);
+    return !overloaded.isEmpty();
   }
 
   /** Whether things will change as time passes. */
   public boolean isUnderWay() {
-    long nowMs = host.scheduler().nowMs();
-    return !full.isEmpty()
-        || overloadedAtMs.values().stream().anyMatch(atMs -> nowMs - atMs <= SPARED_MS);
+    return !full.isEmpty() || !overloaded.isEmpty() || !relievedAtMs.isEmpty();
   }
 
   /** Whether the node is to be given no more for now. */
   boolean spares(int node) {
-    return overloadedAtMs.containsKey(node) || full.contains(node);
+    return overloaded.contains(node) || relievedAtMs.containsKey(node) || full.contains(node);
   }
 
   boolean isOverloaded(int node) {
@@ -108,6 +109,7 @@ public final class LeaderOffload {
   }
 
   void count(int giver, int taker, int weight) {
+    relievedAtMs.put(giver, host.scheduler().nowMs());
     given.addAndGet(giver, weight);
     taken.addAndGet(taker, weight);
   }

@@ -107,9 +107,7 @@ public final class SlowNodes {
     Map<Integer, Suspect> before = slow;
     slow = verdicts();
     int self = directory.self().getNode();
-    boolean foundStarved =
-        isStarved(self) && !before.containsKey(self) && !directory.starvation().isOn();
-    if (foundStarved || (isChoked(slow.get(self)) && !isChoked(before.get(self)))) {
+    if (isStarved(self) && !before.containsKey(self) && !directory.starvation().isOn()) {
       directory.starvation().begin();
     }
     for (int node : slow.keySet()) {

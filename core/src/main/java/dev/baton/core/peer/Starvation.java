@@ -57,24 +57,23 @@ public final class Starvation {
     NodeState own = directory.nodeState();
     boolean wasDire = dire;
     dire = hasAlmostNoCpu(own) && (stuckInATurn || isLasting(own));
-    if (dire && !wasDire && !directory.isSlow(self())) {
+    if (dire && !wasDire && !directory.isSlow(self()) && haveClientsABetterPlace()) {
       begin();
     }
   }
 
+  /** The accuser has already found that the heirs can take its work. */
   void onAccusations(NodeState before, NodeState after) {
-    if (isShortOfCpu(directory.nodeState()) && names(after) && !names(before)) {
+    if (isShortOfCpu(directory.nodeState()) && names(after) && !names(before) && canBeFoundSlow()) {
       begin();
     }
   }
 
   void begin() {
-    if (haveClientsABetterPlace()) {
-      boolean wasOn = isOn();
-      untilMs = scheduler.nowMs() + CLOSED_MS;
-      if (!wasOn) {
-        listener.run();
-      }
+    boolean wasOn = isOn();
+    untilMs = scheduler.nowMs() + CLOSED_MS;
+    if (!wasOn) {
+      listener.run();
     }
   }
 
@@ -83,17 +82,30 @@ public final class Starvation {
    * while its link is full, it would keep clients waiting for routes that are out of date.
    */
   public void onBehindAllPeers() {
-    if (isShortOfCpu(directory.nodeState()) || directory.isSlow(self())) {
+    if (directory.isSlow(self())
+        || (isShortOfCpu(directory.nodeState()) && haveClientsABetterPlace())) {
       begin();
     }
   }
 
-  /** With too few heirs to find it slow, it would keep its leaders and turn their clients away. */
   private boolean haveClientsABetterPlace() {
     ReactionBudget budget = directory.budget();
-    return directory.isSlow(self())
-        || (budget.heirsOf(self()).size() >= SlowNodes.MIN_ACCUSERS
-            && budget.allowsEvacuating(self()));
+    return canBeFoundSlow()
+        && (budget.allowsEvacuating(self())
+            || (budget.allowsRescuing(self()) && isFarWorseOffThanMost()));
+  }
+
+  /** With too few heirs to accuse it, it would keep its leaders and turn their clients away. */
+  private boolean canBeFoundSlow() {
+    return directory.budget().heirsOf(self()).size() >= SlowNodes.MIN_ACCUSERS;
+  }
+
+  private boolean isFarWorseOffThanMost() {
+    NodeState own = directory.nodeState();
+    int usualPercent = directory.usualNearby(NodeState::getBusyPercent).orElse(0);
+    return hasAlmostNoCpu(own)
+        && usualPercent
+            >= Math.max(CPU_PERCENT, ReactionBudget.TIMES_THE_USUAL * own.getBusyPercent());
   }
 
   private boolean names(NodeState peer) {

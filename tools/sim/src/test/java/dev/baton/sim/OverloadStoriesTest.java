@@ -55,6 +55,8 @@ class OverloadStoriesTest extends Stories {
       }
       scenario.runFor(2_500);
     }
+    // Work that has queued for a simulated disk stays slow, and would end as one node's own stall.
+    realm.machines().forEach(machine -> limit(machine, shortage, false));
     assertThat(acknowledgedIn(5_000) / 5)
         .as("it is overloaded, yet serves")
         .isBetween(usual / 4, 9 * usual);
@@ -115,6 +117,19 @@ class OverloadStoriesTest extends Stories {
 
     assertThat(realm.timeline().runUntil(() -> leads(victim) == 0, 4_000)).isTrue();
     assertThat(realm.allBut(List.of(victim))).noneMatch(it -> it.process().broker().isSlow());
+  }
+
+  @Test
+  void aStarvedNodeDropsItsClientsAtOnceEvenAmongFullHeirs() {
+    startLoad();
+    Machine victim = leader();
+    realm.allBut(List.of(victim)).forEach(heir -> heir.limitCpu(new Cpu(500, 100)));
+    sendEveryMs = 50;
+    scenario.runFor(3_000);
+
+    victim.limitCpu(new Cpu(500, 5));
+
+    assertThat(realm.timeline().runUntil(victim.process().broker()::isStarved, 1_500)).isTrue();
   }
 
   @Test
