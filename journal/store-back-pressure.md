@@ -22,3 +22,14 @@ alternating runs on a busy 32-core VM, in ms:
 
 The wait is spread out, not gone, and the maximum for `packs` hardly moved; we have not found its cause. To remove the wait, a copy needs
 its own signal to pause, at a lower mark than the one that holds back the journal.
+
+## The hold is a last resort
+
+The hold withheld every durable action: votes, control, the catalog, and the probes that time the disk. So a store that was behind passed for a dead
+disk, and its node stood aside. Now `whenDurable` follows the real sync alone. Only acknowledgements of records and commits use
+`whenDurableAndCaughtUp`, with whatever follows them in the same term of the same partition, so that a leader gets them in order.
+
+`Journal.backlog` rises evenly from 0 to 1 before that, so that the port can slow writers first. It starts at 11/16 of the store's budget. A write starts
+at 8/16 and copies stop at 9/16, so they yield before live writes do. For the journal it starts a quarter of an interval after a checkpoint is due.
+
+Group shards are never held, so only their own budgets limit what they add to a journal whose checkpoint is stuck.
