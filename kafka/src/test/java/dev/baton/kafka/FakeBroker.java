@@ -106,10 +106,6 @@ final class FakeBroker implements Broker, Broker.Topics {
     self = self.toBuilder().setKafkaAddress(bootstrap()).build();
   }
 
-  void runEarlierRelease() {
-    self = self.toBuilder().setMaxFeatureLevel(FeatureLevel.FENCES).build();
-  }
-
   String bootstrap() {
     return address.getAddress().getHostAddress() + ":" + address.getPort();
   }

@@ -210,19 +210,6 @@ class ProduceTest extends OnFakeRealm {
   }
 
   @Test
-  void aLeaderThatCannotSayWhetherItHasABatchGetsItsProducer() throws IOException {
-    var record = new SimpleRecord(1, new byte[2 << 20]);
-    MemoryRecords large =
-        MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, record);
-    realm.move(TOPIC, 0);
-    assertThat(lastError(Samples.produce(0, large))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
-
-    realm.run(realm.fresh::runEarlierRelease);
-
-    assertThat(lastError(Samples.produce(0, large))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
-  }
-
-  @Test
   void acknowledgesTheRetryOfABatchThatIsOverALimitWhichWasLoweredSince() throws IOException {
     var large = new SimpleRecord(1, new byte[2 << 20]);
     MemoryRecords stored =

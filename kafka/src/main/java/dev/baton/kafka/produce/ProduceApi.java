@@ -256,7 +256,7 @@ public final class ProduceApi {
           reply -> {
             noteIfBarred(write, partition, reply);
             if (reply.getStatus() == Status.REFUSED) {
-              refuseOrRefer(write, partition, error, cause);
+              write.fail(error, cause);
               partDone();
             } else if (write.overLimit == null) {
               written(write, partition, reply);
@@ -265,21 +265,6 @@ public final class ProduceApi {
               answer(write, partition, OldRetries.ofUnread(reply, once));
             }
           });
-    }
-
-    /** An earlier release refuses the question, so it must judge by its own limits. */
-    private void refuseOrRefer(
-        PartitionWrite write, PartitionId partition, Errors error, @Nullable String cause) {
-      Redirect redirect = redirects.of(mirror.route(partition));
-      NodeInfo leader = redirect == null ? null : mirror.node(redirect.leader().id());
-      if (redirect != null
-          && leader != null
-          && leader.getMaxFeatureLevel() < FeatureLevel.CLUSTER_LEASES) {
-        write.fail(Errors.NOT_LEADER_OR_FOLLOWER, cause);
-        hint(write, partition, redirect);
-      } else {
-        write.fail(error, cause);
-      }
     }
 
     private void noteIfBarred(PartitionWrite write, PartitionId partition, Reply reply) {
