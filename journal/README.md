@@ -18,6 +18,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## Producers and consumers
 
 - [Deduplicate in the fold](deduplicate-in-the-fold.md): no speculative producer table, and batches that overtake are parked.
+- [Refusals in the fold](refusals-in-the-fold.md): a final refusal bars the copies that are still on their way.
 - [Forgetting producers](forgetting-producers.md): bounding the table without storing a retry twice.
 - [Offsets live in the data partition](commits-in-the-partition.md): so that they move at its seal.
 - [Kafka's coordinator classes](group-coordinator.md): running them on one thread and our log.

@@ -85,6 +85,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A user's text in an exception could start a line of the log](exception-forges-log-line.md)
 - [A failed fsync during a start exited with 1](failed-fsync-at-start-exits-1.md)
 - [A restart trusted pages that had never reached the disk](failed-writeback-then-restart.md)
+- [Records beside a scheduled one were acknowledged with other records' offsets](false-offsets-beside-scheduled.md)
 - [One large message killed the leader when many consumers waited for it](fanout-heap.md)
 - [A Fetch answer passed its limit though no batch did](fetch-over-max-bytes.md)
 - [A planned move stalls librdkafka without idempotence that has few requests in flight](few-in-flight-stall-in-move.md)
@@ -130,6 +131,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A node that woke from a pause undid `move back`](late-admin-request.md)
 - [A commit that its client had given up brought a deleted group back](late-commit-undoes-group-deletion.md)
 - [An abandoned DeleteRecords trimmed a topic that was created since](late-delete-records-hits-new-topic.md)
+- [After one send has timed out, Java can store the next batches twice](late-error-doubles-java.md)
 - [An abandoned heartbeat took its member's assignment](late-heartbeat-swallows-assignment.md)
 - [A join that had waited at a paused node gave librdkafka an error](late-join-displaces-live-one.md)
 - [A node that woke from a pause deleted a recreated topic](late-topic-deletion.md)
@@ -213,6 +215,8 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A paused member skipped records if one node was removed and another drained within a minute](paused-member-skips-after-planned-stop.md)
 - [A kafkajs member that resumed minutes after a move skipped all that had come in its pause](late-resume-skips-after-move.md)
 - [A recovery from old backups made the running cluster delete everything](recovery-overrules-forgotten-nodes.md)
+- [A cut of 3 s lost, doubled and reordered default producers' messages](short-cut-loses-and-doubles.md)
+- [A suspended machine woke, and deleted a topic that had been created anew](suspended-machine-applies-given-up-request.md)
 - [A Java producer whose only leader fell silent just after its start never found the next](young-java-producer-loops-on-paused-leader.md)
 - [A paused move halted an upgrade of its target](paused-move-halts-upgrade.md)
 - [Listing what abandon would do deleted the last copy](plain-abandon-deletes-last-copy.md)

@@ -17,5 +17,10 @@ then took 2 s.
 **Cost.** An admin client that only resets and reads offsets holds a leaving node for one more round: 6 s and the wait for its next call. A consumer
 that misses the 300 ms takes that round too, and its namesakes then wait as they do for an admin client.
 
+**A second fix.** Namesakes of a real admin client still waited. One failed dial sends an admin client on, while a new producer has nowhere else to go, and keeps dialling.
+So the fourth dial in a row, over at least half a second, is let in (`aNamesakeThatKeepsDiallingIsLetInWithinASecond`). Three admin clients of 2.14 polled every 0.2, 1 and 8 s through a move
+and `retire`, while producers started under their name. In one run each, the slowest first write fell from 12.3 to 1.2 s, and no call failed. `retire` took 27 s against 15, as
+an admin client that slips in takes another round.
+
 **Tests.** `KeptAdminClientsTest.whatMayBeAConsumerKeepsItsNamesakesOutForOnlyAMoment`. `librdkafkasResetsSucceedAndItIsThenTurnedAway` has gained the
 first round.

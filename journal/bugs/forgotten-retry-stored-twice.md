@@ -20,6 +20,10 @@ timestamp a batch is new (`new_after_ms`): half an hour ago by most members' clo
 It is byte for byte the new batch that every woken producer sends, and refusing those would fail an ordinary send after each idle hour. Kafka
 takes any batch of a producer that it has forgotten, by default after a day. And no earlier release notes whose clock is ahead.
 
+Three ways to close that were weighed, and none was built. A hash of each forgotten producer's last batch takes 8 bytes where a row takes 80, so it moves the bound and does
+not end it, and Kafka's day would triple a crowded table. A search of the whole log misses what has expired, and makes each woken kafkajs wait or retry, which harms it.
+Rows on disk need a lane in the store that moves, is verified and is recovered with its partition.
+
 **Cost.** A forgotten producer's new batch with old timestamps fails if the partition has since removed records of that age. So does that of a
 producer whose clock is ahead, while it is behind the latest timestamp of any other such producer.
 

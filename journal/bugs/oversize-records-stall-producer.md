@@ -13,6 +13,6 @@ on the connection. A producer sends its oldest batch first, so nothing can then 
 **Wrong guess.** At first a batch that was too large counted as such a refusal, and librdkafka 1.9 still stalled once. It
 never sends that batch again.
 
-**What remains.** In the first 10 s after a change of leader it still waits.
+Since [refusals are logged](../refusals-in-the-fold.md), it is told at once after a change of leader too, if its connection awaits no earlier answer.
 
 **Test.** `LibrariesTest.tellsLibrdkafkaAtOnceOfAGapThatNothingCanFill`.

@@ -24,8 +24,14 @@ producer's burst keeps its order too.
 application starts another batch, it sleeps until a close wakes it, 30 s later. A busy library that is taken for kafka-python and ignores the byte is throttled
 for 90 s, and then forwarded, so a drain waits 90 s for it.
 
-**What remains.** That close cannot tell a sleeper from a producer that has been paused for all of the 30 s, which still doubles. Without it, a
-sleeper's sends would expire. A second byte could wake it, but is not the same in every answer.
+**A second fix.** That close could not tell a sleeper from a producer that had been paused for all of the 30 s, which still doubled. A second zero byte now wakes the
+sleeper, and fits any answer under 64 KiB. A larger one closes the connection. Otherwise the close comes after 125 s of silence, when the batches that were in flight have
+passed the default delivery timeout, and are not sent again. Only forwarding it was rejected again: it would change leader at its own refresh, with batches in flight.
+
+Eight producers of 2.3 were stopped just before they read their throttle, half of them for 40 s. In one run each, 9 messages were doubled before, and none after.
+
+**What remains.** One that wakes after the second byte can sleep until its application starts a batch, or until that close. With a longer `delivery_timeout_ms`, a
+pause of 125 s still doubles. So does one that outlasts the 90 s for which a leaving node waits.
 
 **Java** reads one answer at a time, and so meets the close last. Six producers of 2.8 and 4.4 without idempotence doubled nothing, with pauses of 0.6 and 3 s or with
 one of 20 s. The long pause put 107 of 18,960 messages out of order, as at any close of a producer that has been silent for 10 s.
@@ -33,4 +39,4 @@ one of 20 s. The long pause put 107 of 18,960 messages out of order, as at any c
 **After the fix,** the six paused producers stored 0 of 7,540 twice. With one pause of 20 s, 0 of 14,247 were doubled or out of order. Each figure is of one run.
 
 **Tests.** In `DistantProducersTest`, `kafkaPythonIsPromptedAndNotClosedWhileItMayHaveAnswersUnread` and `aVacantNodePromptsAnIdleKafkaPython`.
-`kafkaPythonIsNotClosedHoweverLongItIsPaused` is expected to fail.
+The second fix has `kafkaPythonIsWokenByASecondByteIfItSleepsThroughItsPrompt`.

@@ -13,6 +13,6 @@ without idempotence or have done no work yet. Consumers and idempotent producers
 
 **Cost.** Such a producer waits for a silent node for at least 10 s. So can another whose refresh goes over an unused connection.
 
-**What is left.** By reading, a refresh over a connection on which the same client has only consumed or listed offsets still unlists the node.
+A refresh over a connection that had only listed offsets still unlisted the node. Now only consumers' and idempotent producers' connections do.
 
 **Tests.** `SheddingTest.listsAStalledNodeToLibrdkafkaWithoutIdempotence`, and `BatchesInDoubtStoriesTest.aNodeCountsAsStalledForAsLongAsItsBatchesAreWaitedFor`.

@@ -9,8 +9,6 @@ The retry at the next leader got `RecordTooLargeException`. The old leader woke,
 
 **Cost.** Just after the limit is raised, a forwarded batch can need a retry. Two stories that send batches of 2 MiB past the port now raise the limit first.
 
-**What is left.** The late copy is still stored if it has scheduled records, since the leader does not see its size as sent. So it is if the limit has been
-raised again or the leader has yet to hear of it, or if the retry was over [another limit](waiting-batch-called-not-stored.md). On paper, a leader that
-barred what it had refused would also bar the next try of a client that reuses sequences, after the limit was raised for it.
+That left batches with scheduled records, other limits, and a limit that was raised again. From feature level 6 [the refusal is logged](../refusals-in-the-fold.md), and bars them all.
 
-**Test.** `BatchesInDoubtStoriesTest.oneThatWasCalledNotStoredForALoweredLimitIsNotStoredLate`. `evenIfTheLimitHasBeenRaisedAgain` is expected to fail.
+**Test.** `BatchesInDoubtStoriesTest.oneThatWasCalledNotStoredForALoweredLimitIsNotStoredLate` and `evenIfTheLimitHasBeenRaisedAgain`.

@@ -10,7 +10,6 @@
 
 **Cost.** The refusal of an oversized batch waits its turn.
 
-**What remains.** A first copy that is still on its way to the leader, as in a paused node, cannot be seen. The leader
-[keeps it out](too-large-then-stored.md) only if it is over `max.message.bytes`.
+A first copy that is still on its way to the leader cannot be seen, and is [barred](../refusals-in-the-fold.md).
 
 **Test.** `BatchesInDoubtStoriesTest.aBatchThatWaitsForRoomIsNotCalledNotStored` and `norIsOneThatWaitsForItsPredecessor`.

@@ -1,0 +1,57 @@
+# A final refusal is an entry, and bars the batch's earlier copies
+
+## The problem
+
+Three answers tell an idempotent producer that its batch is not stored and never will be: "out of sequence" for a gap, "too large", and
+"too far ahead". The producer then gives the records up, or sends them again under other numbers. But a deposed Baton leader forwards what it
+has read, where Kafka's refuses it. So a copy that lay in a paused node was stored after the verdict.
+
+A model tester showed it with stock Java 4.4: the leader was paused with A and B unread, its heir called the gap before B real after 10 s,
+and the log ended `A, B, B`. The same had been [seen for sizes](bugs/too-large-then-stored.md), and patched for one limit.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A longer timer | Any pause can be longer |
+| Drop a batch whose client has hung up | Narrows the window. A copy can also wait in a link or a queue, or behind a close that has yet to arrive |
+| The leader notes the verdict, and takes that epoch only through the node that asked | It cured the tester's script. The note is lost with the leader, has no bound, and keeps out a client that changes nodes |
+| Bar the batch for the rest of its epoch | Java retries a batch that is not its oldest in the same epoch. By its source, librdkafka ends the producer when its oldest is out of sequence. And a batch could never be sent again after its limit was raised |
+| Bar copies from connections older than the verdict | A connection's age is not its bytes' age: one can wait at a paused node's port |
+| **Bar it until it brings the index of the refusal** | Chosen |
+
+A new try is byte for byte an old copy, so the difference must come from its cause. The reply to a refused or barred batch carries the entry's
+index. The port keeps it for that connection and first sequence, and attaches it when the batch comes again. A client has a batch in flight only
+once, so that copy was sent after the entry committed. A later refusal raises the index, and bars it in turn.
+
+## The bound
+
+A producer has one span of refused sequences, which goes when it is past them. A span counts as one more producer in the table, and is forgotten
+with its producer, whose range then bars the whole epoch. So no new limit or timer decides anything.
+
+## Wrong guesses
+
+- Giving the index to all later batches of the connection that heard a verdict. A paused node gets verdicts of its own for stale copies, and would vouch for those behind them.
+- One span with no further care. A client that retried B and C together had C refused again, which barred B again, for ever. A barred batch now ends its producer's gap.
+
+## What else it showed
+
+The simulator's new client, which has a batch refused while its copy is on a slow way, hung one of 60 seeds. A leader asked itself for barriers until
+an entry had committed, and a lone member confirms each in the same turn. The last release has that loop.
+
+librdkafka is now told of a real gap at once after a change of leader too, where it [waited 10 s](bugs/oversize-records-stall-producer.md).
+
+## Cost
+
+One entry for each final refusal. A refused batch that is sent again on another connection needs one more retry. The fold looks at one empty map for each batch.
+
+## What remains
+
+- Below feature level 6 nothing is logged, and the verdict is as it was.
+- A refusal for a missing right or topic is not logged. A copy that another node had let in can still be stored, as on Kafka.
+- A forgotten producer's oversized retry is called too large without a search of the log.
+- By reading, kafkajs keeps its socket when a request times out, so two of its copies can lie on one connection, and the second can get the first's index.
+  It never renumbers, so the harm is a record that is stored after its send has failed.
+
+**Tests.** `RefusalStoriesTest`, `RefusalsTest`, `PastRecordStoriesTest` and `ProduceTest.onlyTheConnectionThatHeardARefusalVouchesThatItsNextBatchIsNew`.
+`RefusedMeansAbsent` catches the mutant `producers-store-a-refused-batch` at seed 4.
