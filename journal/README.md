@@ -54,6 +54,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Placing by bytes](placing-by-bytes.md): where sizes come from, what fits, and what that costs in peers.
 - [Stand-ins](stand-ins.md): why a restart starts no copy of the history.
 - [Recovering in place](recovery-in-place.md): going on behind a gap after most disks are lost.
+- [Keeping two pasts of a realm apart](two-pasts.md): why nodes on old snapshots change nothing on those that went on.
 
 ## Storage
 

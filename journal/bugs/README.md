@@ -215,6 +215,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A paused member skipped records if one node was removed and another drained within a minute](paused-member-skips-after-planned-stop.md)
 - [A kafkajs member that resumed minutes after a move skipped all that had come in its pause](late-resume-skips-after-move.md)
 - [A recovery from old backups made the running cluster delete everything](recovery-overrules-forgotten-nodes.md)
+- [A retired source on old snapshots made the target delete acknowledged records](revived-source-erases-target.md)
 - [A cut of 3 s lost, doubled and reordered default producers' messages](short-cut-loses-and-doubles.md)
 - [A suspended machine woke, and deleted a topic that had been created anew](suspended-machine-applies-given-up-request.md)
 - [A Java producer whose only leader fell silent just after its start never found the next](young-java-producer-loops-on-paused-leader.md)
