@@ -8,9 +8,11 @@
 only the partitions that it leads (`Mover`). Where all nodes wait, the second longest keeps the pace down as before. With
 `--max-wait` it still follows every node, as the operator has asked.
 
-**Still open.** One congested target slows the whole move. Placement prefers the node with the fewest seats, so if only
-its handoffs were held back, nearly all would soon be its. To seat partitions elsewhere would leave the cluster uneven,
-with history to copy twice. That was not built. `norDoesOneSuchTarget` is expected to fail.
+**Later.** One congested target, or two sources, still slowed the whole move. Now each node has its own pace (`NodePaces`). A partition that
+waits for a target keeps its seats reserved, or that node would seem the emptiest and be chosen for all. The congested sources divide the whole
+pace among them, so one alone still gets its relief. Going by writes' waits alone did not slow a busy target, which leads nothing at first:
+it took 58 of 120 partitions in 10 s. So a target's headroom counts too. The test is `oneSuchTargetHoldsBackOnlyThePartitionsThatItWillKeep`.
+It replaces one that asked for the busy target's own handoffs to go at the full pace as well.
 
 **What failed.** The first fix followed the median of the sources. With six nodes and the bench on three cores of an
 overloaded machine, four moves then had worst waits of 5.4 to 9.4 s, and four alternating ones under the old rule 3.4 to

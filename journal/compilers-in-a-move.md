@@ -1,0 +1,24 @@
+# Compilers in a move
+
+**Problem.** From a move's first second the optimizing compilers of 15 nodes took 6 to 9 of a machine's 32 cores, for over a minute, despite
+[training](training-and-memory.md). The launcher already inlined less on hosts of under six cores, but went by the whole host's cores.
+
+`stress` at scale 0.4, one run each, on a virtual machine of 32 cores, at "Pace a move by the nodes that each handoff touches" before
+the changes to reactions. The optimizing compilers' CPU includes the load's, about 60 s.
+
+| Nodes' flags | Compilers' CPU, s | Worst wait, s | Moved after 100 s, of 9,681 | Waited for the host, s of about 3,500 |
+|---|--:|--:|--:|--:|
+| The usual inlining | 850 | 5.0 | all, at 77 s | 1,289 |
+| and compilers at nice 19 | 900 | 34 | 7,843 | 807 |
+| Less inlining | 340 | 45 | 9,115 | 1,037 |
+| and every branch compiled | 330 | 5.2 | 9,464 | 460 |
+| and compilers at nice 19 in place of that | 320 | 8.5 | 9,375 | 613 |
+| The quick compiler only | 70 | 30 | 4,320 | 836 |
+
+**The waits decide nothing.** The host took up to a third of the CPU, and each run over 30 s was one source that stayed saturated after the storm.
+Only the compilers' CPU is clear.
+
+**Choice.** A node inlines less if its own share is under six cores. The launcher reads that share from the JVM's options.
+
+**Wrong guess.** That a low priority would give the compilers only idle time. Each local node has a session of its own, and Linux's autogroups
+then divide the CPU between sessions first. The quick compiler alone is too slow for a loop that is nearly full.
