@@ -59,6 +59,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## Storage
 
 - [Two store formats](store-formats.md): `segments` and `packs` on one shared logic.
+- [Tail files](tail-files.md): `segments` pays for bytes, not partitions, and starts without opening every file.
+- [Packs that die whole](packs-by-expiry.md): grouping by expiry, a bound on dead bytes, and several writers.
 - [Checkpoints are journal records](checkpoints-in-the-journal.md): no file for each partition.
 - [Torn or damaged](torn-or-damaged.md): telling the two apart in the journal.
 - [Back-pressure from the store](store-back-pressure.md): pacing a copy without holding up live writes.
