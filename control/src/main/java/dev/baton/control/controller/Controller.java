@@ -1,5 +1,6 @@
 package dev.baton.control.controller;
 
+import dev.baton.control.placement.SeatLoans;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.control.move.MoveScope;
@@ -66,6 +67,7 @@ public final class Controller {
   private final Balancer balancer;
   private final Reassigner reassigner;
   private final TemporaryMembers temporaryMembers;
+  private final SeatLoans loans;
   private final UpgradeWatch upgrade;
   private final Purger purger;
   private final DiskPoller disks;
@@ -96,6 +98,7 @@ public final class Controller {
     this.balancer = new Balancer(host, placementClient, offload);
     this.reassigner = new Reassigner(host, placementClient);
     this.temporaryMembers = new TemporaryMembers(host, placementClient);
+    this.loans = new SeatLoans(host, placementClient);
     this.upgrade = new UpgradeWatch(host, catalog);
     this.purger = new Purger(host, catalog, calls, this::lookAgain);
     this.disks = new DiskPoller(host, this::nodesToMeasure, askForDisk, this::lookAgain);
@@ -144,7 +147,7 @@ public final class Controller {
   }
 
   private boolean isBehind() {
-    return placementClient.isFull() || repairer.isSpent() || temporaryMembers.isSpent();
+    return placementClient.isFull() || repairer.isSpent() || temporaryMembers.isSpent() || loans.isSpent();
   }
 
   private long intervalMs() {
@@ -223,6 +226,7 @@ public final class Controller {
     private void tendAll() {
       repairer.begin(intervalMs());
       temporaryMembers.begin(intervalMs());
+      loans.begin(catalog.content().maintenance(), intervalMs());
       forOurs(item -> tend(item, scope, placer, standbys), this::reassignAll);
     }
 
@@ -315,7 +319,7 @@ public final class Controller {
       placementClient.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
     } else if (plannedHere && host.directory().slowNodes().wouldLead(route.getPlanned())) {
       placementClient.plan(item, route.getMoveId(), placer.seat(route.getPlanned().getNodesList()));
-    } else if (!temporaryMembers.consider(item, placer)) {
+    } else if (!loans.consider(item, placer) && !temporaryMembers.consider(item, placer)) {
       repairer.repair(item, placer);
       standbys.tend(item);
     }

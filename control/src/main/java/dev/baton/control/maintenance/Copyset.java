@@ -24,6 +24,7 @@ record Copyset(Survey.Item example, int partitions, long weight) {
       int leader,
       boolean open,
       boolean unreleased,
+      boolean lent,
       Seats planned,
       List<Seats> former,
       Seats standbys) {}
@@ -42,6 +43,7 @@ record Copyset(Survey.Item example, int partitions, long weight) {
         route.getLeader(),
         route.getOpen(),
         route.getUnreleased(),
+        route.hasLoan(),
         route.getPlanned(),
         route.getFormerList(),
         route.getStandbys());

@@ -1,5 +1,6 @@
 package dev.baton.control.maintenance;
 
+import dev.baton.control.placement.SeatLoans;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.leg.FullDisks;
 import dev.baton.core.leg.Host;
@@ -219,6 +220,18 @@ final class StopSurvey {
                         .allMatch(named -> named.equals(directory.incarnation(named.getNode())))),
             "have a member that is down or not yet renewed")
         .or(() -> some(ours.and(this::lacksCopies), "are copying or checking their history"));
+  }
+
+  Optional<String> lackingStandIns(List<Integer> wave) {
+    return some(
+        route -> SeatLoans.isOwed(directory, route, wave),
+        "have yet to get stand-ins for nodes " + wave);
+  }
+
+  Optional<String> lentSeats(String cluster) {
+    return some(
+        route -> route.getLeg().getCluster().equals(cluster) && Routes.isLent(route),
+        "have yet to release their stand-ins");
   }
 
   /** As status has it: a partition that is only moving still has its copies where it came from. */

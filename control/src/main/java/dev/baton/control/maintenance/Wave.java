@@ -1,5 +1,6 @@
 package dev.baton.control.maintenance;
 
+import dev.baton.control.placement.SeatLoans;
 import dev.baton.core.leg.Host;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Duty;
@@ -46,7 +47,11 @@ final class Wave {
   /** A node may be slow for good, and the upgrade may be its cure. */
   private static final long MAX_WAIT_FOR_SLOW_NODES_MS = 30_000;
 
+  /** Spare nodes may lose their room, and the wave then restarts with fewer stand-ins. */
+  private static final long MAX_WAIT_FOR_STAND_INS_MS = 300_000;
+
   private final NodeDirectory directory;
+  private final List<Integer> lenders;
   private final Upgrade upgrade;
   private final List<Integer> wave;
   private final List<NodeInfo> cluster;
@@ -58,6 +63,7 @@ final class Wave {
     directory = host.directory();
     upgrade = catalog.maintenance().upgrade();
     wave = upgrade.getWaveList();
+    lenders = SeatLoans.waveOf(catalog.maintenance());
     cluster = catalog.maintenance().activeNodesOf(upgrade.getCluster());
     restarts = new Restarts(directory, upgrade);
     this.survey = survey;
@@ -83,7 +89,7 @@ final class Wave {
           case DRAINING -> await(obstacleToStopping());
           case RESTARTING -> awaitRestart(restarting);
           case RENEWING -> await(weakness());
-          case RETURNING, UNRECOGNIZED -> await(missingLoad());
+          case RETURNING, UNRECOGNIZED -> await(survey.lentSeats(upgrade.getCluster()).or(this::missingLoad));
         };
     if (hazard.isPresent() && stopsNodes(verdict)) {
       verdict = await(hazard);
@@ -100,7 +106,7 @@ final class Wave {
   }
 
   private Verdict check() {
-    Optional<String> weakness = weakness();
+    Optional<String> weakness = weakness().or(() -> survey.lentSeats(upgrade.getCluster()));
     if (weakness.isPresent()) {
       return await(weakness);
     }
@@ -114,7 +120,8 @@ final class Wave {
 
   private Optional<String> obstacleToStopping() {
     return survey.reasonsNotToStop(wave, isYoungerThan(MAX_WAIT_FOR_SLOW_NODES_MS)).stream()
-        .findFirst();
+        .findFirst()
+        .or(() -> survey.lackingStandIns(lenders).filter(_ -> isYoungerThan(MAX_WAIT_FOR_STAND_INS_MS)));
   }
 
   /** A wait that ends without a halt takes at most half of the step's time. */

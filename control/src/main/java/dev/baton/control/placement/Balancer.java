@@ -125,6 +125,7 @@ public final class Balancer {
     Route route = item.route();
     if (stepsLeft == 0
         || route.hasPlanned()
+        || Routes.isLent(route)
         || placementClient.awaits(item)
         || item.id().topic() < PartitionId.GROUPS_TOPIC) {
       return;

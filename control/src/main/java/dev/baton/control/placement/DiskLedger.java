@@ -92,14 +92,16 @@ final class DiskLedger {
     if (size.bytes() == 0 || route.getDeleted()) {
       return;
     }
-    List<Integer> members = Routes.nodes(route.getLeg());
+    // A stand-in copies no history.
+    boolean isLent = Routes.isLent(route);
+    List<Integer> members = isLent ? route.getLoan().getOwnersList() : Routes.nodes(route.getLeg());
     var staying =
         new LinkedHashSet<>(
-            Routes.isPlannedOn(route, cluster) ? route.getPlanned().getNodesList() : members);
+            Routes.isPlannedOn(route, cluster) && !isLent ? route.getPlanned().getNodesList() : members);
     staying.addAll(route.getStandbys().getNodesList());
     count(staying, size, times);
     var leaving = new LinkedHashSet<>(members);
-    leaving.addAll(Routes.formerNodes(route));
+    leaving.addAll(isLent ? List.of() : Routes.formerNodes(route));
     leaving.removeAll(staying);
     leaving.forEach(node -> account(node).leavingBytes += times * size.bytes());
   }

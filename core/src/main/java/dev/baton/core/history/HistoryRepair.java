@@ -1,5 +1,6 @@
 package dev.baton.core.history;
 
+import java.util.Collections;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
@@ -120,6 +121,11 @@ public final class HistoryRepair {
   public void reconsider(Replica replica) {
     reclaimIfDue(replica);
     if (!keepsHistory(host, replica)) {
+      return;
+    }
+    if (Routes.isStandIn(replica.route(), host.node())) {
+      // Should it lead, its followers must not wait for it to copy first.
+      replica.setHistoryWhole(true);
       return;
     }
     Progress state = progressOf(replica);
@@ -268,7 +274,17 @@ public final class HistoryRepair {
   private static boolean isCheckedForRelease(Replica replica, Piece piece) {
     return isDueForRelease(replica)
         && replica.route().getFormerCount() > 0
-        && piece.chunk().getClosed();
+        && piece.chunk().getClosed()
+        && !precedesLoan(replica, piece);
+  }
+
+  /** Stand-ins never had such records, so their release takes no copy of them away. */
+  private static boolean precedesLoan(Replica replica, Piece piece) {
+    Route route = replica.route();
+    return route.hasLoan()
+        && piece.key().equals(replica.id())
+        && piece.chunk().getEndOffset() <= route.getLoan().getFromOffset()
+        && Collections.disjoint(Routes.formerNodes(route), route.getLoan().getOwnersList());
   }
 
   static List<PartitionId> keys(Replica replica) {

@@ -28,6 +28,7 @@ public final class Requests {
   /** The entry of a plan, with the feature level that it needs. */
   public static Entry.Builder plan(Plan.Builder plan) {
     boolean later = plan.getWave() != 0 || plan.getHold() || plan.hasStandbys();
-    return Entry.newBuilder().setPlan(plan).setFeatureLevel(later ? FeatureLevel.FENCES : 0);
+    int level = plan.hasLends() ? FeatureLevel.PROOFS : later ? FeatureLevel.FENCES : 0;
+    return Entry.newBuilder().setPlan(plan).setFeatureLevel(level);
   }
 }

@@ -61,6 +61,18 @@ public final class Routes {
         .toList();
   }
 
+  /** Whether the node has a lent seat. */
+  public static boolean isStandIn(Route route, int node) {
+    return route.hasLoan()
+        && !route.getLoan().getOwnersList().contains(node)
+        && member(route.getLeg(), node) != null;
+  }
+
+  /** Whether seats are lent, are about to be, or are back but their stand-ins not yet released. */
+  public static boolean isLent(Route route) {
+    return route.hasLoan() && (route.hasPlanned() || route.getFormerCount() > 0);
+  }
+
   public static boolean isStandby(Route route, int node) {
     return route.hasStandbys() && route.getStandbys().getNodesList().contains(node);
   }

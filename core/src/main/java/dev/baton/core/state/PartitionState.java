@@ -128,9 +128,14 @@ public final class PartitionState {
   }
 
   private Reply plan(Plan plan) {
-    return RouteFold.admits(route, plan)
-        ? reroute(RouteFold.plan(route, plan))
-        : Replies.refused("a later plan has overtaken this one");
+    if (!RouteFold.admits(route, plan)) {
+      return Replies.refused("a later plan has overtaken this one");
+    }
+    Route.Builder next = RouteFold.plan(route, plan);
+    if (plan.getLends() && content instanceof DataContent data) {
+      next.getLoanBuilder().setFromOffset(data.endOffset());
+    }
+    return reroute(next);
   }
 
   private Reply seal(Seal seal) {

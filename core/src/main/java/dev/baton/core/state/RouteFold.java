@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import dev.baton.core.proto.Loan;
 import static dev.baton.core.model.Invariants.check;
 
 import dev.baton.core.model.Ballot;
@@ -80,6 +81,11 @@ public final class RouteFold {
     } else if (plan.hasStandbys()) {
       next.clearStandbys();
     }
+    if (plan.getLends()) {
+      next.setLoan(Loan.newBuilder().addAllOwners(Routes.nodes(route.getLeg())));
+    } else if (plan.hasLends() || !keepsLoan(route, plan.getTarget())) {
+      next.clearLoan();
+    }
     return plan.hasTarget() ? next.setPlanned(plan.getTarget()) : next.clearPlanned();
   }
 
@@ -90,6 +96,9 @@ public final class RouteFold {
     }
     Leg leg = seal.getNext();
     check(leg.getNumber() == route.getLeg().getNumber() + 1, "legs are numbered in order", leg);
+    if (!Routes.seats(leg).equals(route.getPlanned()) && !keepsLoan(route, Routes.seats(leg))) {
+      next.clearLoan(); // A recovery has chosen other members.
+    }
     // Anything else is a renewal, which leaves a plan waiting.
     if (Routes.seats(leg).equals(route.getPlanned())) {
       next.clearPlanned().setPlacementVersion(route.getPlacementVersion() + 1);
@@ -110,7 +119,16 @@ public final class RouteFold {
   }
 
   public static Route.Builder release(Route route) {
-    return route.toBuilder().setUnreleased(false).clearFormer();
+    Route.Builder next = route.toBuilder().setUnreleased(false).clearFormer();
+    return route.hasPlanned() ? next : next.clearLoan();
+  }
+
+  private static boolean keepsLoan(Route route, Seats target) {
+    return target.getNodesList().stream()
+        .allMatch(
+            node ->
+                route.getLoan().getOwnersList().contains(node)
+                    || Routes.member(route.getLeg(), node) != null);
   }
 
   /** The latest members come first, since they are the likeliest to be alive and whole. */

@@ -1,5 +1,10 @@
 package dev.baton.sim;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Random;
+import dev.baton.core.model.Routes;
+import dev.baton.core.model.PartitionId;
+import java.util.Set;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,6 +56,104 @@ class UpgradeStoriesTest extends MaintenanceStories {
     assertThat(count(Event.MEMBER_REPLACED)).isZero();
     assertThat(realm.machines()).allSatisfy(each -> assertThat(leadsOf(each)).isPositive());
     scenario.recover();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, false", "6, false", "6, true"})
+  void everyPartitionOutlivesOneMoreFaultWhileAWaveIsDown(int nodes, boolean byZone) {
+    start(nodes, 0, 12);
+    scenario.clients().partitions().forEach(each -> scenario.write(each, 3));
+    int first = realm.machines().getFirst().id();
+    PartitionId shared =
+        scenario.clients().partitions().stream()
+            .filter(it -> membersOf(it).contains(first))
+            .findFirst()
+            .orElseThrow();
+    order((core, done) -> core.startUpgrade(request("a", OLD, "v2", byZone), done));
+    List<Integer> wave = drive("a", _ -> {}, it -> !it.restart().isEmpty()).wave();
+    assertThat(wave).contains(first);
+
+    wave.forEach(id -> realm.machine(id).kill());
+    scenario.leader(shared).kill();
+
+    scenario.clients().partitions().forEach(each -> scenario.write(each, 3));
+    realm.heal();
+    order(Maintenance::cancelUpgrade);
+    wave.forEach(id -> order((core, done) -> core.undrain(List.of(id), done)));
+    scenario.recover();
+  }
+
+  @Test
+  void standInsCopyNoHistoryAndEverySeatGoesBack() {
+    start(6, 0, 12);
+    List<PartitionId> all = List.copyOf(scenario.clients().partitions());
+    all.forEach(each -> scenario.write(each, 3));
+    scenario.runFor(5_000);
+    List<Set<Integer>> seats = all.stream().map(this::membersOf).toList();
+    long copies = count(Event.HISTORY_COPIED);
+
+    order((core, done) -> core.startUpgrade(request("a", OLD, "v2", true), done));
+    UpgradeStatus end = drive("a", this::installV2, this::hasEnded);
+
+    assertThat(end.state()).as(end.reason()).isEqualTo("finished");
+    assertThat(count(Event.RESEATED)).isGreaterThanOrEqualTo(2L * 3 * all.size());
+    assertThat(count(Event.HISTORY_COPIED)).isEqualTo(copies);
+    assertThat(all.stream().map(this::membersOf)).containsExactlyElementsOf(seats);
+  }
+
+  @Test
+  void standInsCopyTheHistoryAndStayIfTheWaveNeverComesBack() {
+    start(4, 0, 8);
+    List<PartitionId> all = List.copyOf(scenario.clients().partitions());
+    all.forEach(each -> scenario.write(each, 3));
+    begin("a", OLD, "v2");
+    int gone = drive("a", _ -> {}, it -> !it.restart().isEmpty()).wave().getFirst();
+
+    realm.machine(gone).kill();
+    scenario.runFor(330_000);
+
+    assertThat(all.stream().map(scenario::route))
+        .allMatch(it -> !it.hasLoan() && !it.getUnreleased() && !Routes.names(it, gone));
+  }
+
+  /** The scenario's checks hold throughout, and its recovery verifies every replica. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void nothingIsLostWhenANodeFailsOrIsEmptiedAtAnyMomentOfALoan(int seed) {
+    var random = new Random(seed);
+    start(4 + random.nextInt(3), 0, 6);
+    List<PartitionId> all = List.copyOf(scenario.clients().partitions());
+    boolean byZone = random.nextBoolean();
+    for (int fault = 0; fault < 3; fault++) {
+      String driver = "driver" + fault;
+      order((core, done) -> core.startUpgrade(request(driver, OLD, "", byZone), done));
+      waves.clear();
+      var turnsLeft = new AtomicInteger(random.nextInt(60));
+      drive(
+          driver,
+          this::installV2,
+          status -> {
+            scenario.write(all.get(random.nextInt(all.size())), 1);
+            return hasEnded(status) || turnsLeft.decrementAndGet() < 0;
+          });
+      Machine victim = realm.machines().get(random.nextInt(realm.machines().size()));
+      if (random.nextBoolean()) {
+        victim.wipe();
+      } else {
+        victim.powerOff();
+      }
+      scenario.runFor(random.nextInt(8_000));
+      realm.heal();
+      scenario.runFor(20_000);
+    }
+    order(Maintenance::cancelUpgrade);
+    order((core, done) -> core.undrain(ids(realm.machines().toArray(Machine[]::new)), done));
+    scenario.recover();
+    assertThat(count(Event.RESEATED)).isPositive();
+  }
+
+  private Set<Integer> membersOf(PartitionId id) {
+    return Set.copyOf(Routes.nodes(scenario.route(id).getLeg()));
   }
 
   @Test

@@ -1,0 +1,163 @@
+package dev.baton.control.placement;
+
+import dev.baton.core.model.Headroom;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Plan;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Upgrade;
+import dev.baton.core.state.MaintenanceTable;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/**
+ * Lends the seats of an upgrade's wave to spare nodes, so that a partition outlives one more fault
+ * while a member restarts. A stand-in takes only new entries, so no history is copied.
+ *
+ * <pre>
+ * whole  --its member's wave drains-->       lent
+ * lent   --the owners are back in service--> whole     once they have copied what they missed
+ * lent   --an owner is given up-->           repaired  the stand-ins copy the history, and stay
+ * </pre>
+ */
+public final class SeatLoans {
+  /** As a drain hands over its leaders, and faster in a large cluster. */
+  private static final int HANDOFFS_PER_SECOND = 100;
+
+  private static final int HANDOFFS_PER_NODE_SECOND = 5;
+
+  private final Host host;
+  private final PlacementClient placementClient;
+  private List<Integer> wave = List.of();
+  private long stepsLeft = 1;
+
+  public SeatLoans(Host host, PlacementClient placementClient) {
+    this.host = host;
+    this.placementClient = placementClient;
+  }
+
+  /** The nodes whose seats are to be lent now. */
+  public static List<Integer> waveOf(MaintenanceTable table) {
+    Upgrade upgrade = table.upgrade();
+    return table.featureLevel() >= FeatureLevel.PROOFS
+            && upgrade.getState() == Upgrade.State.RUNNING
+            && upgrade.getStep() == Upgrade.Step.DRAINING
+        ? upgrade.getWaveList()
+        : List.of();
+  }
+
+  /** Whether a fault beside the wave would cost the partition its quorum, and a spare could help. */
+  public static boolean isOwed(NodeDirectory directory, Route route, List<Integer> wave) {
+    List<Integer> members = Routes.nodes(route.getLeg());
+    return members.stream().anyMatch(wave::contains)
+        && route.getFormerCount() == 0
+        && (!route.hasPlanned() || Routes.isPlannedOn(route, route.getLeg().getCluster()))
+        && staying(members, wave).size() < wanted(members)
+        && directory.nodesOf(route.getLeg().getCluster()).stream()
+            .map(NodeInfo::getId)
+            .anyMatch(node -> !members.contains(node) && isSpare(directory, route, node));
+  }
+
+  /** Begins a round, of which there is one in each such interval. */
+  public void begin(MaintenanceTable table, long intervalMs) {
+    wave = waveOf(table);
+    int nodes = host.directory().nodesOf(host.cluster()).size();
+    stepsLeft =
+        Math.max(HANDOFFS_PER_SECOND, HANDOFFS_PER_NODE_SECOND * nodes) * intervalMs / 1_000;
+  }
+
+  /** Whether handoffs may be left for the next round. */
+  public boolean isSpent() {
+    return stepsLeft <= 0;
+  }
+
+  /** Returns whether the partition has been dealt with for this round. */
+  public boolean consider(Survey.Item item, Placer placer) {
+    Route route = item.route();
+    if (route.hasPlanned() || (wave.isEmpty() && !route.hasLoan())) {
+      return false;
+    }
+    if (Routes.isLent(route)) {
+      return endLoan(item, placer);
+    }
+    if (!isOwed(host.directory(), route, wave)) {
+      return false;
+    }
+    // Clients follow one change of leader, by the drain, and the loan makes no second.
+    if (!isSpent() && !wave.contains(route.getLeader())) {
+      lend(item, placer);
+    }
+    return true;
+  }
+
+  private void lend(Survey.Item item, Placer placer) {
+    Route route = item.route();
+    List<Integer> members = Routes.nodes(route.getLeg());
+    var nodes =
+        new LinkedHashSet<>(
+            placer.chooseAtAnyPrice(
+                item,
+                wanted(members),
+                staying(members, wave),
+                node -> isSpare(host.directory(), route, node)));
+    members.stream().takeWhile(_ -> nodes.size() < members.size()).forEach(nodes::add);
+    plan(item, Plan.newBuilder().setLends(true), List.copyOf(nodes), placer);
+  }
+
+  private boolean endLoan(Survey.Item item, Placer placer) {
+    NodeDirectory directory = host.directory();
+    Route route = item.route();
+    List<Integer> owners = route.getLoan().getOwnersList();
+    List<Integer> members = Routes.nodes(route.getLeg());
+    List<Integer> away = owners.stream().filter(node -> !members.contains(node)).toList();
+    if (owners.stream()
+        .anyMatch(node -> Repairer.isGivenUp(host, node) || directory.duties().isLeaving(node))) {
+      placementClient.plan(item, Plan.newBuilder().setMoveId(route.getMoveId()).setLends(false), null);
+      return true;
+    }
+    if (away.isEmpty()
+        || !away.stream().allMatch(node -> serves(directory, route, node))
+        || !members.stream().allMatch(directory::isUp)) {
+      return false;
+    }
+    if (!isSpent()) {
+      plan(item, Plan.newBuilder(), owners, placer);
+    }
+    return true;
+  }
+
+  private void plan(Survey.Item item, Plan.Builder plan, List<Integer> nodes, Placer placer) {
+    Route route = item.route();
+    int leader = nodes.contains(route.getLeader()) ? route.getLeader() : nodes.getFirst();
+    stepsLeft--;
+    host.observer().on(Observer.Event.RESEATED, item.id());
+    placementClient.plan(
+        item, plan.setMoveId(route.getMoveId()), placer.reassign(route, nodes, leader));
+  }
+
+  /** A quorum, and one more. */
+  private static int wanted(List<Integer> members) {
+    return Math.min(members.size() / 2 + 2, members.size());
+  }
+
+  private static List<Integer> staying(List<Integer> members, List<Integer> wave) {
+    return members.stream().filter(node -> !wave.contains(node)).toList();
+  }
+
+  /** A stand-in does a follower's work, which must not overload it. */
+  private static boolean isSpare(NodeDirectory directory, Route route, int node) {
+    return serves(directory, route, node)
+        && !directory.isSlow(node)
+        && !HealthGate.isDiskLow(directory, node)
+        && directory.headroom(node).least() >= Headroom.RESERVE;
+  }
+
+  private static boolean serves(NodeDirectory directory, Route route, int node) {
+    return Placer.takesSeats(directory, node, Routes.partition(route))
+        && !Placer.isJoining(directory, node);
+  }
+}
