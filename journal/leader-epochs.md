@@ -21,7 +21,15 @@ This was read in Kafka's trunk and in librdkafka.
 
 ## The options
 
-All three give true ends.
+All three give true ends. Each was built, and ran both testers' cases three times on three shared cores. In the second, 24 slow KIP-848 groups read 90 partitions while one node of three stops.
+
+| Option | New records skipped after the restore, of 150 | Exceptions from `poll()` | Records skipped by them |
+|---|---|---|---|
+| Show every epoch, as Kafka does | 0, 0, 0 | 6, 5, 2 | 39, 18, 15 |
+| Give Java 4 batches without epochs | 100, 100, 100 | 0, 0, 0 | 0, 0, 0 |
+| **Leave epochs out of Java 4's Metadata, but for a day after a break** | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+
+The second would also take the epochs out of commits, which guard against repeats and recreated topics.
 
 The rivals are the commits "Try showing Java every leader epoch, as Kafka does" and "Try giving Java 4 batches without leader epochs".
 

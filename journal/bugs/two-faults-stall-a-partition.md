@@ -1,6 +1,6 @@
 # Two faults among three members stall a partition
 
-**Found by** the model that listed the known bugs, in the manual's fault bound. **Still open.**
+**Found by** the model that listed the known bugs, in the manual's fault bound. **Still open,** except that an upgrade now [lends its wave's seats](../stand-ins-in-an-upgrade.md).
 
 **How it shows.** A partition waits if one member is gone and another has restarted, if most have restarted and one is missing, or if a member fails while a drained one is down.
 

@@ -1,6 +1,5 @@
 package dev.baton.control.controller;
 
-import dev.baton.control.placement.SeatLoans;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.control.move.MoveScope;
@@ -13,6 +12,7 @@ import dev.baton.control.placement.PlacementClient;
 import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Reassigner;
 import dev.baton.control.placement.Repairer;
+import dev.baton.control.placement.SeatLoans;
 import dev.baton.control.placement.Survey;
 import dev.baton.control.placement.TemporaryMembers;
 import dev.baton.core.call.Calls;
@@ -147,7 +147,10 @@ public final class Controller {
   }
 
   private boolean isBehind() {
-    return placementClient.isFull() || repairer.isSpent() || temporaryMembers.isSpent() || loans.isSpent();
+    return placementClient.isFull()
+        || repairer.isSpent()
+        || temporaryMembers.isSpent()
+        || loans.isSpent();
   }
 
   private long intervalMs() {

@@ -89,7 +89,8 @@ final class Wave {
           case DRAINING -> await(obstacleToStopping());
           case RESTARTING -> awaitRestart(restarting);
           case RENEWING -> await(weakness());
-          case RETURNING, UNRECOGNIZED -> await(survey.lentSeats(upgrade.getCluster()).or(this::missingLoad));
+          case RETURNING, UNRECOGNIZED ->
+              await(survey.lentSeats(upgrade.getCluster()).or(this::missingLoad));
         };
     if (hazard.isPresent() && stopsNodes(verdict)) {
       verdict = await(hazard);
@@ -121,7 +122,11 @@ final class Wave {
   private Optional<String> obstacleToStopping() {
     return survey.reasonsNotToStop(wave, isYoungerThan(MAX_WAIT_FOR_SLOW_NODES_MS)).stream()
         .findFirst()
-        .or(() -> survey.lackingStandIns(lenders).filter(_ -> isYoungerThan(MAX_WAIT_FOR_STAND_INS_MS)));
+        .or(
+            () ->
+                survey
+                    .lackingStandIns(lenders)
+                    .filter(_ -> isYoungerThan(MAX_WAIT_FOR_STAND_INS_MS)));
   }
 
   /** A wait that ends without a halt takes at most half of the step's time. */

@@ -97,7 +97,9 @@ final class DiskLedger {
     List<Integer> members = isLent ? route.getLoan().getOwnersList() : Routes.nodes(route.getLeg());
     var staying =
         new LinkedHashSet<>(
-            Routes.isPlannedOn(route, cluster) && !isLent ? route.getPlanned().getNodesList() : members);
+            Routes.isPlannedOn(route, cluster) && !isLent
+                ? route.getPlanned().getNodesList()
+                : members);
     staying.addAll(route.getStandbys().getNodesList());
     count(staying, size, times);
     var leaving = new LinkedHashSet<>(members);

@@ -1,8 +1,8 @@
 package dev.baton.control.placement;
 
-import dev.baton.core.model.Headroom;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Headroom;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
@@ -50,7 +50,9 @@ public final class SeatLoans {
         : List.of();
   }
 
-  /** Whether a fault beside the wave would cost the partition its quorum, and a spare could help. */
+  /**
+   * Whether a fault beside the wave would cost the partition its quorum, and a spare could help.
+   */
   public static boolean isOwed(NodeDirectory directory, Route route, List<Integer> wave) {
     List<Integer> members = Routes.nodes(route.getLeg());
     return members.stream().anyMatch(wave::contains)
@@ -116,7 +118,8 @@ public final class SeatLoans {
     List<Integer> away = owners.stream().filter(node -> !members.contains(node)).toList();
     if (owners.stream()
         .anyMatch(node -> Repairer.isGivenUp(host, node) || directory.duties().isLeaving(node))) {
-      placementClient.plan(item, Plan.newBuilder().setMoveId(route.getMoveId()).setLends(false), null);
+      placementClient.plan(
+          item, Plan.newBuilder().setMoveId(route.getMoveId()).setLends(false), null);
       return true;
     }
     if (away.isEmpty()

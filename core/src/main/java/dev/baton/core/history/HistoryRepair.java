@@ -1,6 +1,5 @@
 package dev.baton.core.history;
 
-import java.util.Collections;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
@@ -17,6 +16,7 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;

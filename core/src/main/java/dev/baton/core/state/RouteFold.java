@@ -1,6 +1,5 @@
 package dev.baton.core.state;
 
-import dev.baton.core.proto.Loan;
 import static dev.baton.core.model.Invariants.check;
 
 import dev.baton.core.model.Ballot;
@@ -8,6 +7,7 @@ import dev.baton.core.model.CounterClock;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.Timelines;
 import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Loan;
 import dev.baton.core.proto.Open;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Restart;
