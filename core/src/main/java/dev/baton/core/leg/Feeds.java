@@ -47,6 +47,9 @@ final class Feeds {
 
   private boolean shadowsRest;
 
+  /** In this term a member has been sent records that its full disk did not store. */
+  private boolean hasLeftAHole;
+
   /** The term that this replica leads, or zero. */
   private long term;
 
@@ -68,6 +71,7 @@ final class Feeds {
   /** Starts or ends a term. Feeds keep their places, which saves a round trip in a handoff. */
   void setTerm(long term) {
     this.term = term;
+    hasLeftAHole = false;
     round++;
     for (Feed feed : feeds) {
       feed.toMember = false;
@@ -134,6 +138,10 @@ final class Feeds {
       }
     }
     return stored;
+  }
+
+  boolean hasLeftAHole() {
+    return hasLeftAHole;
   }
 
   long settledIndex() {
@@ -382,9 +390,18 @@ final class Feeds {
       addEntries(append, feed.sentIndex);
       if (append.previousIndex < append.commitIndex
           && FullDisks.isFull(replica.host().directory(), feed.node)) {
-        feed.unstoredIndex = Math.min(feed.sentIndex, append.commitIndex);
+        noteUnstored(feed, Math.min(feed.sentIndex, append.commitIndex));
       }
       send(feed, append);
+    }
+  }
+
+  private void noteUnstored(Feed feed, long index) {
+    feed.unstoredIndex = index;
+    if (feed.toMember && !hasLeftAHole && replica.id().isData()) {
+      hasLeftAHole = true;
+      requireNonNull(replica.leadership()).reconsiderHandoff();
+      replica.flushSoon();
     }
   }
 

@@ -105,7 +105,10 @@ final class Handoff {
     if (wanted == null && planIsDue && othersHaveTold) {
       wanted = planAcrossACut(route.getPlanned());
     }
-    if (wanted == null && hasRestartedMember(route.getLeg())) {
+    // The new leg stays unreleased, and so counts as degraded, until the member has filled its
+    // hole.
+    boolean hidesAHole = replica.feeds().hasLeftAHole() && !route.getUnreleased();
+    if (wanted == null && (hidesAHole || hasRestartedMember(route.getLeg()))) {
       wanted = renewalLedBy(host.node());
     }
     if (!Objects.equals(wanted, next)) {

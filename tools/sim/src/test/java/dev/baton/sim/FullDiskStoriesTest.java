@@ -87,6 +87,24 @@ class FullDiskStoriesTest extends Stories {
   }
 
   @Test
+  void thePartitionStaysDegradedUntilTheMemberHasCopiedWhatItSkipped() {
+    start(3, 0);
+    Machine full = follower(0);
+    full.drive().shrink(DISK_BYTES, -1);
+    scenario.runFor(1_000);
+    scenario.write(partition, 5);
+
+    full.drive().shrink(DISK_BYTES, 45_000);
+    scenario.runFor(3_000);
+
+    assertThat(problems()).anyMatch(it -> it.endsWith("so it copies no history"));
+    assertThat(leader().process().status().degraded()).isOne();
+    full.drive().heal();
+    awaitRelease();
+    assertThat(readFrom(full)).hasSize(5);
+  }
+
+  @Test
   void aFullMemberIsInNoRecordsQuorum() {
     start(3, 0);
     Machine full = follower(0);
