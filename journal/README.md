@@ -38,6 +38,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Standbys and waves](standbys-and-waves.md): holding a release, and undoing one wave.
 - [The signpost](signpost.md): keeping old addresses alive, and the clients that hold up retirement.
 - [Upgrading in place](upgrade-in-place.md): who drains a node, and where the feature level lives.
+- [Stand-ins for an upgrade's wave](stand-ins-in-an-upgrade.md): outliving one more fault, with no copy.
 - [Which builds run beside each other](old-builds.md): a rolling upgrade starts from level 5.
 - [Where a move's second went](waits-in-a-move.md): the causes of the worst waits.
 - [Busy loops and cold targets](busy-loops-and-cold-targets.md): waits from loops that wake too often, and from fresh JVMs.

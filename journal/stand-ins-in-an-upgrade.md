@@ -32,6 +32,17 @@ The loan ends, and the stand-ins copy, if any of the original members is given u
 A partition of the wave has one more handoff, since the return of the seat replaces the renewal. In an upgrade by zones the other zones store three copies of new records in place of two,
 so a node without headroom is not asked.
 
+Six nodes were upgraded by zones under `baton bench --planned --partitions 240 --rate 1000`. Nodes and load shared three cores, with only the first compiler tier.
+The two builds took turns, and no run had a violation. Maven's compiler ran beside the last five. Nothing larger was measured.
+
+| | Worst wait | The upgrade took |
+|---|---|---|
+| With loans | 1.23, 1.05 and 1.24 s | 91, 95 and 88 s |
+| Without | 0.88, 0.83 and 0.81 s | 85, 83 and 78 s |
+
+Loans stay on, as a stopped partition costs far more. In the one run that was looked at, the worst second came early in the first wave, where loans and the drain's own handoffs overlap.
+Lending only after the drain was not tried.
+
 ## What is left
 
 - It needs feature level 6, so the upgrade to this release has none.
