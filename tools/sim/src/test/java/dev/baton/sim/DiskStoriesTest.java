@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Status;
@@ -16,6 +17,7 @@ import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import dev.baton.storage.simulated.MemoryDisk;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,34 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Replication under crashes and bad disks. The numbers are rows in known-failures.md. */
 class DiskStoriesTest extends Stories {
+  @Test
+  void storesThatAreFarBehindHoldBackWritesButNoElection() {
+    start(3, 0);
+    scenario.write(partition, 150);
+    List<Batch> log = scenario.readAll(partition);
+    for (Machine machine : members()) {
+      machine.drive().slowDownBackground(20_000);
+      RecordStore store = machine.process().store();
+      // Records that are stored anew fill the store's buffer, and take no room in the journal.
+      machine
+          .process()
+          .run(
+              () -> {
+                store.remove(partition, 0, Long.MAX_VALUE);
+                log.forEach(batch -> store.add(partition, batch));
+              });
+    }
+    long sinceMs = follower(0).process().nowMs();
+    Machine witness = follower(0);
+
+    depose(Machine::kill);
+
+    assertThat(witness.process().nowMs() - sinceMs).isLessThan(3_000);
+    assertThat(
+            new ScriptedProducer(scenario, partition).send(0, leader()).map(it -> it.getStatus()))
+        .isNotEqualTo(Optional.of(Status.OK));
+  }
+
   @Test
   void quietPartitionsShareTailFilesThatOutlastAPowerCut() {
     start(3, 0, 8);

@@ -17,6 +17,7 @@ public final class Drive {
   private MemoryDisk contents;
   private int maxStallMs;
   private int delayMs;
+  private int backgroundDelayMs;
   private long microsPerTask;
   private long busyUntilMicros;
   private boolean failing;
@@ -46,6 +47,16 @@ public final class Drive {
   public void slowDownEvenly(int delayMs) {
     trace.headline("slow " + name + " by " + delayMs + " ms");
     this.delayMs = delayMs;
+  }
+
+  /** Adds this much to the store's writes and other background work, but not to journal syncs. */
+  public void slowDownBackground(int delayMs) {
+    trace.headline("slow the background of " + name + " by " + delayMs + " ms");
+    backgroundDelayMs = delayMs;
+  }
+
+  long backgroundMicros() {
+    return workMicros() + 1_000L * backgroundDelayMs;
   }
 
   /** The journal's and the store's pieces of work queue for a disk that does only so many. */
@@ -114,6 +125,7 @@ public final class Drive {
     contents.limitTo(capacityBytes);
     maxStallMs = 0;
     delayMs = 0;
+    backgroundDelayMs = 0;
     microsPerTask = 0;
     contents.heal();
   }

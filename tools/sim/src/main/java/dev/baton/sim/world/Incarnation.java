@@ -96,7 +96,7 @@ public final class Incarnation {
         new StorageHost(
             loop::soon,
             diskWork,
-            diskWork,
+            task -> realm.timeline().afterMicros(drive.backgroundMicros(), () -> loop.run(task)),
             diskWork,
             loop::after,
             _ -> {},
