@@ -141,12 +141,16 @@ public final class Member {
     }
     long offset = records.getFirst().offset();
     try {
-      var starts = consumer.beginningOffsets(List.of(partition.name()));
-      if (starts.getOrDefault(partition.name(), 0L) >= offset) {
+      if (partition.start() >= offset
+          || consumer.beginningOffsets(List.of(partition.name())).getOrDefault(partition.name(), 0L)
+              >= offset) {
         recorder.reset(partition, group, reader, expected, offset);
       }
     } catch (KafkaException e) {
-      recorder.error("start offset", reader, e);
+      recorder.violations.add(
+          Recorder.UNCHECKED,
+          "%s: no broker said whether retention made %s jump to offset %d: %s"
+              .formatted(partition.name(), reader, offset, e));
     }
   }
 

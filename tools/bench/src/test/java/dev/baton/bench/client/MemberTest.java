@@ -61,6 +61,38 @@ class MemberTest {
   }
 
   @Test
+  void aJumpIsAGapIfTheLogStillHoldsWhatWasSkipped() throws InterruptedException {
+    run(() -> deliver(0), this::skipOne);
+
+    assertThat(broken()).contains("NoGaps").doesNotContain("ReadBeforeExpiry");
+  }
+
+  @Test
+  void aJumpToTheLogsStartIsRetentionsDoing() throws InterruptedException {
+    run(
+        () -> deliver(0),
+        () -> {
+          consumer.updateBeginningOffsets(Map.of(partition.name(), 2L));
+          consumer.seek(partition.name(), 2);
+          skipOne();
+        });
+
+    assertThat(broken()).containsExactly("ReadBeforeExpiry");
+  }
+
+  @Test
+  void aJumpThatNoBrokerExplainsSaysSo() throws InterruptedException {
+    run(
+        () -> deliver(0),
+        () -> {
+          consumer.setOffsetsException(new KafkaException("timed out"));
+          skipOne();
+        });
+
+    assertThat(broken()).contains("NoGaps", Recorder.UNCHECKED);
+  }
+
+  @Test
   void countsErrorsAndRebalancesAndCarriesOn() throws InterruptedException {
     run(
         recorder.clock::startTiming,
@@ -92,6 +124,11 @@ class MemberTest {
     consumer.schedulePollTask(member::stop);
     member.start().join();
     recorder.finished(group, recorder.clock.nowNanos());
+  }
+
+  private void skipOne() {
+    partition.record(new Event.Acknowledged(partition.nextMessage(), 1));
+    deliver(2);
   }
 
   private void deliver(int offset) {
