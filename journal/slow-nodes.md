@@ -1,5 +1,7 @@
 # A node that is slow, but not dead
 
+The thresholds here have since given way to [one model of each node's room](overload.md).
+
 ## The problem
 
 On real machines at 90,000 messages a second, one source node was starved by its host. It answered heartbeats, so it kept its partitions, and writes

@@ -20,6 +20,8 @@ that. So these runs neither prove that the gap to 0.1.0 is closed, nor say wheth
 watched. With the usual compilers and no verdicts at all, two storms still took 22 and 27 s. The longest waits were
 those of batches that are retried one at a time, each through loops that had about a seventh of a core.
 
-**Test.** None is marked as expected to fail. The simulator's tasks take no time: with every node running for 10 ms in
-450, a handoff there cost a write only 1.4 s. On real processes the outcome depends on the machine.
+**Since then** [reactions no longer feed each other](../overload.md), and such a move ends. A storm still costs over 3 s where it fills a node.
+
+**Test.** None is marked as expected to fail. The simulator leaves out the Kafka port, where a storm's work is.
+On real processes the outcome depends on the machine.
 `scripts/measure stress` runs such a storm.

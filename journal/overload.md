@@ -1,0 +1,92 @@
+# An overloaded realm must not react
+
+## The problem
+
+`scripts/measure stress` never finished. A store fell behind, its journal withheld every answer, and that passed for a dead disk. The node stood aside,
+hung up on its clients and lost its leaders. Its heirs filled up and were judged in turn. Verdicts, hang-ups, standing aside, hedged commits and failovers
+each had thresholds of their own, and only two of them asked whether anyone else had room, and then only in CPU.
+
+## What was built
+
+| Part | Rule |
+|---|---|
+| `Headroom` | The free percentage of a node's CPU, disk, link and connections, from the state in every envelope |
+| `ReactionBudget` | A reaction needs most of the heirs not to have been full for a second, and their connections to fit. A node that serves nobody is rescued even by full heirs, one at a time |
+| `Evidence` | A wait counts beyond 120 ms divided by the square of the peer's free CPU. That replaces six classes of peer |
+| `WritePace` | From a backlog of a quarter, the port's rate of writes halves ten times on the way to the limit |
+| Failover | A full peer among full nodes may be silent three times as long. A campaign waits for two round trips and syncs more before it is given up |
+| `LeaderOffload` | A part goes only where the scarcest resource has room. A giver that waits for a CPU gives what it cannot carry in one part |
+| The accept loop | A thread of its own |
+
+It is one model, but it is no smaller: 15 classes with 55 named constants became 16 with 51. Probation, the throttle, flapping links and the starved node's
+report in mid-turn had each been found on real machines, and stayed.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| Narrow the window of unanswered writes with the backlog | At 3 ms a write, a window of 64 still passes 21,000 a second. Writes that await a leader would also fill it |
+| Push back by the round trip too | After one pause of 2 s, the port would be slowest just when the node must catch up |
+| No verdict at all while heirs are full | A storm fills them, and a starved node would then keep its clients throughout |
+| Heartbeats from another thread | A link's envelopes are numbered on the protocol loop, and a loop that hangs would stay up |
+| A listening socket for each client loop | The fence against late commits needs one order of accepts |
+| More peers for each node, for more heirs | Not measured |
+
+## In the simulator
+
+Its nodes now have finite CPUs, disks and network cards. In `OverloadStoriesTest`, six nodes get ten times their load, and take turns at being the worst off.
+The first form of those stories failed on the code before this change, with up to 780 looks at a slow node, 489 at one that hung up, and 594 at a lost link.
+That form gave one node a quarter of the others' share from the start, which also earns a true verdict. The present form overloads all first, and was not run on the old code.
+Disks that all stalled for 4.5 s took every node off its links.
+
+## On real processes
+
+Each row is one run, on a 32-core AMD EPYC virtual machine. The store's [own changes](store-back-pressure.md) and the move's pace changed at the same time,
+so no row shows what the budget gained by itself.
+
+Four cores for the servers and one for the load, with other work on the machine:
+
+| Job | Build | Worst wait, s | Reactions |
+|---|---|--:|---|
+| `stress --scale 0.12`, 4 nodes to 4 | Level 5 | 54 | 3 stood aside, verdicts for disk and CPU; 2,884 client errors |
+| The same | With the budget | 17.9 | None, and no election; 106 client errors |
+| `recover-disk --scale 0.02 --rate 3000`, 3 nodes on two cores | With the budget | 19.2 | None. Recovered 1 s after the backlog could have been served |
+| `recover-packets`, the same | With the budget | 12.2 | The same |
+| `slow-link --scale 0.02 --rate 2000`, 4 nodes to 3 | With the budget | 7.9; 22.8 | In the second, the verdict took 12 s |
+| The same | Rescue for links and disks too | 10.8 | The verdict took 1.3 s |
+| `slow-cpu` and `slow-disk`, the same | The same | 6.7; 6.0 | The starved node read its verdict 4 s late |
+
+All 32 cores and nothing else, 6 nodes to 9, with everything above:
+
+| Job | Worst wait, s | What it was |
+|---|--:|---|
+| `stress --scale 0.4` | 11.8 | One verdict on a disk and its 256 elections, not traced. The first storm cost 4.6 s. The move ended after 85 s |
+| The same with no client loops | 19.5 | No reaction. Requests queued at node 1001 after the first storm |
+| `slow-cpu --scale 0.1 --rate 60000` | 4.7 | 2.5 s at the starved node, and 2 s for Metadata |
+| `slow-disk`, the same | 6.9 | The slow disk cost 3.3 s. The rest came 20 s later, in a queue at a target |
+
+So the realm no longer collapses, but all four miss the 3 s.
+
+The accept loop by itself: 12,000 connections at once to one node, each with ApiVersions and three Metadata. The figures are the last seven of twelve storms.
+
+| Node | Before, ms | After, ms |
+|---|---|---|
+| Two cores, no client loop | 1,418 (1,282 to 1,529) | 788 (768 to 881) |
+| Three cores, two client loops | 582 (464 to 678) | 461 (403 to 504) |
+
+The default of client loops went from a quarter of the cores to half, which differs only from 6 to 15 cores. That was not measured.
+
+## Wrong guesses
+
+- **That lag and CPU time show a full loop.** One with 40% of a core was saturated at a lag of 17 ms, and was given a neighbour's leaders. The loop now also reports
+  the share of wall time in which it has work.
+- **That a sync timed on the loop is the disk's.** It includes up to two turns, so busy heirs seemed to have full disks. `Headroom` takes the lag off.
+- **That only a want of CPU may pass a spent budget.** A choked link beside a storm then kept its leaders for 12 s.
+- **That a node should ask the budget before it drops its clients.** Its accusers have already asked, and its own view is seconds old.
+- **That a round trip of 400 ms marks a full link.** Heirs at 100 to 200 ms were queueing too, and each was judged in turn. A verdict on a link now needs them under 80 ms.
+
+## What is left
+
+- A choked node may never hear its verdict, and hanging up on thousands of clients takes packets that it does not have.
+- Inside a node, commits and operators' calls still queue behind the writes that were admitted. With half of the packets, a commit took 11 s where a write took 3.7.
+- Disks whose syncs always take 100 ms count as full, so among them only a node that serves nobody is found slow.
