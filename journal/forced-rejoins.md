@@ -37,7 +37,8 @@ a record, 0.6 s apart, while three nodes were drained in turn. The machine had t
 | And polls end with the pause | 3 | 17 to 36 | 0 to 2 | 11.1 s; 2.0 s |
 | And only the first refused heartbeat waits (**now**) | 2 | 2 to 3 | 0 to 1 | 2.7 s; 0.9 s |
 
-So a drain now skips where the last release did not. In a move under the same load, with `retire` after the last record, no group skipped (one run).
+So a drain now skips where the last release did not. In a move under the same load, with `retire` after the last record, no group skipped. With `retire` amid the records,
+kafkajs skipped 1 and 4, and kafka-go 1. In an upgrade from level 5, whose nodes end no polls, they skipped 0, 1 and 12. That is one run each.
 
 **Wrong guess.** We took the third row for harm done by ending the polls. But kafkajs sends a heartbeat for each partition of a fetch's answer, and goes on doing so after the first is refused.
 Each refusal waited 200 ms for the pause, so a rejoin took 12 s. The last release had that wait too.
