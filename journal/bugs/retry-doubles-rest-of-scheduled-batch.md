@@ -20,8 +20,12 @@ records, and the usual rules store it once. The real producer then goes on as af
 
 **Cost.** A hash for each such batch, at the port and at the leader. A consumer that looks sees a negative producer id other than -1.
 
-**What is left.** A retry still doubles a rest that an earlier release built, or one before a partition's last 256. So it does under a leader of an
-earlier release, or in an epoch that a node has lent to kafkajs. These were tried on paper:
+**Behind more than 256.** A recovery notes only the last 256 rests, as each takes a producer's room. The gap now says where the others lie, and a leader
+reads their names from the store, once a term, when a batch may be such a retry (`UnnotedRests`). A search by the batch's time was rejected: kafkajs stamps a retry
+anew. So was a search for each batch: every new producer's first one would read the whole range.
+
+**What is left.** A retry still doubles a rest that a release before level 5 built, or one behind about 100,000 others or 256 MiB. So it does under a leader of an
+earlier release, and by reading in an epoch that a node has lent to kafkajs. These were tried on paper:
 
 | Idea | Fault |
 |---|---|
@@ -30,4 +34,4 @@ earlier release, or in an epoch that a node has lent to kafkajs. These were trie
 | Leave the epoch out of the name | A new batch with the same records, at the same sequence of a later epoch, would lose its rest |
 
 **Tests.** `RecoveryStoriesTest.aRetryAddsOnlyWhatTheStoreLacksOfABatchWithScheduledMessages`, and `ScheduledTest` for the name.
-`aRestThatAnEarlierReleaseBuiltIsNotStoredAgain` and `andBehindAnyNumber` are expected to fail.
+`andBehindMoreThanARecoveryNotes` covers the search. `aRestThatAnEarlierReleaseBuiltIsNotStoredAgain` is expected to fail.

@@ -87,7 +87,16 @@ public final class RecoveredState {
     if (!stored.chunks().isEmpty()) {
       append(stored.chunks(), kept.getDataBuilder(), folded.data().records().nextOffset());
     }
-    return new RecoveredState(log.committed(), kept.build(), order).build();
+    Snapshot.Builder next =
+        new RecoveredState(log.committed(), kept.build(), order).build().toBuilder();
+    if (!stored.chunks().isEmpty() && stored.notedFrom() > folded.data().records().nextOffset()) {
+      next.getDataBuilder()
+          .getGapsBuilderList()
+          .getLast()
+          .setUnnotedFrom(folded.data().records().nextOffset())
+          .setUnnotedTo(stored.notedFrom());
+    }
+    return next.build();
   }
 
   /** The state of a data partition or a group shard before its first entry. */

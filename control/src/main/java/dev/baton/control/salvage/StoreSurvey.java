@@ -42,23 +42,28 @@ final class StoreSurvey {
   /** Producers retry only their latest batches. */
   private static final int MAX_SEQUENCES = 10_000;
 
-  /** Each takes a place among the producers, and later one among the ranges of the forgotten. */
+  /**
+   * Each takes a place among the producers, and later one among the ranges of the forgotten.
+   * Leaders search the store for earlier ones.
+   */
   private static final int MAX_RESTS = 256;
 
-  // Where these lie in the header of a Kafka batch.
+  // Where this lies in the header of a Kafka batch.
   private static final int MAGIC_AT = 16;
-  private static final int PRODUCER_AT = 43;
-  private static final int HEADER_BYTES = 61;
 
   /**
    * What the store holds beyond the log.
    *
    * @param sequences by offset, who sent the latest batches. They have no payloads
+   * @param notedFrom {@code sequences} has every rest from this offset on
    */
   record Beyond(
-      List<Chunk> chunks, SortedMap<Long, Records> sequences, StoredDeliveries deliveries) {
+      List<Chunk> chunks,
+      SortedMap<Long, Records> sequences,
+      long notedFrom,
+      StoredDeliveries deliveries) {
     static final Beyond NOTHING =
-        new Beyond(List.of(), Collections.emptySortedMap(), new StoredDeliveries());
+        new Beyond(List.of(), Collections.emptySortedMap(), 0, new StoredDeliveries());
   }
 
   /** More committed records, from elsewhere. It gives none at their end. */
@@ -89,6 +94,7 @@ final class StoreSurvey {
   private Sequel sequel = (_, done) -> done.accept(List.of());
   private boolean goesBeyond;
   private long tailEnd;
+  private long notedFrom;
   private int soundEntries;
 
   /**
@@ -213,10 +219,10 @@ final class StoreSurvey {
 
   private void noteSequence(Batch batch, long nowMs) {
     ByteBuffer header = batch.getPayload().asReadOnlyByteBuffer().slice();
-    if (header.remaining() < HEADER_BYTES || header.get(MAGIC_AT) != 2) {
+    if (header.remaining() < SplitBatches.HEADER_BYTES || header.get(MAGIC_AT) != 2) {
       return;
     }
-    long producer = header.position(PRODUCER_AT).getLong();
+    long producer = header.position(SplitBatches.PRODUCER_AT).getLong();
     var sent = Records.newBuilder().setCount(batch.getCount()).setAppendTimeMs(nowMs);
     if (producer >= 0) {
       sent.setProducerId(producer)
@@ -229,10 +235,14 @@ final class StoreSurvey {
       rests.add(batch.getBaseOffset());
     }
     if (rests.size() > MAX_RESTS) {
-      sequences.remove(rests.remove());
+      sequences.remove(rests.element());
+      notedFrom = rests.remove() + 1;
     }
     if (sequences.size() > MAX_SEQUENCES) {
-      sequences.pollFirstEntry();
+      long oldest = sequences.pollFirstEntry().getKey();
+      if (!rests.isEmpty() && rests.element() == oldest) {
+        notedFrom = rests.remove() + 1;
+      }
     }
   }
 
@@ -240,7 +250,7 @@ final class StoreSurvey {
     long logEnd = sound.fold(BatchSink.NONE).data().records().nextOffset();
     var chunks = new ArrayList<Chunk>();
     stored.stream().filter(it -> it.getFirstOffset() >= logEnd).forEach(it -> add(it, chunks));
-    return new Beyond(chunks, sequences.tailMap(logEnd), deliveries);
+    return new Beyond(chunks, sequences.tailMap(logEnd), notedFrom, deliveries);
   }
 
   private static void add(Chunk next, List<Chunk> chunks) {

@@ -3,10 +3,12 @@ package dev.baton.core.model;
 import static java.util.Comparator.comparingLong;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.RecordsOrBuilder;
 import dev.baton.core.proto.Scheduled;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Predicate;
 
@@ -29,6 +31,11 @@ public final class SplitBatches {
     int of(long producer, int epoch);
   }
 
+  /** Where a Kafka batch's header has the producer's id, and where it ends. */
+  public static final int PRODUCER_AT = 43;
+
+  public static final int HEADER_BYTES = 61;
+
   private static final long LEAST_STAND_IN = 1L << 62;
 
   private SplitBatches() {}
@@ -44,6 +51,14 @@ public final class SplitBatches {
             .putInt(whole.getFingerprint());
     // The variant makes the first two bits one and zero.
     return UUID.nameUUIDFromBytes(identity.array()).getLeastSignificantBits();
+  }
+
+  /** The stand-in of a stored batch, if that is a rest. */
+  public static OptionalLong standInOf(Batch stored) {
+    ByteBuffer header = stored.getPayload().asReadOnlyByteBuffer().slice();
+    return header.remaining() >= HEADER_BYTES && isName(header.getLong(PRODUCER_AT))
+        ? OptionalLong.of(standIn(header.getLong(PRODUCER_AT)))
+        : OptionalLong.empty();
   }
 
   public static boolean isName(long producerId) {

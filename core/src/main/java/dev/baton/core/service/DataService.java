@@ -3,6 +3,7 @@ package dev.baton.core.service;
 import dev.baton.core.call.Service;
 import dev.baton.core.codec.Payloads;
 import dev.baton.core.codec.Stamp;
+import dev.baton.core.history.Reader;
 import dev.baton.core.leg.FullDisks;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
@@ -57,6 +58,7 @@ final class DataService implements Service {
   private final ProducerAdmission admission;
   private final BatchRefusals refusals;
   private final MinInSync minInSync;
+  private final UnnotedRests unnoted;
 
   /** The catalog knows of a deleted topic of this name only by its idempotent producers. */
   private boolean isKnownAsRecreated;
@@ -71,6 +73,7 @@ final class DataService implements Service {
       Host host,
       Replica replica,
       Leadership term,
+      Reader reader,
       MemberClocks clocks,
       Retention retention,
       ScheduledDelivery scheduledDelivery,
@@ -85,6 +88,7 @@ final class DataService implements Service {
     this.host = host;
     this.admission = new ProducerAdmission(host, replica, term, producerBudget);
     this.refusals = new BatchRefusals(host, term, admission);
+    this.unnoted = new UnnotedRests(host, replica, term, reader);
     this.minInSync = new MinInSync(replica, term);
     this.replica = replica;
     this.term = term;
@@ -132,10 +136,20 @@ final class DataService implements Service {
   }
 
   private void produce(Records whole, Consumer<Reply> done) {
+    if (unnoted.holds(whole)) {
+      unnoted.await(whole, done, this::produce);
+      return;
+    }
+    if (unnoted.isAllOf(whole)) {
+      done.accept(
+          Reply.newBuilder()
+              .setOffset(-1)
+              .setStartOffset(replica.state().data().startOffset())
+              .build());
+      return;
+    }
     ProducerTable producers = replica.state().data().producers();
-    Records sent =
-        SplitBatches.withoutKeptRest(
-            whole, producers::nextSequence, producers::wasSkippedByRecovery);
+    Records sent = SplitBatches.withoutKeptRest(whole, unnoted, producers::wasSkippedByRecovery);
     Records records =
         sent.getPredecessor() == Records.Predecessor.LOST
                 && replica.state().data().hasWrittenSinceLoss(sent.getProducerId())

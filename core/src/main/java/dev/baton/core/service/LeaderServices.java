@@ -81,6 +81,7 @@ public final class LeaderServices {
                   host,
                   replica,
                   term,
+                  reader,
                   clocks,
                   retention,
                   scheduledDelivery,

@@ -303,10 +303,10 @@ class RecoveryStoriesTest extends Stories {
     retryBehindLaterRests(255);
   }
 
-  @Test
-  @ExpectedToFail("Each rest that a recovery notes takes a producer's room in the heap")
-  void andBehindAnyNumber() {
-    retryBehindLaterRests(256);
+  @ParameterizedTest
+  @ValueSource(ints = {256, 700})
+  void andBehindMoreThanARecoveryNotes(int later) {
+    retryBehindLaterRests(later);
   }
 
   private void retryBehindLaterRests(int later) {
@@ -319,8 +319,11 @@ class RecoveryStoriesTest extends Stories {
     loseAllBut(survivor, clients.readFrom(partition, 0));
 
     insistOn(batches.getFirst(), Replies::isOk);
+    insistOn(batches.getFirst(), Replies::isOk);
 
     assertThat(clients.readFrom(partition, 0).size()).isEqualTo(batches.size());
+    scenario.runFor(1_000);
+    assertThat(leader().process().status().scheduled()).isOne();
   }
 
   /** Only the store has the rests of the later ones. Returns the producer's next sequence. */
