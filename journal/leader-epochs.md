@@ -52,6 +52,10 @@ The rivals are the commits "Try showing Java every leader epoch, as Kafka does" 
 
 - That the rule could be kept to KIP-848 members. Metadata comes by any connection to any node, and says nothing of groups. If only some answers lacked epochs, each of the others would start the race for every partition.
   So it covers every Java 4 connection that is not known to be a producer's.
+- That true ends could do librdkafka no harm. In a run of the client test on an overloaded machine, it then delivered five records twice during an upgrade. The cause was read in its source, and not traced in that run:
+  while a validation is under way, a fetch in flight advances the position, and the next Metadata makes that the position to compare. The answer for the earlier epoch then lies below it, and it seeks back.
+  Fencing every older fetch, as Kafka does, would pause it at each handoff, and still leave the race after two changes in a row. So, as in the last release, it gets no bound for an epoch that no restart has followed.
+  That is the one answer here that is not the true end.
 - That every old epoch could be fenced. kafka-python would send the same one for good.
 
 ## What is left

@@ -16,6 +16,7 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,6 +100,25 @@ class LeaderEpochsTest extends OnFakeRealm {
       assertThat(Errors.forCode(read(consumer, EPOCH - 1).errorCode()))
           .isEqualTo(isRefused ? Errors.FENCED_LEADER_EPOCH : Errors.NONE);
     }
+  }
+
+  /** A fetch in flight may take it past any end, before it compares its position with that. */
+  @Test
+  void librdkafkaIsGivenAnEndOnlyForAnEpochFromBeforeARestart() throws IOException {
+    write(client, 0, batch(1));
+    restart(0);
+    try (var consumer = new RawClient(realm.old)) {
+      consumer.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+
+      assertThat(endOf(consumer, EPOCH - 1)).isOne();
+      assertThat(endOf(consumer, EPOCH)).isEqualTo(Long.MAX_VALUE);
+    }
+  }
+
+  private static long endOf(RawClient consumer, int epoch) throws IOException {
+    var response =
+        consumer.call(Samples.epochEnd(0, epoch), 4, OffsetForLeaderEpochResponseData.class);
+    return response.topics().find(TOPIC).partitions().getFirst().endOffset();
   }
 
   private void restart(long atMs) {

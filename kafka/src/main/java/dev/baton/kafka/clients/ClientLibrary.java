@@ -15,6 +15,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.NUMBERS_RECORDS_ONCE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.PIPELINES_COMMITS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RACES_WITH_VALIDATION;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.READS_ON_WHILE_VALIDATING;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REJOINS_TO_FOLLOW;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_BY_FIRST_PARTITION;
@@ -52,6 +53,7 @@ public enum ClientLibrary {
       NUMBERS_RECORDS_ONCE,
       REFRESHES_ON_CLOSE,
       VALIDATES_POSITIONS,
+      READS_ON_WHILE_VALIDATING,
       KEEPS_EPOCH_OF_DELETED_TOPIC,
       KEEPS_COORDINATOR,
       KEEPS_LEADERS,
@@ -172,6 +174,12 @@ public enum ClientLibrary {
 
     /** At a new leader epoch its consumer asks where its last one ended, and goes back there. */
     VALIDATES_POSITIONS,
+
+    /**
+     * It may compare an epoch's end with a position that a fetch has advanced since it asked. It
+     * then goes back, and delivers those records twice.
+     */
+    READS_ON_WHILE_VALIDATING,
 
     /** Its KIP-848 consumer throws if that begins while it decodes the partition's records. */
     RACES_WITH_VALIDATION,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
@@ -88,6 +89,10 @@ public final class EpochEndApi {
           Route route = Replies.isOk(reply) ? mirror.route(partition) : null;
           if (route != null && epoch < firstEpoch) {
             answer.setLeaderEpoch(firstEpoch).setEndOffset(reply.getStartOffset());
+          } else if (route != null
+              && isNeverCutShort(epoch, route, reply)
+              && exchange.client().profile().has(Trait.READS_ON_WHILE_VALIDATING)) {
+            answer.setLeaderEpoch(epoch).setEndOffset(Long.MAX_VALUE);
           } else if (route != null && epoch <= route.getLeaderEpoch()) {
             // A leader of an earlier release knows only where the next record will go.
             answer
@@ -103,6 +108,13 @@ public final class EpochEndApi {
           }
           gather.partDone();
         });
+  }
+
+  /** With no restart since, no position in the epoch can be past its end, so none needs a bound. */
+  private static boolean isNeverCutShort(int epoch, Route route, Reply barrier) {
+    return route.getVersion() >= barrier.getRouteVersion()
+        && route.getRestart().getLeaderEpoch() <= epoch
+        && epoch <= route.getLeaderEpoch();
   }
 
   private boolean namesMissingPartition(OffsetForLeaderEpochRequestData request) {
