@@ -261,12 +261,12 @@ class DismissalTest extends OnFakeRealm {
   }
 
   @ParameterizedTest
-  @CsvSource({"2.8.2, 1", "4.4.0, 0"})
-  void waitsPastItsPatienceForAnUntoldJavaThatNeverBootstrapsAgain(String version, int awaited)
-      throws Exception {
+  @CsvSource({"2.8.2, 11, 1", "4.4.0, 13, 0"})
+  void waitsPastItsPatienceForAnUntoldJavaThatNeverBootstrapsAgain(
+      String version, int metadata, int awaited) throws Exception {
     var hello = hello("apache-kafka-java").setClientSoftwareVersion(version);
     client.call(hello, 3, ApiVersionsResponseData.class);
-    client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    client.call(metadata(TOPIC), metadata, MetadataResponseData.class);
     vacate();
     realm.skipMs(20_000);
     assertThat(client.isClosedByBroker()).isTrue();

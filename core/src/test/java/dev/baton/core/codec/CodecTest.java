@@ -129,6 +129,7 @@ class CodecTest {
             .setReceivedBy(view.receivedBy)
             .setFingerprint(view.fingerprint)
             .setAnyQuorum(view.anyQuorum)
+            .setSentAfterIndex(view.sentAfterIndex)
             .setPredecessorValue(view.predecessor);
     if (view.hasProducerId) {
       records.setProducerId(view.producerId);

@@ -126,12 +126,15 @@ class BudgetStoriesTest extends Stories {
 
     Wires.Mend copying = drop(PeerMessage::hasHistoryHeld);
     changeLeader(Change.HANDOFF);
-    assertThat(producer.send(1, leader())).map(Reply::getTooLarge).contains(true);
+    Reply refusal = producer.send(1, leader()).orElseThrow();
+    assertThat(refusal.getTooLarge()).isTrue();
 
     copying.mend();
     small.kill();
     awaitRelease();
-    assertThat(producer.store(1)).isEqualTo(1);
+    assertThat(producer.send(1, leader(), it -> it.setSentAfterIndex(refusal.getRefusedAtIndex())))
+        .map(Reply::getOffset)
+        .contains(1L);
   }
 
   @Test
