@@ -99,6 +99,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Light clients](light-clients.md): 40,000 producers without 40,000 stock clients.
 - [What light clients cost](cost-of-light-clients.md): their first profile.
 - [A cheaper light load](a-cheaper-light-load.md): keeping the bench from being the limit.
+- [Judging a large run](judging-large-runs.md): what the 150-node runs' violations were, and overloading a realm without root.
 
 ## Bugs
 

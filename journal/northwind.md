@@ -46,4 +46,4 @@ The tunnel's thread was at 95% of a core with 40,000 packets a second each way. 
 - In each run one other host counted violations at the same steady rate, and was still draining when its machine was given up. Its report is missing, so their kind is not known.
 - Scheduled messages were read up to 108 ms early, where the load allowed 100. ICMP timestamps put the stock clients' host 10 to 118 ms behind the other machines.
 
-A next run needs a retention of several minutes, and `--clock-skew 200ms`.
+A next run needs a retention of several minutes. [A later entry](judging-large-runs.md) reproduces the steady violations, and the bench now measures the skew.

@@ -9,5 +9,7 @@ a start offset past the group's commit, so its OFFSET_OUT_OF_RANGE was true. The
 0, which is out of range too, and commits that. With a retention of ten minutes no commit fell. The load host that counted
 violations at a steady rate fits the same cause, but its report is lost, so that is an inference.
 
-**Not changed.** The broker stored what the client committed. The reset is how the bench shows a false out-of-range, and the
-manual says that retention must not overtake a group in a run.
+**Fix.** None in the broker, which stored what the client committed. The light consumer now resets to the log's start, as the stock one does, and
+[the bench names](../judging-large-runs.md) retention's overtaking and a false out-of-range apart.
+
+**Test.** `CrowdTest.aGroupThatRetentionOvertakesGoesOnFromTheStartAndIsNotTakenForLoss`.
