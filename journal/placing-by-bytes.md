@@ -51,6 +51,32 @@ The bold figures are before any balancing. A lost partition of a seventh of a no
 Balancing by the disk's own free space fails where nodes share a file system, as all then look alike. Balancing by Baton's bytes alone misses other programs' files. So there are two rules: shares of Baton's bytes are kept
 within 6%, and a disk that is filling up gives seats to one that is five points emptier. Balancing may not undo that. Stuck copies no longer use up the 16 that may run at once.
 
+## What it costs
+
+`scripts/simulate wide --old 60 --new 90 --partitions 24000`, once before and once after, with empty partitions. Other changes lie between the two builds too.
+
+| | Before | After |
+|---|--:|--:|
+| The move | 54 s | 54 s |
+| The target's controller in it: CPU ms/s, longest task in ms | 72, 15 | 74, 18 |
+| A median target node in it: envelopes/s, links awake | 1,623, 15 | 1,723, 21 |
+| Three repairs | 4.8 to 5.0 s | 4.8 to 5.8 s |
+
+The rise in links that are awake is not traced. Placing one partition on 600 nodes took 0.5 ms of CPU on a crowded machine, in the worst case, where no node can be ruled out by its load.
+A plan places every partition that has records, so at 100,000 of them it may take too long to answer.
+
+## On small real disks
+
+21 nodes moved onto 18 `packs` disks of two sizes, with one-record batches that do not compress, Zipf sizes and two retentions. They shared four cores with other work.
+
+| Disks | Mean fill after the move | Fullest over its zone's mean | Then |
+|---|--:|--:|---|
+| 250 and 350 MB | 41%, as the starved writer fell behind | 1.069 | Stopped |
+| 150 and 210 MB | 75%, where 70% was meant | 1.026 | **Writes were refused** |
+
+On such disks the reserve is a fifth, so 75% is the low mark. Nodes of all zones reached it together, and the first was full within seconds of the loss of a node. Retention kept 58%; the rest was the journal, whole chunks and dead space.
+A run at 70% has not been made.
+
 ## Not solved
 
 - New topics, standbys, `recover` and `abandon` still go by count. A copy stops at a low disk, and the balancer then moves the seat.
