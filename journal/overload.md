@@ -52,6 +52,7 @@ Four cores for the servers and one for the load, with other work on the machine:
 | The same | With the budget | 17.9 | None, and no election; 106 client errors |
 | `recover-disk --scale 0.02 --rate 3000`, 3 nodes on two cores | With the budget | 19.2 | None. Recovered 1 s after the backlog could have been served |
 | `recover-packets`, the same | With the budget | 12.2 | The same |
+| `recover-cpu`, the same, at a load average of 100 | With everything | 29.1 | No verdict and no lost link, but 7,226 hang-ups. Waits were back to 0.5 s about 5 s after its end |
 | `slow-link --scale 0.02 --rate 2000`, 4 nodes to 3 | With the budget | 7.9; 22.8 | In the second, the verdict took 12 s |
 | The same | Rescue for links and disks too | 10.8 | The verdict took 1.3 s |
 | `slow-cpu` and `slow-disk`, the same | The same | 6.7; 6.0 | The starved node read its verdict 4 s late |
@@ -66,6 +67,9 @@ All 32 cores and nothing else, 6 nodes to 9, with everything above:
 | `slow-disk`, the same | 6.9 | The slow disk cost 3.3 s. The rest came 20 s later, in a queue at a target |
 
 So the realm no longer collapses, but all four miss the 3 s.
+
+`scripts/faults slow-nodes` ran on both builds at once, on five cores at a load average of over 100. Level 5 relieved the CPU, the disk and the lossy link after
+3.0, 3.6 and 25.9 s, and this build after 3.5, 3.4 and 26.8 s. On a quieter machine an earlier form of it took 1.9, 1.9 and 4.6 s.
 
 The accept loop by itself: 12,000 connections at once to one node, each with ApiVersions and three Metadata. The figures are the last seven of twelve storms.
 
@@ -87,6 +91,8 @@ The default of client loops went from a quarter of the cores to half, which diff
 
 ## What is left
 
+- The hang-ups in `recover-cpu` were not traced. Probably a node closed its port with no verdict: when all lose their CPUs at one instant, each still has the others' last good state,
+  and one accusation is enough for a starved node to drop its clients.
 - A choked node may never hear its verdict, and hanging up on thousands of clients takes packets that it does not have.
 - Inside a node, commits and operators' calls still queue behind the writes that were admitted. With half of the packets, a commit took 11 s where a write took 3.7.
 - Disks whose syncs always take 100 ms count as full, so among them only a node that serves nobody is found slow.
