@@ -1,6 +1,6 @@
 # Bugs
 
-Each has who found it, how it showed, its cause, the fix with its cost, and the test. [The known issues](../../README.md#known-issues) are those that are open.
+Each has who found it, how it showed, its cause, the fix with its cost, and the test. [The known issues](../../docs/known-issues.md) are those that are open.
 [What the fixes cost](../cost-of-correctness.md) was also measured for all of them together.
 
 - [The journal passed its planned size on a small disk](H11.md)
