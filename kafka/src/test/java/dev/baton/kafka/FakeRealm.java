@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
@@ -77,6 +78,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   final Set<Consumer<PartitionId>> routeWatchers = new LinkedHashSet<>();
   Route shardRoute;
   long catalogVersion;
+  int featureLevel = FeatureLevel.LATEST;
 
   /** How far the leaders' own routes are ahead of those that the nodes know. */
   int unheardChanges;
@@ -358,6 +360,11 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   @Override
   public long version() {
     return catalogVersion;
+  }
+
+  @Override
+  public int featureLevel() {
+    return featureLevel;
   }
 
   @Override

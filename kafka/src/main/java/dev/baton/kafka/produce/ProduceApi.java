@@ -3,6 +3,7 @@ package dev.baton.kafka.produce;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
@@ -318,8 +319,15 @@ public final class ProduceApi {
           || (leavesGaps(batch)
               && route != null
               && redirects.isLedHere(route)
+              && !mayHaveUnbarredCopy(partition, route)
               && exchange.isNextToBeAnswered()
               && exchange.client().refusedBatches().isOldest(partition, batch));
+    }
+
+    /** Below feature level 6 a refusal bars nothing, and a former leader may yet forward a copy. */
+    private boolean mayHaveUnbarredCopy(PartitionId partition, Route route) {
+      return mirror.catalog().featureLevel() < FeatureLevel.PROOFS
+          && redirects.expectsNewcomers(partition, route);
     }
 
     private void call(PartitionWrite write, PartitionId partition, Request request) {
