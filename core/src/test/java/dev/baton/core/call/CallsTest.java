@@ -130,6 +130,8 @@ class CallsTest {
     realm.settle();
     call(idempotent(4));
     routeTo(3, 2);
+    realm.scheduler.runFor(10);
+    assertThat(sequencesAt(three)).as("without a wait").containsExactly(1, 3, 4);
     realm.scheduler.runFor(NodeDirectory.STALL_MS + 1_000);
 
     assertThat(answers).containsExactly(Status.OUTCOME_UNKNOWN);

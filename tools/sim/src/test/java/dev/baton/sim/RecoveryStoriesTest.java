@@ -63,6 +63,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Most of a partition's disks are lost, and an operator has it go on from the best copy left. */
 class RecoveryStoriesTest extends Stories {
+  private static final int TAIL_WRITES = 4;
   private static final long LEAST_GAP_END = 1_000_000_000_000L;
   private static final long HOUR_MS = 3_600_000;
   private static final ByteString LATER = ByteString.copyFromUtf8("later");
@@ -1349,7 +1350,10 @@ class RecoveryStoriesTest extends Stories {
         .allMatch(it -> it.getBaseOffset() >= LEAST_GAP_END)
         .map(Batch::getPayload)
         .doesNotHaveDuplicates()
-        .noneMatch(payload -> kept.stream().anyMatch(it -> it.getPayload().equals(payload)));
+        .noneMatch(payload -> all.stream().anyMatch(it -> it.getPayload().equals(payload)))
+        .filteredOn(payload -> !payload.toStringUtf8().startsWith("later "))
+        .as("those that are no deliveries")
+        .hasSizeLessThanOrEqualTo(overItsOwnTail ? TAIL_WRITES : 0);
     demandThatAllIsWhole();
   }
 
@@ -1548,7 +1552,7 @@ class RecoveryStoriesTest extends Stories {
   private void cutOffWithATail(Machine leader) {
     isolate(leader);
     Incarnation process = leader.process();
-    for (int i = 0; i < 4; i++) {
+    for (int i = 0; i < TAIL_WRITES; i++) {
       process.run(() -> clients.write(process, partition, check::acknowledged, _ -> {}));
     }
   }
