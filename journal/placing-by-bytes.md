@@ -63,7 +63,7 @@ within 6%, and a disk that is filling up gives seats to one that is five points 
 | Three repairs | 4.8 to 5.0 s | 4.8 to 5.8 s |
 
 The rise in links that are awake is not traced. Placing one partition on 600 nodes took 0.5 ms of CPU on a crowded machine, in the worst case, where no node can be ruled out by its load.
-A plan places every partition that has records, so at 100,000 of them it may take too long to answer.
+So a plan tries only the largest 600,000 / nodes partitions, and checks the total for the rest.
 
 ## On small real disks
 

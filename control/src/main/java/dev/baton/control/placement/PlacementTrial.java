@@ -18,6 +18,9 @@ import java.util.function.Predicate;
  * begun what cannot fit. It gives the reason if one finds no room.
  */
 public final class PlacementTrial {
+  /** Each placement looks at every node, and a plan must answer within seconds. */
+  private static final int MAX_PARTITIONS_TIMES_NODES = 600_000;
+
   private final Host host;
   private final CatalogContent catalog;
   private final Placer placer;
@@ -36,15 +39,16 @@ public final class PlacementTrial {
     placer = new Placer(cluster, host.directory(), reports, leaving);
   }
 
-  /** Brings the partitions to the cluster. */
+  /** Brings the largest partitions to the cluster. The caller checks that the total fits. */
   public void move(Predicate<Survey.Item> moves, Consumer<Optional<String>> done) {
-    run(moves, placer::expect, this::bring, done);
+    int nodes = Math.max(1, host.directory().nodesOf(placer.cluster()).size());
+    run(moves, placer::expect, this::bring, MAX_PARTITIONS_TIMES_NODES / nodes, done);
   }
 
   /** Finds other nodes for the seats of those that leave, or have begun to. */
   public void decommission(Consumer<Optional<String>> done) {
     placer.disks().expectCompression();
-    run(this::losesASeat, _ -> {}, this::reseat, done);
+    run(this::losesASeat, _ -> {}, this::reseat, Integer.MAX_VALUE, done);
   }
 
   /** What to tell an operator. */
@@ -57,6 +61,7 @@ public final class PlacementTrial {
       Predicate<Survey.Item> isToPlace,
       Consumer<Survey.Item> announce,
       Consumer<Survey.Item> place,
+      int limit,
       Consumer<Optional<String>> done) {
     var items = new ArrayList<Survey.Item>();
     Runnable conclude =
@@ -75,7 +80,7 @@ public final class PlacementTrial {
         },
         () -> {
           items.sort(Comparator.comparingLong(placer::bytes).reversed());
-          Slices.run(host.scheduler(), items.iterator(), place, conclude);
+          Slices.run(host.scheduler(), items.stream().limit(limit).iterator(), place, conclude);
         });
   }
 
