@@ -22,6 +22,15 @@ public record Admin(AdminClient client) {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
 
+  /**
+   * For a move's status the asked node looks at every partition, on the loop that serves its
+   * writes. Resting so many times as long as that took keeps a waiting command from filling that
+   * loop.
+   */
+  private static final int REST_PER_SURVEY = 10;
+
+  private static final long LONGEST_REST_MS = 2_000;
+
   private static final List<String> STARTS =
       List.of(AdminRoute.START_MOVE.path, AdminRoute.MOVE_BACK.path);
 
@@ -74,6 +83,7 @@ public record Admin(AdminClient client) {
       throws AdminException, InterruptedException {
     while (true) {
       String obstacle;
+      long askedAtNs = System.nanoTime();
       try {
         MoveStatus move =
             client.moveStatus().orElseThrow(() -> new Failure("there has been no move"));
@@ -93,7 +103,9 @@ public record Admin(AdminClient client) {
         obstacle = Polling.passingObstacle(failure);
         onProgress.accept("Waiting: " + obstacle);
       }
+      Duration took = Duration.ofNanos(System.nanoTime() - askedAtNs);
       deadline.pauseOrFail(obstacle);
+      Thread.sleep(Math.min(took.toMillis() * REST_PER_SURVEY, LONGEST_REST_MS));
     }
   }
 
