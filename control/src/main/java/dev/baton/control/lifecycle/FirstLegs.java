@@ -44,6 +44,15 @@ public final class FirstLegs {
     TopicTable topics = catalog.topics();
     boolean onlyNew = catalog.equals(lastCopy) && topics.growths() == growthsSeen;
     growthsSeen = topics.growths();
+    // A snapshot replaces the whole copy, and may skip a topic's entire life. After a recovery it
+    // may also bring a purged topic back, whose routes would be refused until the sweep.
+    if (!catalog.equals(lastCopy)) {
+      lastCopy = catalog;
+      sweep();
+    } else if (catalog.topics().purges() != purgesSwept && !sweepDue) {
+      sweepDue = true;
+      host.scheduler().after(SWEEP_DELAY_MS, this::sweep);
+    }
     for (Topic topic : onlyNew ? topics.after(lastTopicSeen) : topics.all()) {
       lastTopicSeen = topic.getNumber();
       int seen = partitionsSeen.getOrDefault(topic.getNumber(), 0);
@@ -51,14 +60,6 @@ public final class FirstLegs {
       for (int index = seen; index < topic.getFirstLegsCount(); index++) {
         start(new PartitionId(topic.getNumber(), index), topic);
       }
-    }
-    // A snapshot replaces the whole copy, and may skip a topic's entire life.
-    if (!catalog.equals(lastCopy)) {
-      lastCopy = catalog;
-      sweep();
-    } else if (catalog.topics().purges() != purgesSwept && !sweepDue) {
-      sweepDue = true;
-      host.scheduler().after(SWEEP_DELAY_MS, this::sweep);
     }
   }
 

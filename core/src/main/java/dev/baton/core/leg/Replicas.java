@@ -403,7 +403,8 @@ public final class Replicas {
   }
 
   /**
-   * A state from before this node last left the partition would let it vote there a second time.
+   * A state from before this node last left the partition would let it vote there a second time. A
+   * deletion is the last route of its log, so only a recovery that lost it has a later one.
    */
   private long lowestAcceptedVersion(PartitionId partition) {
     if (host.routes().isPurged(partition)) {
@@ -411,7 +412,7 @@ public final class Replicas {
     }
     Route latest = host.routes().get(partition);
     Route left = latest != null && !isNeeded(partition) ? latest : tombstones.get(partition);
-    return left == null ? 0 : left.getDeleted() ? Long.MAX_VALUE : left.getVersion() + 1;
+    return left == null ? 0 : left.getVersion() + 1;
   }
 
   private boolean isNeeded(PartitionId partition) {
