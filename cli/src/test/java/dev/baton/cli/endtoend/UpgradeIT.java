@@ -38,6 +38,14 @@ class UpgradeIT {
       }
       Program.await("the node that stays drained is safe to stop", () -> isSafeToStop(1001));
 
+      // The operator may stop it now, so the upgrade must not put it back and go on to the next.
+      try (Program rerun =
+          Program.start(Program.BATON, "local", "upgrade", realm.dir(), "--cluster", "main")) {
+        assertThat(rerun.awaitExit()).isOne();
+        assertThat(rerun.err()).contains("node 1001 is drained: undrain it");
+      }
+      realm.baton("undrain", 1001);
+
       try (Program resumed =
           Program.start(Program.BATON, "local", "upgrade", realm.dir(), "--cluster", "main")) {
         resumed.awaitOutput("returning [1001]");
