@@ -50,14 +50,22 @@ public final class MoveText {
     text.add(checks.toString());
     for (MovePlan.Client client : plan.clients()) {
       text.add(
-          "%s, %,d connections, such as %s\n  %s"
+          "%s, %,d connections, such as %s\n  %s%s"
               .formatted(
                   client.software(),
                   client.connections(),
                   client.example(),
-                  client.risk().replace("; ", "\n  ")));
+                  client.risk().replace("; ", "\n  "), idsOf(client)));
     }
     return text.toString();
+  }
+
+  private static String idsOf(MovePlan.Client client) {
+    if (client.clientIds() == null || client.clientIds().isEmpty()) {
+      return "";
+    }
+    return "\n  client ids: \"%s\"%s"
+        .formatted(String.join("\", \"", client.clientIds()), client.moreClientIds() ? " and more" : "");
   }
 
   public static String of(MoveStatus move) {

@@ -64,8 +64,12 @@ class MigrationIT {
               "billing", Map.of(new TopicPartition("kept", 0), new OffsetAndMetadata(1)))
           .all()
           .get();
-      assertThat(realm.baton("move", "plan", "--from", "old", "--to", "new"))
-          .contains("36 partitions", "apache-kafka-java", "no idempotence");
+      try (var second = producer("invoicer")) {
+        send(second, "doomed", 0, "invoice");
+        assertThat(realm.baton("move", "plan", "--from", "old", "--to", "new"))
+            .contains("36 partitions", "apache-kafka-java", "no idempotence")
+            .contains("client ids: \"dispatch\", \"invoicer\"");
+      }
       changeAByteAndHaveItRepaired("old", 1002, ".segment");
 
       realm.baton(
@@ -206,7 +210,12 @@ class MigrationIT {
   }
 
   private KafkaProducer<String, String> producer() {
+    return producer("dispatch");
+  }
+
+  private KafkaProducer<String, String> producer(String clientId) {
     var settings = new HashMap<>(config);
+    settings.put("client.id", clientId);
     settings.put("enable.idempotence", false);
     settings.put("value.serializer.encoding", ISO_8859_1.name());
     var text = new StringSerializer();

@@ -21,10 +21,10 @@ final class ClientRisks {
     for (NodeCount count : counts) {
       for (ClientKind kind : count.getClientsList()) {
         merged.merge(
-            kind.toBuilder().clearConnections().clearExample().build(),
+            kind.toBuilder().clearConnections().clearExample().clearClientIds().build(),
             kind,
             (a, b) ->
-                a.toBuilder().setConnections(a.getConnections() + b.getConnections()).build());
+                a.toBuilder().setConnections(a.getConnections() + b.getConnections()).addAllClientIds(b.getClientIdsList()).build());
       }
     }
     return merged.values().stream()
@@ -45,10 +45,13 @@ final class ClientRisks {
     } else if (kind.getProducesWithoutHints()) {
       risks.add("old library: it is sent to the new leader by closing its connection");
     }
+    List<String> ids = kind.getClientIdsList().stream().distinct().sorted().toList();
     return new MovePlan.Client(
         kind.getSoftware().isEmpty() ? "unnamed" : kind.getSoftware() + " " + kind.getVersion(),
         kind.getConnections(),
         kind.getExample(),
-        String.join("; ", risks));
+        String.join("; ", risks),
+        ids.stream().limit(MovePlan.Client.MAX_IDS).toList(),
+        ids.size() > MovePlan.Client.MAX_IDS);
   }
 }

@@ -47,6 +47,21 @@ public record MovePlan(
 
   public record Check(String name, Result result, String detail) {}
 
-  /** {@code software} is a library's name and version, as it gave them. */
-  public record Client(String software, int connections, String example, String risk) {}
+  /**
+   * The connections that share a library and a risk.
+   *
+   * @param software the library's name and version, as it gave them
+   * @param clientIds the first {@link #MAX_IDS} in alphabetical order, of those that nodes of
+   *     release 0.4.0 or later have seen
+   * @param moreClientIds whether that limit left some out
+   */
+  public record Client(
+      String software,
+      int connections,
+      String example,
+      String risk,
+      @Nullable List<String> clientIds,
+      boolean moreClientIds) {
+    public static final int MAX_IDS = 50;
+  }
 }

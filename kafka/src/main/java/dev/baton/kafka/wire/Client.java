@@ -126,9 +126,13 @@ public final class Client {
     if (lastApi == null) {
       return "a client on " + host;
     }
-    String name = clientId.replaceAll("[^ -~]", "?");
     String user = login == null ? "" : " as " + login.user();
-    return "\"%.100s\" on %s%s (last request: %s)".formatted(name, host, user, lastApi.name);
+    return "\"%s\" on %s%s (last request: %s)".formatted(printableId(), host, user, lastApi.name);
+  }
+
+  /** The client chooses its id, so it is shortened and made safe for a log or a terminal. */
+  String printableId() {
+    return clientId.substring(0, Math.min(clientId.length(), 100)).replaceAll("[^ -~]", "?");
   }
 
   public ClientProfile profile() {
