@@ -214,6 +214,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A paused member with no commit skipped records in a drain](paused-member-skips.md)
 - [A paused member skipped records if one node was removed and another drained within a minute](paused-member-skips-after-planned-stop.md)
 - [A kafkajs member that resumed minutes after a move skipped all that had come in its pause](late-resume-skips-after-move.md)
+- [A plan named one of three applications at risk](plan-names-one-producer.md)
 - [A recovery from old backups made the running cluster delete everything](recovery-overrules-forgotten-nodes.md)
 - [A retired source on old snapshots made the target delete acknowledged records](revived-source-erases-target.md)
 - [A cut of 3 s lost, doubled and reordered default producers' messages](short-cut-loses-and-doubles.md)

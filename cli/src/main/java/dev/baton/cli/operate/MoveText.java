@@ -55,7 +55,8 @@ public final class MoveText {
                   client.software(),
                   client.connections(),
                   client.example(),
-                  client.risk().replace("; ", "\n  "), idsOf(client)));
+                  client.risk().replace("; ", "\n  "),
+                  idsOf(client)));
     }
     return text.toString();
   }
@@ -65,7 +66,8 @@ public final class MoveText {
       return "";
     }
     return "\n  client ids: \"%s\"%s"
-        .formatted(String.join("\", \"", client.clientIds()), client.moreClientIds() ? " and more" : "");
+        .formatted(
+            String.join("\", \"", client.clientIds()), client.moreClientIds() ? " and more" : "");
   }
 
   public static String of(MoveStatus move) {

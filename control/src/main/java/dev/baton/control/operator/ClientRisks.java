@@ -24,7 +24,10 @@ final class ClientRisks {
             kind.toBuilder().clearConnections().clearExample().clearClientIds().build(),
             kind,
             (a, b) ->
-                a.toBuilder().setConnections(a.getConnections() + b.getConnections()).addAllClientIds(b.getClientIdsList()).build());
+                a.toBuilder()
+                    .setConnections(a.getConnections() + b.getConnections())
+                    .addAllClientIds(b.getClientIdsList())
+                    .build());
       }
     }
     return merged.values().stream()

@@ -47,7 +47,8 @@ public final class ClientKinds {
         }
         kinds
             .computeIfAbsent(
-                kind, it -> new Tally(it.toBuilder().setExample(client.describe()), new TreeSet<>()))
+                kind,
+                it -> new Tally(it.toBuilder().setExample(client.describe()), new TreeSet<>()))
             .count(client);
       }
     }
