@@ -95,6 +95,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A forgotten producer's retry was stored twice](forgotten-retry-stored-twice.md)
 - [A topic that `recover` had forgotten started again at offset 0](forgotten-topic-reuses-offsets.md)
 - [A lease could be renewed by a partition that had left the cluster](forwarded-check-renews-lease.md)
+- [A lost disk that turned up halted on a topic whose deletion a recovery had lost](found-disk-refuses-deleted-topic.md)
 - [A lost disk that turned up made every write need all replicas](found-disk-stops-writes.md)
 - [franz-go without acknowledgements stayed on a drained node, and lost messages when it stopped](franz-go-without-acks-stays.md)
 - [A full leader kept a new disk empty](full-leader-blocks-refill.md)
