@@ -10,5 +10,6 @@ And a deleted partition's tombstone refused every later state. The simulator met
 
 **Tests.** `LostDeletionStoriesTest` has one for each.
 
-**Left.** In both real runs with the fix, two of the four partitions were still degraded, "being copied or checked", 30 s after such a disk had turned up. No record was lost.
-A restart of the cluster ended that. The cause is not known, and the story does not show it.
+**Left.** In both real runs with the fix, two of the four partitions were still degraded, "being copied or checked", 30 s after such a disk had turned up. No read missed a record.
+In one, a restart of the cluster ended that. In the other, a partition took no writes for 60 s after a second such disk, and `status` called it only degraded.
+The cause is not known, and the story does not show it.
