@@ -84,6 +84,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Wide realms, simulated](wide-realms-simulated.md): traffic and times with 1,000 nodes or 100,000 partitions, at 0.1.0.
 - [Northwind's counts, at four rates](northwind.md): why 150 nodes carried less than ten times what 15 did.
 - [Big batches](big-batches.md): written twice, copied less.
+- [Compilers in a move](compilers-in-a-move.md): the CPU that the JVM's compilers take from a move, and the flags that were tried.
 - [Training and memory](training-and-memory.md): starting a JVM warm, and what a node's heap holds.
 - [Figures of single parts](figures-of-single-parts.md): the runs behind the sizing advice, and timings of storage, admin jobs and clients.
 

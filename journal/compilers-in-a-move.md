@@ -22,3 +22,15 @@ Only the compilers' CPU is clear.
 
 **Wrong guess.** That a low priority would give the compilers only idle time. Each local node has a session of its own, and Linux's autogroups
 then divide the CPU between sessions first. The quick compiler alone is too slow for a loop that is nearly full.
+
+## Every branch, again
+
+One run of `stress --scale 0.4` at commit fecd97ab had `NODE_JAVA_OPTS="-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0"`, so that a branch first taken in a move discards no compiled code.
+It followed [three without](overload.md#six-runs-under-storms) on one 32-core AMD EPYC virtual machine.
+
+| Nodes' flags | Worst wait, s | Released after, s | The whole job's CPU, s | Stolen CPU, s |
+|---|---|---|---|---|
+| The launcher's | 8.8, 3.8, 3.2 | 68.7, 52.4, 47.4 | 3,316, 2,702, 2,570 | 41, 3, 0 |
+| Every branch compiled | 3.3 | 54.3 | 2,804 | 0 |
+
+It shows no gain over the two quiet runs, and still misses 3 s. The compilers' own CPU was not recorded.

@@ -15,6 +15,17 @@
 They were not measured one by one. The worst wait at 150,000 was 8.5 and 3.3 s before them, and 5.2 and 10 s after, on other machines. The last came from a stalled disk, whose node gave its leaders to heirs that were full.
 So a busy node among busy ones now keeps its leaders through one stall.
 
+## Slow disks and links in tenth
+
+Slow disks and links were run once each, on one node in mid-move and with an earlier build. Only the load's running
+maximum was kept, and not its final check.
+
+| Fault | Worst wait, s |
+|---|--:|
+| A disk does 20 operations a second | 1.5 |
+| A node's packets are delayed by 300 ms. It is busy, so it is not judged slow | 3.4 |
+| A node's link is cut to 50 Mbit/s, well under what it needs | 7.9 or more |
+
 ## The wrong guess
 
 **That the same load for each node means the same result.** `tenth` carries 15,000 led messages a second on a source node, and 25,000 with long waits. Among 230 machines, 8,300 were too many.
@@ -29,6 +40,8 @@ So a busy node among busy ones now keeps its leaders through one stall.
 
 The machines use BBR, which had shrunk the windows of the peers' links to some 30 packets. Reno did not widen them, so it was dropped: "Keep peers' links from starving behind clients' traffic under BBR".
 The tunnel's thread was at 95% of a core with 40,000 packets a second each way. Why it costs more here than in `tenth` is not known. A server that does nothing would show its limit, and was not run.
+
+On fewer cores, release 0.1.0 waited 7 and 10 s in the two planned moves at 300,000. But its writes waited only 4.6 s in the storm, and its upgrade finished.
 
 ## What is Baton's fault
 

@@ -80,6 +80,27 @@ The accept loop by itself: 12,000 connections at once to one node, each with Api
 
 The default of client loops went from a quarter of the cores to half, which differs only from 6 to 15 cores. That was not measured.
 
+## Six runs under storms
+
+Commit fecd97ab, trained, on an otherwise idle 32-core AMD EPYC virtual machine, with [these commands](../docs/performance.md#moves-under-storms). The rows are in the order of the runs.
+Every run moved all its partitions, with no violation or rebalance. Sources are numbered from 1001 and targets from 2001.
+
+| Options of `stress` | Worst wait, ms | Slowest write's trail, ms | Released after, s | Client errors | Hang-ups | Elections | Stolen CPU, s |
+|---|--:|---|--:|--:|--:|--:|--:|
+| `--scale 0.4` | 8,845 | `8832 ms at 11.5 s: in_flight 1001 4537, window 1003 1727, in_flight 1003 2562` | 68.7 | 247 | 37,656 | 462 | 41 |
+| `--scale 0.1 --rate 60000` | 3,206 | `2724 ms at 2.5 s: queued 1005 1715 x2, in_flight 1005 659, back_off NETWORK_EXCEPTION 188, in_flight 2002 161` | 24.8 | 60 | 17,480 | 0 | 21 |
+| `--scale 0.4` | 3,769 | `3764 ms at 2.4 s: queued 1006 3358, in_flight 1006 406` | 52.4 | 233 | 55,974 | 0 | 3 |
+| `--scale 0.4` | 3,218 | `3218 ms at 3.1 s: queued 1003 2456 x2, in_flight 1003 615` | 47.4 | 232 | 56,699 | 0 | 0 |
+| `--scale 0.1 --rate 150000` | 106,163 | `106162 ms at 28.5 s: queued 1002 98215, in_flight 2004 7947` | 111.6 | 2,732 | 18,061 | 0 | 1 |
+| `--scale 0.4`, [every branch compiled](compilers-in-a-move.md#every-branch-again) | 3,266 | `3266 ms at 3.4 s: queued 1001 2167 x2, in_flight 1001 739 x2, connect 2006 191` | 54.3 | 229 | 37,981 | 0 | 0 |
+
+- All six miss the 3 s. The bench passed the run at 60,000, whose writes waited under 3 s, but a delivery took 3.2 s. Commit 1e013a32 had waited 0.99 s in that job.
+  It was not run again here, so how much of that is the build and how much the machine is not known.
+- In the four runs of 3.2 to 3.8 s, the slowest write was sent in the first 4 s and spent most of its time queued for one source. No later wait in those at scale 0.4 reached 2 s.
+- The run of 8.8 s had the only elections and the most stolen CPU. Their cause was not traced. Its first seconds had a wait of 4.4 s too.
+- At 150,000 the load itself sent up to 63 s late, and 6,095 requests timed out. The source was retired after 125 s, and the job's steps had not ended at its limit of 130 s.
+- The errors were all of commits, and nearly all `NotCoordinatorException`, except at 150,000: there 2,240 commits failed with `NetworkException`, and 30 of the audit's calls timed out.
+
 ## Wrong guesses
 
 - **That lag and CPU time show a full loop.** One with 40% of a core was saturated at a lag of 17 ms, and was given a neighbour's leaders. The loop now also reports

@@ -21,6 +21,34 @@ The kernel takes 37 µs. With the prototype's 5 for the protocol, the floor of t
 The protocol loop has most of that. Its profile is flat: no method has over 5% of the loop to itself. It also sets the highest rate: the servers used only 8 of their 20 cores
 at 130,000 a second, and no more at 200,000, where the waits grew to 19 s. Twice the rate needs a second data loop, or a partition's state packed into a few cache lines.
 
+## Against the goals
+
+The builds took turns, trained, with [these commands](../docs/performance.md#one-machine). For a commit, a lone message and the idle figures they ran side by side, each on cores of its own.
+
+| What | Baton 151c33fc | Baton 0.1.0 | Kafka | Goal | Verdict |
+|---|---|---|---|---|---|
+| `share`: server CPU for a message, µs | 79, 75, 71 | 115, 116, 108 | 342 | Half of 0.1.0 | Missed |
+| `share`: acknowledgement p99, ms | 23, 30, 28 | 31, 45, 37 | 91 | 25 | Missed |
+| `share`: delivery p99, ms | 27, 33, 31 | 35, 51, 41 | 91 | 40 | Met |
+| `share`: heap allocated for a message, KB | 4.2, 4.2, 4.2 | 19.6, 19.5, 19.4 | 51.5 | 4 | Missed |
+| `share`: longest pause, ms | 8.5, 14, 7.6 | 22, 33, 21 | 20 | 10 | Missed once |
+| `share`: the load's own CPU for a message, µs | 54, 50, 50 | 55, 55, 50 | 65 | 50 | Missed |
+| One-record requests a second, and acknowledgement p99 | 160,000: 49 ms. 180,000: 2.7 s | 100,000: 46 ms. 130,000: 136 ms | | Twice 0.1.0, at 100 ms | Missed |
+| `depot`: server CPU for a message, µs | 129, 134, 123 | 198 | 676 | A fifth of Kafka's | Met |
+| `depot`: acknowledgement p99, ms | 22, 22, 21 | 22 | 60 | | |
+| `depot` with TLS, SCRAM and ACLs: CPU, µs | 156 | 251 | | Adds no more than in 0.1.0 | Met |
+| `depot` moved at 400 handoffs a second, untrained: worst wait, ms | 631, 666, 696 | | | 500 | Missed |
+| Three times the peak rate, over 9,000 connections: share of the peak carried | 117% | | | 80% | Met |
+| Another topic's worst wait meanwhile, ms | 142 | | | 3,000 | Met |
+| A commit: CPU, µs | 53 | 89 | | Half of 0.1.0 | Missed |
+| Big batches, MB a second for a core | 76, 74, 56 | 77, 90, 74 | 75, 75 | 1.5 times Kafka's | Missed |
+| A lone message: acknowledgement p50 and p99, ms | 2.2, 7.7 | 2.7, 11.1 | | No slower than 0.1.0 | Met |
+| An idle node, resident, MB | 190 | 179 | | 0.1.0's plus 20% | Met |
+| An idle connection, resident, KB | 2.7 | 8.7 | | 8 | Met |
+
+In `share`, 35 µs of a message are the kernel's, and 24 to 27 of those go to the clients' sockets. The thread that replicates takes 22 to 25 µs. The load's own send delay had a p99 of 3 to 6 ms.
+On a second machine `depot` cost 139 µs against Kafka's 720. The rate of 180,000 is from a third. In the short runs of big batches, compilers took 0.5 to 0.6 cores.
+
 ## Each setting by itself
 
 Single runs of `scripts/measure share --warm-up 20s`, timed for 10 s. Each block had its own machine and commit, so compare within a block. Differences under 5 µs may be noise.
