@@ -12,14 +12,18 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * One seed's dealings with one broker. The same seed makes the same requests of each broker, but
  * for the ids that the broker itself gave out.
  */
 final class Session {
+  private static final short FIRST_PRODUCE_WITH_MESSAGES = 8;
+
   /** A request, the odd things in it, and its answer. */
   record Call(
       String place,
@@ -112,7 +116,12 @@ final class Session {
   /** Sends a request whose answer is compared, once {@code prepare} has seen or pruned it. */
   <T extends ApiMessage> Optional<T> compare(
       ApiMessage request, short version, Class<T> type, Consumer<T> prepare) {
-    Optional<T> answer = send(request, version).map(type::cast);
+    Optional<ApiMessage> first = send(request, version);
+    Optional<T> answer =
+        (first.filter(it -> asksForAFreshCopy(it, version)).isPresent()
+                ? send(request, version)
+                : first)
+            .map(type::cast);
     answer.ifPresent(prepare);
     calls.add(
         new Call(
@@ -124,6 +133,19 @@ final class Session {
             answer.map(fields::of).orElse(Fields.Tree.leaf("closed"))));
     cases.clear();
     return answer;
+  }
+
+  /** A client would retry this. Left unsent, the batch would shift every later offset. */
+  private static boolean asksForAFreshCopy(ApiMessage answer, short version) {
+    return answer instanceof ProduceResponseData produced
+        && !produced.responses().isEmpty()
+        && produced.responses().stream()
+            .flatMap(topic -> topic.partitionResponses().stream())
+            .allMatch(
+                it ->
+                    it.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()
+                        && (version < FIRST_PRODUCE_WITH_MESSAGES
+                            || String.valueOf(it.errorMessage()).endsWith("may be an old copy")));
   }
 
   /** Sends a request for the session's own use, at the highest version. */
