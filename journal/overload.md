@@ -117,3 +117,24 @@ Every run moved all its partitions, with no violation or rebalance. Sources are 
 - A choked node may never hear its verdict, and hanging up on thousands of clients takes packets that it does not have.
 - Inside a node, commits and operators' calls still queue behind the writes that were admitted. With half of the packets, a commit took 11 s where a write took 3.7.
 - Disks whose syncs always take 100 ms count as full, so among them only a node that serves nobody is found slow.
+
+## Where a storm's seconds go
+
+Two short runs of `stress --scale 0.4` on a 32-core virtual machine with no steal, where other work took about 7 cores or more. The first storm cost 6.7 and 3.7 s,
+with no election, no listen overflow and no repeated SYN. The second run also read each thread's `schedstat`:
+
+| Protocol loop of two sources, percent of the time | Running | Waiting for a CPU | The machine idle |
+|---|--:|--:|--:|
+| Before the move | 62 to 85 | 4 to 15 | 10 to 19 |
+| In the storm's two seconds | 30 to 38 | 52 to 68 | 2 to 3 |
+| In the move after it | 48 to 71 | 21 to 48 | 1 to 8 |
+
+So just when a source has most to do, its loop gets half the CPU that it needs with no storm. The load's nine processes, the client loops and the targets' compilers
+take the rest. No reaction is involved, so the remedy is a cheaper message and reconnect. The first node, which controls its cluster and answers the commands, uses
+about a tenth of a core more than the others, also with no move.
+
+**Wrong guess.** That `move wait`, which asked that node for a survey five times a second, explained its extra load. It now rests between surveys, but that gain was not measured.
+
+**Is the run at 60,000 a second worse than before?** It waited 3.2 s, where the release of level 5 had waited 1.0 s on another machine. So both ran on one machine, once each,
+while the end-to-end tests took 10 to 18 of its cores. The first storm cost that release 4.2 s, this build 3.5 s, and this build with the usual inlining 3.7 s.
+That shows no regression, but it is no quiet comparison.
