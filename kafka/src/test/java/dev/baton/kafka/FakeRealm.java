@@ -130,6 +130,11 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
             })
         .syncUninterruptibly();
     clientLoops.forEach(each -> each.submit(() -> {}).syncUninterruptibly());
+    // MetadataCache keeps its list of nodes for the rest of the millisecond in which it made it.
+    long outdatedAtNanos = System.nanoTime() + Duration.ofMillis(1).toNanos();
+    while (System.nanoTime() - outdatedAtNanos < 0) {
+      Thread.onSpinWait();
+    }
   }
 
   /** Runs the action while no client loop takes a turn. */
