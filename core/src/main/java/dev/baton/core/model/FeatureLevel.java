@@ -21,7 +21,10 @@ public final class FeatureLevel {
   /** Deletions, refusals and placements rest on logged facts. See docs/formats.md. */
   public static final int PROOFS = 6;
 
-  public static final int LATEST = PROOFS;
+  /** Topics can be compacted. See docs/formats.md for the rest. */
+  public static final int COMPACTION = 7;
+
+  public static final int LATEST = COMPACTION;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
   public static final int OLDEST = CLUSTER_LEASES;
