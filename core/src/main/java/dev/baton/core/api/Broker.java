@@ -20,8 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The whole realm, as one node serves it to clients. */
 public interface Broker extends RealmView {
-  /** The outcome of a read. With {@code OK} and no batches, the reader should ask again. */
-  record Reading(Status status, List<Batch> batches, long startOffset, long endOffset) {}
+  /**
+   * The outcome of a read. With {@code OK} and no batches, the reader should ask again.
+   *
+   * @param cleanedTo when the read ended, compaction had removed no record from this offset on
+   */
+  record Reading(
+      Status status, List<Batch> batches, long startOffset, long endOffset, long cleanedTo) {
+    public Reading(Status status, List<Batch> batches, long startOffset, long endOffset) {
+      this(status, batches, startOffset, endOffset, 0);
+    }
+  }
 
   /** Hears how this node's replica of a partition changes. It may not call the broker. */
   interface Watcher {

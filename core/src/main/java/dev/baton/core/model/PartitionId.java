@@ -12,6 +12,7 @@ public record PartitionId(int topic, int index) implements Comparable<PartitionI
   public static final int LANES = 9;
 
   private static final int LANE_SHIFT = 24;
+  private static final int CLEANED_LANE = 14;
 
   public static final PartitionId CATALOG = new PartitionId(CATALOG_TOPIC, 0);
 
@@ -38,7 +39,20 @@ public record PartitionId(int topic, int index) implements Comparable<PartitionI
     return new PartitionId(topic, index | (lane + 1) << LANE_SHIFT);
   }
 
-  /** The partition that this is a lane of, or else this one. */
+  /** What the store knows this partition's cleaned chunks by. Their offsets there are addresses. */
+  public PartitionId cleaned() {
+    return lane(CLEANED_LANE);
+  }
+
+  public boolean isCleaned() {
+    return isData() && index >> LANE_SHIFT == CLEANED_LANE + 1;
+  }
+
+  public boolean isScheduleLane() {
+    return !equals(owner()) && !isCleaned();
+  }
+
+  /** The partition whose lane or cleaned chunks this names, or else this one. */
   public PartitionId owner() {
     return isData() ? new PartitionId(topic, index & ((1 << LANE_SHIFT) - 1)) : this;
   }
@@ -76,7 +90,7 @@ public record PartitionId(int topic, int index) implements Comparable<PartitionI
       default ->
           equals(owner())
               ? "topic" + topic + "-" + index
-              : owner() + "-lane" + ((index >> LANE_SHIFT) - 1);
+              : owner() + (isCleaned() ? "-cleaned" : "-lane" + ((index >> LANE_SHIFT) - 1));
     };
   }
 }
