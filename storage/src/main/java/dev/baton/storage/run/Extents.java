@@ -16,8 +16,15 @@ import org.jspecify.annotations.Nullable;
  * the merger and the readers. The protocol loop never takes its lock once the node is running.
  */
 public final class Extents {
+  /** A compacted run has more offsets than bytes, so only offsets show that a file is unused. */
+  private record Use(long offsets, long bytes) {
+    Use plus(Use other) {
+      return new Use(offsets + other.offsets, bytes + other.bytes);
+    }
+  }
+
   private final SortedMap<PartitionId, RangeMap<Run>> partitions = new TreeMap<>();
-  private final Map<RunFile, Long> liveBytes = new HashMap<>();
+  private final Map<RunFile, Use> uses = new HashMap<>();
 
   private final Consumer<RunFile> onUnused;
 
@@ -83,7 +90,8 @@ public final class Extents {
 
   /** An estimate, which is zero exactly when the file is unused. */
   public synchronized long liveBytes(RunFile file) {
-    return liveBytes.getOrDefault(file, 0L);
+    Use use = uses.get(file);
+    return use == null ? 0 : Math.max(use.bytes, 1);
   }
 
   private List<Range<Run>> within(PartitionId partition, long from, long to) {
@@ -92,7 +100,7 @@ public final class Extents {
   }
 
   private void put(long from, long to, Run run) {
-    liveBytes.merge(run.file(), run.bytesBetween(from, to), Long::sum);
+    uses.merge(run.file(), new Use(to - from, run.bytesBetween(from, to)), Use::plus);
     within(run.partition(), from, to).forEach(this::release);
     partitions.computeIfAbsent(run.partition(), _ -> new RangeMap<>()).put(from, to, run);
   }
@@ -100,8 +108,8 @@ public final class Extents {
   private void release(Range<Run> extent) {
     RunFile file = extent.value().file();
     long bytes = extent.value().bytesBetween(extent.from(), extent.to());
-    if (liveBytes.merge(file, -bytes, Long::sum) == 0) {
-      liveBytes.remove(file);
+    if (uses.merge(file, new Use(extent.from() - extent.to(), -bytes), Use::plus).offsets == 0) {
+      uses.remove(file);
       onUnused.accept(file);
     }
   }

@@ -41,14 +41,12 @@ public record Run(
         file, partition, firstOffset, firstPosition, newEnd, newIndexPosition, newIndexEntries);
   }
 
-  /** An estimate that is above zero for any range, and adds up exactly when a range is split. */
+  /** An estimate that adds up exactly when a range is split. */
   public long bytesBetween(long from, long to) {
     return bytesBefore(to) - bytesBefore(from);
   }
 
   private long bytesBefore(long offset) {
-    long offsets = offset - firstOffset;
-    long allOffsets = endOffset() - firstOffset;
-    return offsets + (long) ((double) offsets / allOffsets * Math.max(0, bytes() - allOffsets));
+    return (long) ((double) (offset - firstOffset) / (endOffset() - firstOffset) * bytes());
   }
 }
