@@ -18,8 +18,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * maxTimestamp:8 producerId:8 producerEpoch:2 baseSequence:4 count:4
  * </pre>
  */
-record BatchHeader(ByteBuffer bytes) {
-  static final int BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+public record BatchHeader(ByteBuffer bytes) {
+  public static final int BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
   private static final int LENGTH = 8;
   private static final int LEADER_EPOCH = 12;
@@ -28,6 +28,7 @@ record BatchHeader(ByteBuffer bytes) {
   private static final int ATTRIBUTES = 21;
   private static final int LAST_OFFSET_DELTA = 23;
   private static final int BASE_TIMESTAMP = 27;
+  private static final int MAX_TIMESTAMP = 35;
   private static final int PRODUCER_ID = 43;
   private static final int PRODUCER_EPOCH = 51;
   private static final int BASE_SEQUENCE = 53;
@@ -66,10 +67,19 @@ record BatchHeader(ByteBuffer bytes) {
   }
 
   /** Sets the length and the checksum to those of all that the buffer holds. */
-  void seal() {
+  public void seal() {
     var crc = new CRC32C();
     crc.update(bytes.slice(ATTRIBUTES, bytes.limit() - ATTRIBUTES));
     bytes.putInt(LENGTH, bytes.limit() - LEADER_EPOCH).putInt(CRC, (int) crc.getValue());
+  }
+
+  /**
+   * Describes the records that compaction has left. Their deltas still count from the old bases.
+   */
+  public void describe(int count, int lastOffsetDelta, long maxTimestamp, CompressionType codec) {
+    bytes.putShort(ATTRIBUTES, (short) ((bytes.getShort(ATTRIBUTES) & ~CODEC_BITS) | codec.id));
+    bytes.putInt(COUNT, count).putInt(LAST_OFFSET_DELTA, lastOffsetDelta);
+    bytes.putLong(MAX_TIMESTAMP, maxTimestamp);
   }
 
   CompressionType codec() {

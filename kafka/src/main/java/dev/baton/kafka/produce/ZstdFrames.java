@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * magic:4 descriptor:1 window:1 [size:4, little-endian] blocks
  * </pre>
  */
-final class ZstdFrames {
+public final class ZstdFrames {
   private static final int DESCRIPTOR = BatchHeader.BYTES + 4;
   private static final int SIZE = DESCRIPTOR + 2;
 
@@ -22,7 +22,7 @@ final class ZstdFrames {
   private ZstdFrames() {}
 
   /** For a whole batch whose records are one frame. */
-  static ByteBuffer withSize(ByteBuffer batch, int expandedBytes) {
+  public static ByteBuffer withSize(ByteBuffer batch, int expandedBytes) {
     int descriptor = batch.get(DESCRIPTOR);
     if ((descriptor & ~CHECKSUM_BIT) != 0) {
       return batch;

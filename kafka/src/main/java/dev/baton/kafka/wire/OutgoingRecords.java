@@ -2,6 +2,7 @@ package dev.baton.kafka.wire;
 
 import dev.baton.core.proto.Batch;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Records;
 
@@ -15,11 +16,16 @@ public final class OutgoingRecords {
     return MemoryRecords.readableRecords(buffer.flip());
   }
 
-  /** The base offset and the leader epoch lie outside the batch's checksum. */
+  /**
+   * The base offset and the leader epoch lie outside the batch's checksum. A compacted batch also
+   * spans the removed records before it, so Kafka's base offset is counted back from its end.
+   */
   public static void write(Batch batch, ByteBuffer out) {
     int start = out.position();
     batch.getPayload().copyTo(out);
-    out.putLong(start + Records.OFFSET_OFFSET, batch.getBaseOffset());
+    long lastOffset = batch.getBaseOffset() + batch.getCount() - 1;
+    int lastOffsetDelta = out.getInt(start + DefaultRecordBatch.LAST_OFFSET_DELTA_OFFSET);
+    out.putLong(start + Records.OFFSET_OFFSET, lastOffset - lastOffsetDelta);
     out.putInt(start + Records.LOG_OVERHEAD, batch.getLeaderEpoch());
   }
 }
