@@ -1,6 +1,5 @@
 package dev.baton.core.codec;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.proto.Envelope;
 import java.util.Arrays;
 
@@ -19,36 +18,7 @@ public record EncodedEnvelope(Envelope header, byte[] bytes, int offset, int len
   }
 
   public static EncodedEnvelope of(Envelope whole) {
-    return read(whole.toByteArray(), whole.getSerializedSize());
-  }
-
-  /**
-   * Finds the messages, which every build writes side by side, and parses the rest.
-   *
-   * @throws IllegalArgumentException if the bytes are no envelope
-   */
-  public static EncodedEnvelope read(byte[] bytes, int size) {
-    int start = size;
-    int end = size;
-    var in = new ProtoReader().open(bytes, 0, size);
-    for (int at = 0; in.next(); at = in.position()) {
-      if (in.field() == Envelope.MESSAGES_FIELD_NUMBER) {
-        if (start < size && at != end) {
-          throw new IllegalArgumentException("an envelope's messages are scattered");
-        }
-        start = Math.min(start, at);
-        end = in.position();
-      }
-    }
-    try {
-      Envelope.Builder header = Envelope.newBuilder().mergeFrom(bytes, 0, start);
-      if (end < size) {
-        header.mergeFrom(bytes, end, size - end);
-      }
-      return new EncodedEnvelope(header.build(), bytes, start, end - start);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalArgumentException(e);
-    }
+    return new EnvelopeReader().read(whole.toByteArray(), whole.getSerializedSize());
   }
 
   public int size() {

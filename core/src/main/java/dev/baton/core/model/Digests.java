@@ -10,9 +10,7 @@ public final class Digests {
   private Digests() {}
 
   public static int checksum(ByteString payload) {
-    var crc = new CRC32C();
-    crc.update(payload.asReadOnlyByteBuffer());
-    return (int) crc.getValue();
+    return ChecksumOutput.of(payload);
   }
 
   public static int checksum(byte[] payload, int length) {

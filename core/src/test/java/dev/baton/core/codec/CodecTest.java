@@ -34,6 +34,23 @@ class CodecTest {
     assertThat(encoded.size()).isEqualTo(sent.getSerializedSize());
   }
 
+  @Property(tries = 100)
+  void aConnectionParsesANodeStateOnlyWhenItChanges(@ForAll long seed) {
+    var random = new Random(seed);
+    var reader = new EnvelopeReader();
+    for (int step = 0; step < 10; step++) {
+      Envelope sent = envelope(random);
+      Envelope repeated = sent.toBuilder().setSequence(step).build();
+
+      EncodedEnvelope first = reader.read(sent.toByteArray(), sent.getSerializedSize());
+      EncodedEnvelope second = reader.read(repeated.toByteArray(), repeated.getSerializedSize());
+
+      assertThat(first.parse()).isEqualTo(sent);
+      assertThat(second.parse()).isEqualTo(repeated);
+      assertThat(second.header().getNodeState()).isSameAs(first.header().getNodeState());
+    }
+  }
+
   @Property(tries = 500)
   void anEntryKeepsItsContentsWhileThePoolIsReused(@ForAll long seed) {
     var random = new Random(seed);
@@ -112,7 +129,7 @@ class CodecTest {
     byte[] bytes = Envelope.newBuilder().addMessages(message).build().toByteArray();
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> EncodedEnvelope.read(bytes, random.nextInt(1, bytes.length)));
+        .isThrownBy(() -> new EnvelopeReader().read(bytes, random.nextInt(1, bytes.length)));
   }
 
   private static Records generated(RecordsView view) {

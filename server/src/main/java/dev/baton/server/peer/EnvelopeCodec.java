@@ -3,6 +3,7 @@ package dev.baton.server.peer;
 import com.google.protobuf.CodedOutputStream;
 import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.EncodedEnvelope;
+import dev.baton.core.codec.EnvelopeReader;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.proto.Envelope;
 import io.netty.buffer.ByteBuf;
@@ -47,21 +48,23 @@ final class EnvelopeCodec {
   }
 
   /** Consumes a body. The envelope is good until the next call on this instance. */
-  EncodedEnvelope decode(ByteBuf in, int length, int checksum) throws PeerException {
+  EncodedEnvelope decode(ByteBuf in, int length, int checksum, EnvelopeReader reader)
+      throws PeerException {
     byte[] body = arrayFor(length);
     in.readBytes(body, 0, length);
-    return decode(body, length, checksum);
+    return decode(body, length, checksum, reader);
   }
 
   /** The envelope is a view of the body. */
-  EncodedEnvelope decode(byte[] body, int length, int checksum) throws PeerException {
+  EncodedEnvelope decode(byte[] body, int length, int checksum, EnvelopeReader reader)
+      throws PeerException {
     crc.reset();
     crc.update(body, 0, length);
     if ((int) crc.getValue() != checksum) {
       throw new PeerException("a frame has a wrong checksum");
     }
     try {
-      return EncodedEnvelope.read(body, length);
+      return reader.read(body, length);
     } catch (IllegalArgumentException _) {
       throw new PeerException("a frame holds no envelope");
     }

@@ -1,5 +1,6 @@
 package dev.baton.server.peer;
 
+import dev.baton.core.codec.EnvelopeReader;
 import dev.baton.core.codec.ProtoWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,6 +24,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private static final int TRUSTED_BYTES = 4 << 20;
 
   private final EnvelopeCodec codec;
+  private final EnvelopeReader reader = new EnvelopeReader();
   private int checksum;
   private int length;
   private @Nullable ProtoWriter partial;
@@ -55,7 +57,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
       throw new PeerException("a frame is larger than " + EnvelopeCodec.MAX_BODY_BYTES + " bytes");
     }
     if (length <= in.readableBytes()) {
-      out.add(codec.decode(in, length, checksum));
+      out.add(codec.decode(in, length, checksum, reader));
     } else {
       partial = codec.partial.take(Math.min(length, TRUSTED_BYTES));
     }
@@ -68,7 +70,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
     in.readBytes(body.array(), at, bytes);
     if (body.size() == length) {
       partial = null;
-      context.fireChannelRead(codec.decode(body.array(), length, checksum));
+      context.fireChannelRead(codec.decode(body.array(), length, checksum, reader));
       codec.partial.giveBack(body);
     } else {
       context.fireUserEventTriggered(Progress.PART_OF_A_FRAME);
