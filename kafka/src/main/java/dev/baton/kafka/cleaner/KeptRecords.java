@@ -112,7 +112,8 @@ final class KeptRecords implements AutoCloseable {
     // The producer may have compressed far harder than the codec's default level does.
     if (compressed.position() > Math.max(Limits.BATCH_BYTES, 2L * oldBytes)) {
       throw new IOException(
-          "compressed again, its %d bytes would be over %d".formatted(oldBytes, compressed.position()));
+          "compressed again, its %d bytes would be over %d"
+              .formatted(oldBytes, compressed.position()));
     }
     compressor.write(
         plain.buffer().array(), BatchHeader.BYTES, plain.position() - BatchHeader.BYTES);

@@ -12,7 +12,6 @@ import dev.baton.core.port.Cleaner.Tally;
 import dev.baton.core.proto.Batch;
 import dev.baton.kafka.produce.BatchHeader;
 import dev.baton.kafka.wire.OutgoingRecords;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -74,7 +73,8 @@ class CleanerWorkerTest {
           .isEqualTo(new Tally(tally.kept(), 0, tally.fingerprint(), tally.firstTombstone()));
       assertThat(outputs)
           .allMatch(Digests::isIntact)
-          .allMatch(it -> cleaner.endOffsetOf(it.getPayload()) == it.getBaseOffset() + it.getCount());
+          .allMatch(
+              it -> cleaner.endOffsetOf(it.getPayload()) == it.getBaseOffset() + it.getCount());
       keys.close();
       log = outputs;
     }

@@ -9,7 +9,10 @@ class KeyHashTest {
   /** As `openssl mac SipHash` gives them, with the bytes 0, 1, 2 and so on as seed and as input. */
   @ParameterizedTest
   @CsvSource({
-"0, A3817F04BA25A8E66DF67214C7550293","7, A1F1EBBED8DBC153C0B84AA61FF08239","8, 3B62A9BA6258F5610F83E264F31497B4","200, 7C5853F4ED12FF9D836A79BC4047022D",
+    "0, A3817F04BA25A8E66DF67214C7550293",
+    "7, A1F1EBBED8DBC153C0B84AA61FF08239",
+    "8, 3B62A9BA6258F5610F83E264F31497B4",
+    "200, 7C5853F4ED12FF9D836A79BC4047022D",
   })
   void itIsSipHash(int length, String expected) {
     var bytes = new byte[length + 5];
@@ -20,7 +23,8 @@ class KeyHashTest {
 
     hash.compute(bytes, 3, length);
 
-    assertThat("%016X%016X".formatted(Long.reverseBytes(hash.low()), Long.reverseBytes(hash.high())))
+    assertThat(
+            "%016X%016X".formatted(Long.reverseBytes(hash.low()), Long.reverseBytes(hash.high())))
         .isEqualTo(expected);
   }
 }

@@ -5,8 +5,10 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Status;
+import dev.baton.sim.world.KeyedPayload;
 import dev.baton.sim.world.Witness;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -27,9 +29,10 @@ public final class Checks {
   public final RetentionIsKept retention;
 
   private final OneDenseOrder order = new OneDenseOrder();
+  public final LatestSurvives compaction = new LatestSurvives(order);
   private final SequenceOrder sequences = new SequenceOrder();
   private final RefusedMeansAbsent refusals = new RefusedMeansAbsent();
-  private final LookupsFindTheFirst lookups = new LookupsFindTheFirst(order);
+  private final LookupsFindTheFirst lookups = new LookupsFindTheFirst(order, compaction);
   private final NeverEarly timers = new NeverEarly(clocks);
   private final List<Witness> ofLogs =
       List.of(
@@ -41,7 +44,7 @@ public final class Checks {
   private final List<Witness> ofRecords;
 
   public Checks(LongSupplier nowMs) {
-    retention = new RetentionIsKept(order, clocks, nowMs);
+    retention = new RetentionIsKept(order, compaction, clocks, nowMs);
     ofRecords = List.of(new ReleasedHistoryIsRight(), new Stores(), timers, clocks);
   }
 
@@ -59,6 +62,11 @@ public final class Checks {
     order.sent(batch);
     deletions.sent(batch);
     retention.sent(batch);
+  }
+
+  /** Somebody has asked to set configs that govern a topic's compaction. */
+  public void configAsked(int topic, Map<String, String> configs) {
+    compaction.configAsked(topic, configs);
   }
 
   public void scheduled(Timed message) {
@@ -88,8 +96,13 @@ public final class Checks {
   public void read(PartitionId partition, long offset, Reading reading) {
     switch (reading.status()) {
       case OK -> {
-        order.dense(partition, offset, reading.batches());
+        if (!compaction.mayBeCompacted(partition)) {
+          order.dense(partition, offset, reading.batches());
+        }
         reading.batches().forEach(batch -> shown(partition, batch));
+        if (compaction.mayBeCompacted(partition)) {
+          compaction.read(partition, offset, reading.startOffset(), reading.batches());
+        }
         bounds(partition, reading.startOffset(), reading.endOffset());
       }
       // Readers never ask beyond an end that they were shown, so only a trim can make this true.
@@ -106,6 +119,11 @@ public final class Checks {
   /** A consumer was given a batch. */
   public void shown(PartitionId partition, Batch batch) {
     order.intact(partition, batch);
+    if (KeyedPayload.isCompacted(batch)) {
+      compaction.shown(partition, batch);
+      shown(partition, order.beforeCompaction(batch));
+      return;
+    }
     placed(order.identify(partition, batch), batch.getBaseOffset());
     epochs.read(partition, batch);
   }
@@ -132,6 +150,7 @@ public final class Checks {
 
   private void inLog(Sent batch, long offset) {
     order.placed(batch, offset);
+    compaction.placed(batch, offset);
     sequences.placed(batch, offset);
     refusals.placed(batch);
     deletions.placed(batch);
@@ -141,7 +160,8 @@ public final class Checks {
   private final class Stores implements Witness {
     @Override
     public void stored(Member by, PartitionId key, Batch batch, boolean isNew) {
-      Sent original = order.identify(key.owner(), batch);
+      Sent original =
+          order.identify(key.owner(), key.isCleaned() ? order.beforeCompaction(batch) : batch);
       if (key.equals(key.owner())) {
         inLog(original, batch.getBaseOffset());
         schedule.stored(original);

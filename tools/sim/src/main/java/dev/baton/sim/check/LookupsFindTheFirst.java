@@ -11,8 +11,10 @@ final class LookupsFindTheFirst {
   private static final long LATEST = Long.MAX_VALUE;
 
   private final OneDenseOrder order;
+  private final LatestSurvives compaction;
 
-  LookupsFindTheFirst(OneDenseOrder order) {
+  LookupsFindTheFirst(OneDenseOrder order, LatestSurvives compaction) {
+    this.compaction = compaction;
     this.order = order;
   }
 
@@ -30,7 +32,12 @@ final class LookupsFindTheFirst {
         .forEach(
             (offset, batch) ->
                 Violation.unless(
-                    offset + batch.count() <= reading.startOffset() || batch.timestamp() < wanted,
+                    offset + batch.count() <= reading.startOffset()
+                        || batch.timestamp() < wanted
+                        || compaction.mayBeEmpty(
+                            partition,
+                            Math.max(offset, reading.startOffset()),
+                            offset + batch.count()),
                     this,
                     () ->
                         "%s, asked for time %d, passed over %s at %d with time %d"

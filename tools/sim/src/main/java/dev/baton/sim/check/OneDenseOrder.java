@@ -5,6 +5,7 @@ import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.sim.world.Garbling;
+import dev.baton.sim.world.KeyedPayload;
 import dev.baton.sim.world.Trace;
 import dev.baton.sim.world.Violation;
 import java.util.HashMap;
@@ -92,6 +93,15 @@ final class OneDenseOrder {
         !Garbling.isGarbled(batch),
         this,
         () -> "%s served a damaged batch at %d".formatted(partition, batch.getBaseOffset()));
+  }
+
+  /** A compacted batch as it was first stored. */
+  Batch beforeCompaction(Batch batch) {
+    KeyedPayload payload = KeyedPayload.of(batch);
+    Batch.Builder whole =
+        batch.toBuilder().setBaseOffset(payload.origin()).setPayload(payload.sent());
+    Sent original = sent.get(Garbling.original(whole.build()));
+    return whole.setCount(original == null ? 0 : original.count()).build();
   }
 
   /** Finds who sent a batch that was read. */

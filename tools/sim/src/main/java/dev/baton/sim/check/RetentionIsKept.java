@@ -2,6 +2,7 @@ package dev.baton.sim.check;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.TopicSetting;
+import dev.baton.sim.world.KeyedPayload;
 import dev.baton.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,13 +29,16 @@ public final class RetentionIsKept {
   }
 
   private final OneDenseOrder order;
+  private final LatestSurvives compaction;
   private final LongSupplier nowMs;
   private final Map<Sent, Long> sentAtMs = new HashMap<>();
   private final Map<Integer, List<Limit>> limits = new HashMap<>();
   private final Map<PartitionId, Long> mayStartAt = new HashMap<>();
   private final WrongClocks clocks;
 
-  RetentionIsKept(OneDenseOrder order, WrongClocks clocks, LongSupplier nowMs) {
+  RetentionIsKept(
+      OneDenseOrder order, LatestSurvives compaction, WrongClocks clocks, LongSupplier nowMs) {
+    this.compaction = compaction;
     this.clocks = clocks;
     this.order = order;
     this.nowMs = nowMs;
@@ -77,7 +81,13 @@ public final class RetentionIsKept {
           () ->
               "%s starts at %d, but must still keep %s at %d"
                   .formatted(partition, startOffset, batch, placed.getKey()));
-      bytesAfter += batch.payload().size();
+      // A simulated batch grows a little when it is compacted.
+      bytesAfter +=
+          compaction.mayBeCompacted(partition)
+              ? KeyedPayload.whole(batch.payload(), placed.getKey(), batch.count())
+                  .compacted()
+                  .size()
+              : batch.payload().size();
     }
     Violation.unless(
         startOffset <= order.end(partition),

@@ -73,6 +73,10 @@ final class Batches {
     return make(dice.spread(1, 8), List.of());
   }
 
+  Parcel keyed(List<String> keys) {
+    return new Parcel(sent(writer, nextSerial++, ordered, keys.size(), keys), List.of());
+  }
+
   /** Some are due already, most within a run, and some up to a year after it. */
   Parcel withRandomDelays() {
     List<Long> delaysMs = new ArrayList<>();
@@ -89,20 +93,23 @@ final class Batches {
   }
 
   Parcel make(int immediate, List<Long> delaysMs) {
-    Sent batch = sent(writer, nextSerial++, ordered, immediate);
+    Sent batch = sent(writer, nextSerial++, ordered, immediate, clients.nextKeys(immediate));
     List<Timed> scheduled = new ArrayList<>();
     for (long delayMs : delaysMs) {
-      Sent message = sent(clients.nextSerial(), 0, false, 1);
+      Sent message = sent(clients.nextSerial(), 0, false, 1, clients.nextKeys(1));
       scheduled.add(new Timed(message, clients.realm().wallClockMs() + delayMs));
     }
     scheduled.forEach(clients.checks()::scheduled);
     return new Parcel(batch, scheduled);
   }
 
-  private Sent sent(int by, int serial, boolean inOrder, int count) {
+  private Sent sent(int by, int serial, boolean inOrder, int count, List<String> keys) {
     long timestamp =
         clients.realm().timeline().nowMs() + clockAheadMs + dice.spread(1, MAX_TIMESTAMP_LEAD_MS);
     Sent batch = Sent.of(partition, by, serial, inOrder, count, timestamp, clients.nextPadding());
+    if (!keys.isEmpty()) {
+      batch = batch.withKeys(keys);
+    }
     clients.checks().sent(batch);
     return batch;
   }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * What all clients share: the way to reach nodes, the checks, and the topics that they have seen.
@@ -26,6 +27,7 @@ public final class Clients {
   private int lastSerial;
   private boolean flaky;
   private int padding;
+  private int keys;
   private double replyLossChance;
 
   public Clients(Realm realm, Checks checks, Dice dice) {
@@ -50,6 +52,20 @@ public final class Clients {
 
   int nextPadding() {
     return padding > 0 ? padding : dice.spread(1, 800);
+  }
+
+  /** Gives later records one of so many keys. A few are far busier than the rest. */
+  public void drawKeysFrom(int count) {
+    keys = count;
+  }
+
+  /** Empty unless keys are drawn. */
+  List<String> nextKeys(int records) {
+    return keys == 0 ? List.of() : Stream.generate(this::nextKey).limit(records).toList();
+  }
+
+  private String nextKey() {
+    return dice.chance(0.01) ? "" : (dice.chance(0.2) ? "-k" : "k") + dice.spread(1, keys);
   }
 
   public void loseReplies(double chance) {

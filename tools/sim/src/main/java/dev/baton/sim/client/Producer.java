@@ -70,6 +70,11 @@ public final class Producer {
     produce(count, batches::plain);
   }
 
+  /** Sends one batch with a record for each key. "-a" is a tombstone, and "" has no key. */
+  public void produce(List<String> keys) {
+    produce(1, () -> batches.keyed(keys));
+  }
+
   /** Sends one batch of some plain records, and a scheduled one for each delay. */
   public void schedule(int immediate, List<Long> delaysMs) {
     produce(1, () -> batches.make(immediate, delaysMs));

@@ -10,6 +10,7 @@ import dev.baton.sim.world.Dice;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Creates, grows, configures and deletes topics. It has few names, so they are used again. */
@@ -99,6 +100,23 @@ public final class TopicAdmin {
           reply.filter(Replies::isOk).ifPresent(_ -> acknowledged.run());
           next.accept(reply);
         });
+  }
+
+  /** Sets configs that govern compaction. */
+  public void configure(
+      Connection through, int number, Map<String, String> set, Consumer<Optional<Reply>> next) {
+    Topic topic = through.server().broker().catalog().topic(number);
+    if (topic == null) {
+      next.accept(Optional.empty());
+      return;
+    }
+    checks.configAsked(number, set);
+    ask(
+        through,
+        "configure " + topic.getName() + " with " + new TreeMap<>(set),
+        (server, done) ->
+            server.broker().topics().configure(topic, new TreeMap<>(set), List.of(), done),
+        next);
   }
 
   private void ask(

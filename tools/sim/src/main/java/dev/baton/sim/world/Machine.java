@@ -22,6 +22,7 @@ public final class Machine {
   private final List<String> seeds;
   private final List<String> link;
   private final Drive drive;
+  private final SimulatedCleaner cleaner = new SimulatedCleaner();
   private final Set<Integer> incarnations = new HashSet<>();
   private NodeInfo info;
   private String lastRefusal = "";
@@ -45,6 +46,10 @@ public final class Machine {
 
   public String cluster() {
     return info.getCluster();
+  }
+
+  public SimulatedCleaner cleaner() {
+    return cleaner;
   }
 
   public Drive drive() {

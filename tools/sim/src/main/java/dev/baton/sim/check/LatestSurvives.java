@@ -1,0 +1,125 @@
+package dev.baton.sim.check;
+
+import dev.baton.core.model.CleanupPolicy;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.sim.world.KeyedPayload;
+import dev.baton.sim.world.KeyedPayload.Item;
+import dev.baton.sim.world.Violation;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * A read leaves out a record only if somebody has asked to compact its topic, and it is a tombstone
+ * or its key has a later record. No record changes its offset.
+ */
+public final class LatestSurvives {
+  /** Every record that a partition has ever held. */
+  private static final class Table {
+    final NavigableMap<Long, Item> byOffset = new TreeMap<>();
+    final Map<String, Long> latestOffsets = new HashMap<>();
+  }
+
+  private final Set<Integer> compacted = new HashSet<>();
+  private final Map<PartitionId, Table> tables = new HashMap<>();
+  private final OneDenseOrder order;
+
+  LatestSurvives(OneDenseOrder order) {
+    this.order = order;
+  }
+
+  void configAsked(int topic, Map<String, String> configs) {
+    if (configs.getOrDefault(CleanupPolicy.CLEANUP_POLICY, "").contains("compact")) {
+      compacted.add(topic);
+    }
+  }
+
+  public boolean mayBeCompacted(PartitionId partition) {
+    return compacted.contains(partition.topic());
+  }
+
+  void placed(Sent batch, long offset) {
+    Table table = tables.get(batch.partition());
+    if (table != null && !table.byOffset.containsKey(offset)) {
+      add(table, batch, offset);
+    }
+  }
+
+  /** Checks a compacted batch, whose count includes the offsets of records that are gone. */
+  void shown(PartitionId partition, Batch batch) {
+    KeyedPayload payload = KeyedPayload.of(batch);
+    Violation.unless(
+        mayBeCompacted(partition)
+            && payload.left().signum() > 0
+            && payload.endOffset() == batch.getBaseOffset() + batch.getCount(),
+        this,
+        () ->
+            "%s shows %s in a batch of offsets %d + %d"
+                .formatted(partition, payload.items(), batch.getBaseOffset(), batch.getCount()));
+  }
+
+  /**
+   * Checks that the batches follow one another, with every record from the offset that must stay.
+   */
+  void read(PartitionId partition, long offset, long startOffset, List<Batch> batches) {
+    long next = offset;
+    for (int i = 0; i < batches.size(); i++) {
+      List<Item> items = KeyedPayload.of(batches.get(i)).items();
+      Violation.unless(
+          (i == 0 ? items.getLast() : items.getFirst()).offset() >= next,
+          this,
+          () -> "a read of %s from %d goes back to %s".formatted(partition, offset, items));
+      for (Item item : items) {
+        for (Item missing : between(partition, Math.max(next, startOffset), item.offset())) {
+          Violation.unless(
+              mayGo(partition, missing),
+              this,
+              () -> "a read of %s from %d lacks %s".formatted(partition, offset, missing));
+        }
+        next = Math.max(next, item.offset() + 1);
+      }
+    }
+  }
+
+  /** Whether compaction may have removed all records in a range. */
+  boolean mayBeEmpty(PartitionId partition, long from, long to) {
+    return mayBeCompacted(partition)
+        && between(partition, from, to).stream().allMatch(item -> mayGo(partition, item));
+  }
+
+  boolean isReplaced(PartitionId partition, Item item) {
+    return table(partition).latestOffsets.getOrDefault(item.key(), -1L) > item.offset();
+  }
+
+  List<Item> between(PartitionId partition, long from, long to) {
+    return from < to ? List.copyOf(table(partition).byOffset.subMap(from, to).values()) : List.of();
+  }
+
+  private boolean mayGo(PartitionId partition, Item item) {
+    return item.isTombstone() || isReplaced(partition, item);
+  }
+
+  private Table table(PartitionId partition) {
+    return tables.computeIfAbsent(
+        partition,
+        _ -> {
+          var table = new Table();
+          order.log(partition).forEach((offset, batch) -> add(table, batch, offset));
+          return table;
+        });
+  }
+
+  private static void add(Table table, Sent batch, long offset) {
+    for (Item item : KeyedPayload.whole(batch.payload(), offset, batch.count()).items()) {
+      table.byOffset.put(item.offset(), item);
+      if (!item.key().isEmpty()) {
+        table.latestOffsets.merge(item.key(), item.offset(), Math::max);
+      }
+    }
+  }
+}
