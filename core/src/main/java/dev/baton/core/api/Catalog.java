@@ -3,6 +3,7 @@ package dev.baton.core.api;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.Topic;
 import java.util.Collection;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of the realm's topics. It may lag, so absence proves nothing by itself. */
@@ -19,6 +20,11 @@ public interface Catalog {
   @Nullable Topic topic(String name);
 
   @Nullable Topic topic(int number);
+
+  /** Kafka's cluster-wide broker configs. Topics' defaults have their topic configs' names. */
+  default Map<String, String> realmConfigs() {
+    return Map.of();
+  }
 
   Access access();
 

@@ -17,6 +17,8 @@ import dev.baton.core.state.CatalogContent;
 import dev.baton.core.state.ControlContent;
 import dev.baton.core.state.PartitionState;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -82,25 +84,19 @@ public final class CatalogCopy implements Catalog {
    */
   public void changeWhile(
       BooleanSupplier basisStands, CatalogChange.Builder change, Consumer<Reply> done) {
-    boolean raises =
-        MinInSyncRaise.isAskedBy(change.getConfigureTopic().getSetMap())
-            || MinInSyncRaise.isAskedBy(change.getCreateTopic().getConfigsMap());
     send(
         change.setId(shared.newChangeId()),
         basisStands,
         MAX_TRIES,
-        raises ? Replies.then(made -> bind(change, made, done), done) : done);
+        Replies.then(made -> bindMinInSync(change.build(), made, done), done));
   }
 
-  private void bind(CatalogChange.Builder change, Reply made, Consumer<Reply> done) {
-    Topic topic =
-        change.hasCreateTopic()
-            ? topic(change.getCreateTopic().getName())
-            : topic(change.getConfigureTopic().getTopic());
-    if (topic == null) {
+  private void bindMinInSync(CatalogChange change, Reply made, Consumer<Reply> done) {
+    List<Topic> raised = MinInSyncRaise.topicsRaisedBy(change, this);
+    if (raised.isEmpty()) {
       done.accept(made);
     } else {
-      shared.newRaise(Replies.then(_ -> done.accept(made), done)).bind(topic, version());
+      shared.newRaise(Replies.then(_ -> done.accept(made), done)).bind(raised, version());
     }
   }
 
@@ -155,6 +151,11 @@ public final class CatalogCopy implements Catalog {
   @Override
   public @Nullable Topic topic(int number) {
     return visible(content().topics().get(number));
+  }
+
+  @Override
+  public Map<String, String> realmConfigs() {
+    return content().topics().realmConfigs();
   }
 
   @Override

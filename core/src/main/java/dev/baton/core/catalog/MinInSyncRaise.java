@@ -1,5 +1,6 @@
 package dev.baton.core.catalog;
 
+import dev.baton.core.api.Catalog;
 import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Gather;
@@ -8,6 +9,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Slices;
+import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -16,9 +18,8 @@ import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Trim;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Makes a {@code min.insync.replicas} above a majority bind, before the change is acknowledged.
@@ -50,16 +51,38 @@ final class MinInSyncRaise {
     this.done = done;
   }
 
-  /** Also true of a repeat, whose first try may have timed out. Two is a majority of three. */
-  static boolean isAskedBy(Map<String, String> configs) {
-    return Integer.parseInt(configs.getOrDefault(TopicSetting.MIN_INSYNC_REPLICAS, "0")) > 2;
+  /**
+   * The catalog shows the change by now. A repeat counts too, as its first try may have timed out.
+   * Two is a majority of three.
+   */
+  static List<Topic> topicsRaisedBy(CatalogChange change, Catalog catalog) {
+    Stream<Topic> touched;
+    if (change.hasCreateTopic()) {
+      touched = Stream.ofNullable(catalog.topic(change.getCreateTopic().getName()));
+    } else if (isChangedBy(change.getConfigureTopic())) {
+      touched = Stream.ofNullable(catalog.topic(change.getConfigureTopic().getTopic()));
+    } else if (isChangedBy(change.getConfigureRealm())) {
+      touched =
+          catalog.topics().stream()
+              .filter(topic -> !topic.containsConfigs(TopicSetting.MIN_INSYNC_REPLICAS));
+    } else {
+      return List.of();
+    }
+    return touched.filter(topic -> TopicSetting.minInSyncReplicas(topic) > 2).toList();
   }
 
-  void bind(Topic topic, long catalogVersion) {
-    List<PartitionId> partitions =
-        IntStream.range(0, topic.getFirstLegsCount())
-            .mapToObj(index -> new PartitionId(topic.getNumber(), index))
-            .toList();
+  private static boolean isChangedBy(CatalogChange.Configure configure) {
+    return configure.containsSet(TopicSetting.MIN_INSYNC_REPLICAS)
+        || configure.getUnsetList().contains(TopicSetting.MIN_INSYNC_REPLICAS);
+  }
+
+  void bind(List<Topic> topics, long catalogVersion) {
+    var partitions = new ArrayList<PartitionId>();
+    for (Topic topic : topics) {
+      for (int index = 0; index < topic.getFirstLegsCount(); index++) {
+        partitions.add(new PartitionId(topic.getNumber(), index));
+      }
+    }
     host.scheduler()
         .after(
             SPREAD_MS,

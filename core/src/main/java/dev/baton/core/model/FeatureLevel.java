@@ -24,6 +24,9 @@ public final class FeatureLevel {
   /** Topics can be compacted. See docs/formats.md for the rest. */
   public static final int COMPACTION = 7;
 
+  /** Realm configs, reassignments, and the topic configs that change a batch. */
+  public static final int TOPIC_CONFIGS = 7;
+
   public static final int LATEST = COMPACTION;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

@@ -26,14 +26,19 @@ public enum TopicSetting {
     this.max = max;
   }
 
-  /** Zero unless the topic sets it. */
+  /** The value of any config: the topic's own, or else the realm's. */
+  public static String text(Topic topic, String key, String otherwise) {
+    return topic.getConfigsOrDefault(key, topic.getRealmConfigsOrDefault(key, otherwise));
+  }
+
+  /** Zero unless the topic or the realm sets it. */
   public static int minInSyncReplicas(Topic topic) {
-    return Integer.parseInt(topic.getConfigsOrDefault(MIN_INSYNC_REPLICAS, "0"));
+    return Integer.parseInt(text(topic, MIN_INSYNC_REPLICAS, "0"));
   }
 
   /** Configs are checked before they reach the catalog, so the text is a number. */
   public long of(Topic topic) {
-    String text = topic.getConfigsOrDefault(key, "");
+    String text = text(topic, key, "");
     return text.isEmpty() ? defaultValue : Long.parseLong(text);
   }
 }

@@ -169,6 +169,8 @@ public final class CatalogContent implements Content {
           unlessRetired(
               change.getGrowTopic().getFirstLegs(0), () -> topics.grow(change.getGrowTopic()));
       case CONFIGURE_TOPIC -> topics.configure(change.getConfigureTopic());
+      case CONFIGURE_REALM -> topics.configureRealm(change.getConfigureRealm());
+      case ASSIGN -> topics.assign(change.getAssign());
       case DELETE_TOPIC -> topics.delete(change.getDeleteTopic());
       case PURGE_TOPIC ->
           topics.purge(

@@ -94,7 +94,17 @@ public final class RecentChanges {
                   topics.get(change.getGrowTopic().getTopic()),
                   change.getGrowTopic().getFirstLegsList());
           case JOIN, ENLIST, SET_MOVE, RETIRE, ABANDON, MAINTENANCE -> List.of(LAYOUT);
-          case CONFIGURE_TOPIC, DELETE_TOPIC, PURGE_TOPIC, ACCESS, ACTION, CHANGE_NOT_SET ->
+          case ASSIGN ->
+              change.getAssign().getReplicas() > MaintenanceTable.MIN_NODES
+                  ? List.of(WIDE_TOPIC)
+                  : List.of();
+          case CONFIGURE_TOPIC,
+              CONFIGURE_REALM,
+              DELETE_TOPIC,
+              PURGE_TOPIC,
+              ACCESS,
+              ACTION,
+              CHANGE_NOT_SET ->
               List.of();
         });
     return subjects;
@@ -156,6 +166,8 @@ public final class RecentChanges {
           case CREATE_TOPIC -> List.of("topic " + change.getCreateTopic().getName());
           case GROW_TOPIC -> topic(change.getGrowTopic().getTopic());
           case CONFIGURE_TOPIC -> topic(change.getConfigureTopic().getTopic());
+          case CONFIGURE_REALM -> List.of("realm configs");
+          case ASSIGN -> topic(change.getAssign().getTopic());
           case DELETE_TOPIC -> topic(change.getDeleteTopic());
           case ENLIST -> List.of("node " + change.getEnlist().getId());
           case SET_MOVE -> List.of("move");

@@ -39,12 +39,14 @@ public final class TopicTable {
   /** What a topic that is created again takes over, by name and oldest first. */
   private final SequencedMap<String, Topic> purged = new LinkedHashMap<>();
 
+  private final Map<String, String> realmConfigs = new TreeMap<>();
   private int nextNumber;
   private int partitions;
   private int growths;
   private long bytes;
 
   TopicTable(CatalogState state) {
+    realmConfigs.putAll(state.getRealmConfigsMap());
     state.getTopicsList().forEach(this::put);
     state.getPurgedTopicsList().forEach(topic -> purged.put(topic.getName(), topic));
     nextNumber = state.getNextTopic();
@@ -89,6 +91,10 @@ public final class TopicTable {
     return partitions;
   }
 
+  public Map<String, String> realmConfigs() {
+    return Collections.unmodifiableMap(realmConfigs);
+  }
+
   long bytes() {
     return bytes;
   }
@@ -117,7 +123,9 @@ public final class TopicTable {
           if (legs.size() == grow.getFromPartitions()) {
             growths++;
             return add(
-                topic.toBuilder().addAllFirstLegs(grow.getFirstLegsList()),
+                topic.toBuilder()
+                    .addAllFirstLegs(grow.getFirstLegsList())
+                    .putAllAssignments(grow.getAssignmentsMap()),
                 grow.getFirstLegsCount());
           }
           return legs.subList(grow.getFromPartitions(), legs.size()).equals(grow.getFirstLegsList())
@@ -133,6 +141,30 @@ public final class TopicTable {
           Topic.Builder changed = topic.toBuilder().putAllConfigs(configure.getSetMap());
           configure.getUnsetList().forEach(changed::removeConfigs);
           return put(changed.build());
+        });
+  }
+
+  Reply configureRealm(CatalogChange.Configure configure) {
+    realmConfigs.putAll(configure.getSetMap());
+    configure.getUnsetList().forEach(realmConfigs::remove);
+    List.copyOf(byNumber.values()).forEach(this::put);
+    return Replies.OK;
+  }
+
+  Reply assign(CatalogChange.Assign assign) {
+    return change(
+        assign.getTopic(),
+        topic -> {
+          var assignments = new TreeMap<>(topic.getAssignmentsMap());
+          assignments.putAll(assign.getAssignmentsMap());
+          assignments.values().removeIf(it -> it.getNodesCount() == 0);
+          return put(
+              topic.toBuilder()
+                  .clearAssignments()
+                  .putAllAssignments(assignments)
+                  .setReplicas(
+                      assign.getReplicas() > 0 ? assign.getReplicas() : topic.getReplicas())
+                  .build());
         });
   }
 
@@ -157,8 +189,9 @@ public final class TopicTable {
   }
 
   void writeTo(CatalogState.Builder state) {
+    byNumber.values().forEach(topic -> state.addTopics(inheriting(topic, Map.of())));
     state
-        .addAllTopics(byNumber.values())
+        .putAllRealmConfigs(realmConfigs)
         .setNextTopic(nextNumber)
         .addAllPurgedTopics(purged.values());
   }
@@ -192,7 +225,15 @@ public final class TopicTable {
         : put(topic.build());
   }
 
-  private Reply put(Topic topic) {
+  private static Topic inheriting(Topic topic, Map<String, String> configs) {
+    return topic.getNumber() < PartitionId.FIRST_USER_TOPIC
+            || topic.getRealmConfigsMap().equals(configs)
+        ? topic
+        : topic.toBuilder().clearRealmConfigs().putAllRealmConfigs(configs).build();
+  }
+
+  private Reply put(Topic given) {
+    Topic topic = inheriting(given, realmConfigs);
     Topic old = byNumber.put(topic.getNumber(), topic);
     hashedByNumber.put(topic.getNumber(), topic);
     byName.put(topic.getName(), topic);

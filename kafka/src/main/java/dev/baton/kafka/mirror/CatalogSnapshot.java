@@ -17,6 +17,7 @@ final class CatalogSnapshot implements Catalog {
   private final List<Topic> topics;
   private final Map<String, Topic> byName;
   private final Int2ObjectHashMap<Topic> byNumber = new Int2ObjectHashMap<>();
+  private final Map<String, String> realmConfigs;
   private final Access access;
   private final int featureLevel;
 
@@ -25,6 +26,7 @@ final class CatalogSnapshot implements Catalog {
     this.version = catalog.version();
     this.topics = List.copyOf(catalog.topics());
     this.byName = HashMap.newHashMap(topics.size());
+    this.realmConfigs = Map.copyOf(catalog.realmConfigs());
     this.access = access;
     this.featureLevel = catalog.featureLevel();
     for (Topic topic : topics) {
@@ -68,6 +70,11 @@ final class CatalogSnapshot implements Catalog {
   @Override
   public @Nullable Topic topic(int number) {
     return byNumber.get(number);
+  }
+
+  @Override
+  public Map<String, String> realmConfigs() {
+    return realmConfigs;
   }
 
   @Override
