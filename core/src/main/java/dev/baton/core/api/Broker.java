@@ -39,6 +39,9 @@ public interface Broker extends RealmView {
 
     /** Most small batches are shown before the bounds that include them. They may be kept. */
     default void onBatch(Batch batch) {}
+
+    /** Compaction may have removed records below this offset, so copies of them must go too. */
+    default void onCleaned(long cleanedTo) {}
   }
 
   /** Ends a {@link #watch}. */

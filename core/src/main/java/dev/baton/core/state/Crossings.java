@@ -23,8 +23,9 @@ public final class Crossings {
   }
 
   public static Contents plus(Contents sum, Chunk chunk) {
+    long span = chunk.getEndOffset() - chunk.getFirstOffset();
     return sum.toBuilder()
-        .setRecords(sum.getRecords() + chunk.getEndOffset() - chunk.getFirstOffset())
+        .setRecords(sum.getRecords() + (Slots.isCleaned(chunk) ? chunk.getRecords() : span))
         .setBytes(sum.getBytes() + chunk.getBytes())
         .setDigest(sum.getDigest() + chunk.getDigest())
         .build();
@@ -35,9 +36,14 @@ public final class Crossings {
     return List.copyOf(crossings);
   }
 
+  /** Where the records end that came from another cluster, or zero. */
+  public long sealOffset() {
+    return crossings.isEmpty() ? 0 : crossings.getLast().getSealOffset();
+  }
+
   void add(Route sealed, Leg next, DataContent data) {
     Contents contents = Contents.getDefaultInstance();
-    for (Chunk chunk : data.records().chunks()) {
+    for (Chunk chunk : data.chunks()) {
       contents = plus(contents, chunk);
     }
     crossings.replaceAll(earlier -> earlier.toBuilder().clearGroupOffsets().build());
@@ -57,13 +63,14 @@ public final class Crossings {
   }
 
   /** Call this before the chunks are dropped. A seal closes its chunk, so none straddles one. */
-  void drop(History records, long beforeOffset, boolean lost) {
-    if (crossings.isEmpty() || records.retainedFrom() >= crossings.getLast().getSealOffset()) {
+  void drop(DataContent data, long beforeOffset, boolean lost) {
+    Chunk oldest = crossings.isEmpty() ? null : data.firstChunk();
+    if (oldest == null || oldest.getFirstOffset() >= crossings.getLast().getSealOffset()) {
       return;
     }
     Crossing latest = crossings.removeLast();
     Contents dropped = lost ? latest.getLost() : latest.getExpired();
-    for (Chunk chunk : records.chunks()) {
+    for (Chunk chunk : data.chunks()) {
       if (chunk.getEndOffset() <= Math.min(beforeOffset, latest.getSealOffset())) {
         dropped = plus(dropped, chunk);
       }
@@ -80,14 +87,31 @@ public final class Crossings {
       return;
     }
     Crossing latest = crossings.removeLast();
-    Contents was = sealedPart(latest, latest.getLost(), before);
-    Contents left = sealedPart(latest, Contents.getDefaultInstance(), after);
-    var lost =
-        Contents.newBuilder()
-            .setRecords(was.getRecords() - left.getRecords())
-            .setBytes(was.getBytes() - left.getBytes())
-            .setDigest(was.getDigest() - left.getDigest());
-    crossings.add(latest.toBuilder().setLost(lost).build());
+    crossings.add(
+        latest.toBuilder().setLost(plusRemoved(latest, latest.getLost(), before, after)).build());
+  }
+
+  /** The same for compaction, which merges no chunks across the latest seal. */
+  void compact(List<Chunk> before, List<Chunk> after) {
+    if (crossings.isEmpty()) {
+      return;
+    }
+    Crossing latest = crossings.removeLast();
+    crossings.add(
+        latest.toBuilder()
+            .setCompacted(plusRemoved(latest, latest.getCompacted(), before, after))
+            .build());
+  }
+
+  private static Contents plusRemoved(
+      Crossing crossing, Contents sum, List<Chunk> before, List<Chunk> after) {
+    Contents was = sealedPart(crossing, sum, before);
+    Contents left = sealedPart(crossing, Contents.getDefaultInstance(), after);
+    return Contents.newBuilder()
+        .setRecords(was.getRecords() - left.getRecords())
+        .setBytes(was.getBytes() - left.getBytes())
+        .setDigest(was.getDigest() - left.getDigest())
+        .build();
   }
 
   private static Contents sealedPart(Crossing crossing, Contents sum, List<Chunk> chunks) {

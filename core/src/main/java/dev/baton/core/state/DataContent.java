@@ -8,6 +8,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.CleanedState;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Deliver;
 import dev.baton.core.proto.Gap;
@@ -19,6 +20,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
 import dev.baton.core.proto.WriteOff;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ public final class DataContent implements Content {
   private final CommitTable commits;
   private final Crossings crossings;
   private final EpochStarts epochStarts;
+  private CleanedChunks cleaned;
   private long startOffset;
 
   DataContent(PartitionId partition, DataState state) {
@@ -45,6 +48,7 @@ public final class DataContent implements Content {
     commits = new CommitTable(state.getCommitsList(), state.getFencesList());
     crossings = new Crossings(state.getCrossingsList());
     epochStarts = new EpochStarts(state.getEpochStartsList());
+    cleaned = CleanedChunks.of(partition, state.getCleaned());
     startOffset = state.getStartOffset();
   }
 
@@ -69,6 +73,9 @@ public final class DataContent implements Content {
         .addAllGaps(records.gaps())
         .addAllEpochStarts(epochStarts.all())
         .addAllCrossings(crossings.all());
+    if (cleaned.exists()) {
+      state.setCleaned(cleaned.state());
+    }
     schedule.writeTo(state);
     producers.writeTo(state);
     stampedAhead.writeTo(state);
@@ -78,7 +85,9 @@ public final class DataContent implements Content {
   /** The soonest lanes of the schedule come first, and the records last. */
   @Override
   public List<History> histories() {
-    return Stream.concat(schedule.histories(), Stream.of(records)).toList();
+    return Stream.concat(
+            schedule.histories(), Stream.of(cleaned.stored(), records).filter(Objects::nonNull))
+        .toList();
   }
 
   /** The first offset that clients may read. */
@@ -90,8 +99,47 @@ public final class DataContent implements Content {
     return records.endOffset();
   }
 
+  /** Those that follow the cleaned ones. */
   public History records() {
     return records;
+  }
+
+  public CleanedChunks cleaned() {
+    return cleaned;
+  }
+
+  void setCleaned(CleanedState state) {
+    cleaned = CleanedChunks.of(records.key(), state);
+  }
+
+  /** Those of all records, cleaned or not, oldest first. */
+  public List<Chunk> chunks() {
+    return Stream.concat(cleaned.chunks().stream(), records.chunks().stream()).toList();
+  }
+
+  /** Those that end after one offset, and no later than another. */
+  public List<Chunk> chunksBetween(long from, long to) {
+    return chunks().stream()
+        .filter(it -> from < it.getEndOffset() && it.getEndOffset() <= to)
+        .toList();
+  }
+
+  public @Nullable Chunk firstChunk() {
+    return cleaned.chunks().isEmpty() ? records.first() : cleaned.chunks().getFirst();
+  }
+
+  /** Of all records, cleaned or not. */
+  public long bytes() {
+    return cleaned.bytes() + records.bytes();
+  }
+
+  /** Whether compaction has removed some of a chunk that one of the histories once had. */
+  public boolean hasReplaced(PartitionId key, Chunk stored) {
+    if (!key.isCleaned()) {
+      return key.equals(records.key()) && stored.getFirstOffset() < cleaned.cleanedTo();
+    }
+    Chunk listed = cleaned.chunkAfter(stored.getOffsetAtAddress());
+    return listed == null || Slots.slotOf(listed) != Slots.slotOf(stored);
   }
 
   public Schedule schedule() {
@@ -259,15 +307,21 @@ public final class DataContent implements Content {
 
   Reply writeOff(WriteOff order) {
     var key = PartitionId.unpack(order.getKey());
-    if (!key.equals(records.key())) {
+    var compaction = new CompactionFold(this);
+    compaction.endPass();
+    if (key.isScheduleLane()) {
       crossings.loseScheduled(schedule.writeOff(key, order));
       return Replies.OK;
     }
-    List<Chunk> before = records.chunks();
-    records.writeOff(order);
-    crossings.lose(before, records.chunks());
+    List<Chunk> before = chunks();
+    List<Gap> lost = key.isCleaned() ? compaction.writeOff(order) : records.writeOff(order);
+    if (cleaned.exists() && !lost.isEmpty()) {
+      records.lose(key.isCleaned() ? lost : List.of(), cleaned.chunks());
+    }
+    crossings.lose(before, chunks());
     // All that is kept may lie before the start, and the end must not.
-    crossings.drop(records, startOffset, false);
+    crossings.drop(this, startOffset, false);
+    compaction.dropBefore(startOffset);
     records.dropBefore(startOffset);
     return Replies.OK;
   }
@@ -278,7 +332,8 @@ public final class DataContent implements Content {
       return Replies.of(Status.OFFSET_OUT_OF_RANGE, "the partition ends at offset " + endOffset());
     }
     startOffset = Math.max(startOffset, beforeOffset);
-    crossings.drop(records, startOffset, trim.getLost());
+    crossings.drop(this, startOffset, trim.getLost());
+    new CompactionFold(this).dropBefore(startOffset);
     trim.getLanesBeforeMap()
         .forEach(
             (key, offset) ->

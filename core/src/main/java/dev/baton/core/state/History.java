@@ -8,13 +8,18 @@ import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.BatchOrBuilder;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ChunkOrBuilder;
+import dev.baton.core.proto.Compact;
 import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.WriteOff;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +38,9 @@ public final class History {
   private long bytes;
   private long droppedBytes;
   private List<Gap> gaps;
+
+  /** The gaps by their first offsets, with those that touch joined. */
+  private NavigableMap<Long, Long> gapEnds;
 
   /** No batch gets an offset below it, though the end may lie before it. */
   private long resumeOffset;
@@ -55,6 +63,7 @@ public final class History {
 
   History(PartitionId key, List<Chunk> chunks, long endOffset, List<Gap> gaps) {
     this.gaps = gaps;
+    this.gapEnds = joined(gaps);
     this.resumeOffset = gaps.stream().mapToLong(Gap::getTo).max().orElse(0);
     this.key = key;
     this.endOffset = endOffset;
@@ -97,21 +106,14 @@ public final class History {
 
   /** The first offset at or after this one that lies in no gap. */
   public long skipGaps(long offset) {
-    for (int i = 0; i < gaps.size(); i++) {
-      Gap gap = gaps.get(i);
-      offset = gap.getFrom() <= offset && offset < gap.getTo() ? gap.getTo() : offset;
-    }
-    return offset;
+    Map.Entry<Long, Long> gap = gaps.isEmpty() ? null : gapEnds.floorEntry(offset);
+    return gap == null ? offset : Math.max(offset, gap.getValue());
   }
 
   /** Where the first gap after an offset begins, or {@link Long#MAX_VALUE}. */
   public long gapAfter(long offset) {
-    for (int i = 0; i < gaps.size(); i++) {
-      if (gaps.get(i).getFrom() > offset) {
-        return gaps.get(i).getFrom();
-      }
-    }
-    return Long.MAX_VALUE;
+    Long from = gaps.isEmpty() ? null : gapEnds.higherKey(offset);
+    return from == null ? Long.MAX_VALUE : from;
   }
 
   /** A copy, oldest first. */
@@ -224,15 +226,9 @@ public final class History {
     closeChunk();
     var chunks = new ArrayList<>(closed);
     chunks.removeIf(it -> it.getFirstOffset() == whole.getFirstOffset());
-    var lost = new ArrayList<Gap>();
-    long from = seen.getFirstOffset();
     for (Chunk kept : order.getKeptList()) {
-      lost.add(Gap.newBuilder().setFrom(from).setTo(kept.getFirstOffset()).build());
-      from = kept.getEndOffset();
-      chunks.add(partOf(whole, kept.getFirstOffset(), from, kept.getDigest()));
+      chunks.add(partOf(whole, kept.getFirstOffset(), kept.getEndOffset(), kept.getDigest()));
     }
-    lost.add(Gap.newBuilder().setFrom(from).setTo(seen.getEndOffset()).build());
-    lost.removeIf(gap -> gap.getFrom() == gap.getTo());
     if (whole.getEndOffset() > seen.getEndOffset()) {
       chunks.add(
           partOf(
@@ -241,21 +237,75 @@ public final class History {
               whole.getEndOffset(),
               whole.getDigest() - seen.getDigest()));
     }
-    chunks.sort(Comparator.comparingLong(Chunk::getFirstOffset));
-    closed.clear();
-    closed.addAll(chunks);
+    setClosed(chunks);
     bytes = chunks.stream().mapToLong(Chunk::getBytes).sum();
+    List<Gap> lost = gapsAround(order.getKeptList(), seen);
+    lose(lost, List.of());
+    return lost;
+  }
+
+  /** Adds gaps, and takes the end back to the last record, which may be in a cleaned chunk. */
+  void lose(List<Gap> lost, List<Chunk> cleaned) {
+    closeChunk();
     gaps =
         Stream.concat(gaps.stream(), lost.stream())
             .sorted(Comparator.comparingLong(Gap::getFrom))
             .toList();
+    gapEnds = joined(gaps);
     resumeOffset = nextOffset();
-    endOffset = chunks.isEmpty() ? gaps.getFirst().getFrom() : chunks.getLast().getEndOffset();
+    Chunk last = closed.isEmpty() && !cleaned.isEmpty() ? cleaned.getLast() : closed.peekLast();
+    endOffset = last == null ? gaps.getFirst().getFrom() : last.getEndOffset();
+  }
+
+  /** The offsets of a chunk that some parts of it, in order, leave out. */
+  static List<Gap> gapsAround(List<Chunk> parts, Chunk whole) {
+    var lost = new ArrayList<Gap>();
+    long from = whole.getFirstOffset();
+    for (Chunk part : parts) {
+      lost.add(Gap.newBuilder().setFrom(from).setTo(part.getFirstOffset()).build());
+      from = part.getEndOffset();
+    }
+    lost.add(Gap.newBuilder().setFrom(from).setTo(whole.getEndOffset()).build());
+    lost.removeIf(gap -> gap.getFrom() == gap.getTo());
     return lost;
   }
 
+  private static NavigableMap<Long, Long> joined(List<Gap> gaps) {
+    if (gaps.isEmpty()) {
+      return Collections.emptyNavigableMap();
+    }
+    var ends = new TreeMap<Long, Long>();
+    for (Gap gap : gaps.stream().sorted(Comparator.comparingLong(Gap::getFrom)).toList()) {
+      boolean touches = !ends.isEmpty() && gap.getFrom() <= ends.lastEntry().getValue();
+      ends.merge(touches ? ends.lastKey() : gap.getFrom(), gap.getTo(), Math::max);
+    }
+    return ends;
+  }
+
+  /** Returns false unless the chunk that is to be split is there, and its parts add up to it. */
+  boolean cut(Compact.Cut cut) {
+    if (cut.getPartsCount() == 0) {
+      closeChunkAt(cut.getFirstOffset());
+      return true;
+    }
+    var chunks = new ArrayList<>(closed);
+    long digest = cut.getPartsList().stream().mapToLong(Chunk::getDigest).sum();
+    if (!chunks.removeIf(
+        it -> it.getFirstOffset() == cut.getFirstOffset() && it.getDigest() == digest)) {
+      return false;
+    }
+    chunks.addAll(cut.getPartsList());
+    setClosed(chunks);
+    return true;
+  }
+
+  private void setClosed(List<Chunk> chunks) {
+    closed.clear();
+    chunks.stream().sorted(Comparator.comparingLong(Chunk::getFirstOffset)).forEach(closed::add);
+  }
+
   /** Its size is an estimate, and its times are those of the whole. */
-  private static Chunk partOf(Chunk whole, long from, long to, long digest) {
+  static Chunk partOf(Chunk whole, long from, long to, long digest) {
     return whole.toBuilder()
         .setFirstOffset(from)
         .setEndOffset(to)
@@ -269,14 +319,20 @@ public final class History {
     if (endOffset <= offset) {
       closeChunk();
     }
+    dropChunksBefore(offset);
+    endOffset = Math.max(endOffset, offset);
+    if (!gaps.isEmpty()) {
+      gaps = gaps.stream().filter(gap -> gap.getTo() > offset).toList();
+      gapEnds = joined(gaps);
+    }
+  }
+
+  /** The gaps among them stay, as those still tell of a loss. */
+  void dropChunksBefore(long offset) {
     while (!closed.isEmpty() && closed.getFirst().getEndOffset() <= offset) {
       long size = closed.removeFirst().getBytes();
       bytes -= size;
       droppedBytes += size;
-    }
-    endOffset = Math.max(endOffset, offset);
-    if (!gaps.isEmpty()) {
-      gaps = gaps.stream().filter(gap -> gap.getTo() > offset).toList();
     }
   }
 

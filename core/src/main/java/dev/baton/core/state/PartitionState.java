@@ -105,6 +105,7 @@ public final class PartitionState {
       case DELIVER -> data().deliver(entry.getDeliver(), route.getLeaderEpoch(), store);
       case FENCE -> data().commits().raise(entry.getFence());
       case WRITE_OFF -> data().writeOff(entry.getWriteOff());
+      case COMPACT -> new CompactionFold(data()).apply(entry.getCompact(), route, index);
       case TRIM -> data().trim(entry.getTrim());
       case KEYED_WRITE -> ((KeyedContent) content).write(entry.getKeyedWrite());
       case CATALOG_CHANGE -> ((CatalogContent) content).apply(entry.getCatalogChange());
@@ -120,6 +121,7 @@ public final class PartitionState {
   }
 
   private Reply open(Entry entry) {
+    endCompactionPass();
     Route.Builder next = RouteFold.open(route, entry.getOpen(), entry.getTerm());
     if (entry.getFeatureLevel() >= FeatureLevel.PROOFS && content instanceof DataContent data) {
       data.epochStarts().begin(next.getLeaderEpoch(), data.records().nextOffset());
@@ -131,6 +133,7 @@ public final class PartitionState {
     if (!RouteFold.admits(route, plan)) {
       return Replies.refused("a later plan has overtaken this one");
     }
+    endCompactionPass();
     Route.Builder next = RouteFold.plan(route, plan);
     if (plan.getLends() && content instanceof DataContent data) {
       next.getLoanBuilder().setFromOffset(data.endOffset());
@@ -139,6 +142,7 @@ public final class PartitionState {
   }
 
   private Reply seal(Seal seal) {
+    endCompactionPass();
     Route.Builder next = RouteFold.seal(route, seal);
     if (content instanceof DataContent data) {
       next.setSealOffset(data.endOffset());
@@ -156,6 +160,13 @@ public final class PartitionState {
       }
     }
     return reroute(next);
+  }
+
+  /** Otherwise the reports of earlier members could swap in a chunk that the next ones lack. */
+  private void endCompactionPass() {
+    if (content instanceof DataContent data) {
+      new CompactionFold(data).endPass();
+    }
   }
 
   private Reply release() {

@@ -1,0 +1,177 @@
+package dev.baton.core.state;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.CleanedState;
+import dev.baton.core.proto.CleaningPass;
+import dev.baton.core.proto.Compact;
+import dev.baton.core.proto.Gap;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.WriteOff;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * How entries change a partition's cleaned chunks.
+ *
+ * <pre>
+ * idle      --Clean-->  reserved   the window is fixed, and the leader may fill some slots
+ * reserved  --Offer-->  offered    new chunks are named, but are not history yet
+ * offered   --Swap-->   reserved   they replace their inputs; idle if those ended the window
+ * any       --Stop-->   idle       so do Open, Plan, Seal, WriteOff, and a Trim of the inputs
+ * </pre>
+ */
+record CompactionFold(DataContent data) {
+  private static final int MAX_MARKS = 16;
+  private static final Reply OVERTAKEN = Replies.refused("its records or its members have changed");
+
+  Reply apply(Compact entry, Route route, long index) {
+    return switch (entry.getStepCase()) {
+      case CUT -> data.records().cut(entry.getCut()) ? Replies.OK : OVERTAKEN;
+      case CLEAN -> clean(entry.getClean(), route, index);
+      case OFFER -> offer(entry.getOffer());
+      case SWAP -> swap(entry.getSwap());
+      case MARK -> mark(entry.getMark());
+      case STOP -> endPass();
+      case STEP_NOT_SET -> throw new IllegalStateException("cannot fold " + entry);
+    };
+  }
+
+  /** Its slots are never reserved again, as a deposed leader may have written to them. */
+  Reply endPass() {
+    return state().hasPass() ? set(state().toBuilder().clearPass()) : Replies.OK;
+  }
+
+  /** Call this before the other chunks are dropped. */
+  void dropBefore(long offset) {
+    if (!data.cleaned().exists()) {
+      return;
+    }
+    if (!data.chunksBetween(state().getPass().getDoneTo(), offset).isEmpty()) {
+      endPass();
+    }
+    set(replacing(0, offset, List.of()));
+  }
+
+  /** Puts the kept parts of a cleaned chunk in its place, and gives the offsets that are lost. */
+  List<Gap> writeOff(WriteOff order) {
+    Chunk seen = order.getChunk();
+    Chunk whole = data.cleaned().chunkAfter(seen.getOffsetAtAddress());
+    if (whole == null || !Slots.asStored(whole).equals(seen)) {
+      return List.of();
+    }
+    var parts = new ArrayList<Chunk>();
+    for (Chunk kept : order.getKeptList()) {
+      long from = Slots.offset(seen, kept.getFirstOffset());
+      long to = Slots.offset(seen, kept.getEndOffset());
+      long span = whole.getEndOffset() - whole.getFirstOffset();
+      parts.add(
+          History.partOf(whole, from, to, kept.getDigest()).toBuilder()
+              .setAddress(kept.getFirstOffset())
+              .setRecords(whole.getRecords() * (to - from) / span)
+              .build());
+    }
+    set(replacing(whole.getFirstOffset(), whole.getEndOffset(), parts));
+    return History.gapsAround(parts, whole);
+  }
+
+  /** Former and planned members copy no offers, so a swap would leave their copies useless. */
+  private Reply clean(Compact.Clean clean, Route route, long index) {
+    if (route.hasPlanned() || route.getUnreleased() || !endsChunk(0, clean.getEndOffset())) {
+      return OVERTAKEN;
+    }
+    long slot = Math.max(state().getNextSlot(), Slots.lowestAt(index));
+    if (slot + Slots.RESERVED > Slots.MAX_SLOT) {
+      return Replies.refused("it has used up its addresses for cleaned records");
+    }
+    var pass = CleaningPass.newBuilder().setIndex(index).setClean(clean);
+    return set(reserving(slot, state().toBuilder().setPass(pass)));
+  }
+
+  /** Its inputs begin where the last swap ended, so an older value always goes before a newer. */
+  private Reply offer(Compact.Offer offer) {
+    CleaningPass pass = state().getPass();
+    if (!state().hasPass()
+        || pass.hasOffer()
+        || offer.getFirstSlot() != pass.getFirstSlot()
+        || offer.getEndOffset() > pass.getClean().getEndOffset()
+        || !endsChunk(pass.getDoneTo(), offer.getEndOffset())) {
+      return OVERTAKEN;
+    }
+    return set(state().toBuilder().setPass(pass.toBuilder().setOffer(offer)));
+  }
+
+  private Reply swap(Compact.Swap swap) {
+    CleaningPass pass = state().getPass();
+    if (!pass.hasOffer() || swap.getFirstSlot() != pass.getFirstSlot()) {
+      return OVERTAKEN;
+    }
+    List<Chunk> outputs = pass.getOffer().getChunksList();
+    long end = pass.getOffer().getEndOffset();
+    data.crossings().compact(data.chunksBetween(pass.getDoneTo(), end), outputs);
+    data.records().dropChunksBefore(end);
+    // The leader has written to no slot that its offer leaves out.
+    long slot =
+        1 + outputs.stream().mapToLong(Slots::slotOf).reduce(pass.getFirstSlot(), Math::max);
+    CleanedState.Builder next =
+        replacing(pass.getDoneTo(), end, outputs)
+            .setCleanedTo(Math.max(state().getCleanedTo(), end));
+    if (end == pass.getClean().getEndOffset() || slot + Slots.RESERVED > Slots.MAX_SLOT) {
+      return set(next.clearPass().setNextSlot(slot));
+    }
+    next.getPassBuilder().clearOffer().setDoneTo(end);
+    return set(reserving(slot, next));
+  }
+
+  /** Leaving a mark out only keeps its tombstones until the next, so the closest one goes. */
+  private Reply mark(Compact.Mark mark) {
+    CleanedState.Builder next = state().toBuilder().addMarks(mark);
+    if (next.getMarksCount() > MAX_MARKS) {
+      next.removeMarks(
+          IntStream.range(1, MAX_MARKS)
+              .boxed()
+              .min(
+                  Comparator.comparingLong(
+                      i -> next.getMarks(i + 1).getAtMs() - next.getMarks(i - 1).getAtMs()))
+              .orElseThrow());
+    }
+    return set(next);
+  }
+
+  private boolean endsChunk(long from, long to) {
+    List<Chunk> chunks = data.chunksBetween(from, to);
+    return !chunks.isEmpty()
+        && chunks.getLast().getEndOffset() == to
+        && chunks.getLast().getClosed();
+  }
+
+  private CleanedState.Builder replacing(long from, long to, List<Chunk> others) {
+    List<Chunk> all = state().getChunksList();
+    return state().toBuilder()
+        .clearChunks()
+        .addAllChunks(all.stream().filter(it -> it.getEndOffset() <= from).toList())
+        .addAllChunks(others)
+        .addAllChunks(all.stream().filter(it -> it.getEndOffset() > to).toList());
+  }
+
+  /** Marks below the pass's horizon have served, as a later one has come of age too. */
+  private static CleanedState.Builder reserving(long slot, CleanedState.Builder next) {
+    long horizon = next.getPassBuilder().setFirstSlot(slot).getClean().getTombstonesBefore();
+    while (next.getMarksCount() > 0 && next.getMarks(0).getOffset() < horizon) {
+      next.removeMarks(0);
+    }
+    return next.setNextSlot(slot + Slots.RESERVED);
+  }
+
+  private CleanedState state() {
+    return data.cleaned().state();
+  }
+
+  private Reply set(CleanedState.Builder next) {
+    data.setCleaned(next.build());
+    return Replies.OK;
+  }
+}
