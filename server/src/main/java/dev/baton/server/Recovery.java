@@ -2,6 +2,7 @@ package dev.baton.server;
 
 import dev.baton.control.node.Node;
 import dev.baton.core.leg.RelaySettings;
+import dev.baton.core.port.Cleaner;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
@@ -28,7 +29,8 @@ record Recovery(
     Scheduler scheduler,
     Network network,
     Transfers transfers,
-    Observer observer) {
+    Observer observer,
+    Cleaner cleaner) {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
   /** Runs on the protocol loop. The core that it gives has yet to be started. */
@@ -73,7 +75,8 @@ record Recovery(
                 storage.store(),
                 storage.folder(),
                 new Coordinators(Long.getLong("baton.sweepMs")),
-                observer));
+                observer,
+                cleaner));
     var heap = new ReplayHeap(node::recover);
     storage.replay(heap, heap::fits);
     Optional<String> objection = heap.objection();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.control.node.Node;
 import dev.baton.core.proto.NodeState.Stage;
+import dev.baton.kafka.cleaner.CleanerWorker;
 import dev.baton.server.admin.AdminApi;
 import dev.baton.server.admin.AdminGate;
 import dev.baton.server.admin.AdminListener;
@@ -35,6 +36,8 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
@@ -72,6 +75,8 @@ final class RunningNode implements AutoCloseable {
   private final EventLoopGroup acceptLoop = Sockets.newLoops("accept", 1);
 
   private final EventLoopGroup clientLoops;
+  private final ExecutorService cleanerThread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("cleaner").daemon().factory());
   private final KafkaPort kafka;
   private final BlockingQueue<Turn> turns = new LinkedBlockingQueue<>();
   private @Nullable NodeStorage storage;
@@ -165,6 +170,7 @@ final class RunningNode implements AutoCloseable {
   @Override
   public void close() {
     stop();
+    cleanerThread.shutdown();
     kafka.closeSignpost();
     security.close();
     if (storage != null) {
@@ -196,7 +202,16 @@ final class RunningNode implements AutoCloseable {
           NodeStorage.open(
               config.dataDir(), config.nodeId(), config.cluster(), format, loop, loop::fail);
       storage.onJournalSync(meters::journalSynced);
-      core = recover(new Recovery(config, storage, loop, peers, transfers, log));
+      core =
+          recover(
+              new Recovery(
+                  config,
+                  storage,
+                  loop,
+                  peers,
+                  transfers,
+                  log,
+                  new CleanerWorker(cleanerThread, loop)));
     } catch (IOException e) {
       if (e instanceof DiskFailedException) {
         loop.fail(e);

@@ -65,6 +65,7 @@ import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
+import dev.baton.core.port.Cleaner;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Network;
@@ -124,7 +125,8 @@ public final class Node {
       RecordStore store,
       DataFolder folder,
       GroupShard.CoordinatorFactory coordinators,
-      Observer observer) {}
+      Observer observer,
+      Cleaner cleaner) {}
 
   private final Host host;
   private final Replicas replicas;

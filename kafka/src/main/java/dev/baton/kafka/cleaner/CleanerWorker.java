@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -96,12 +97,16 @@ public final class CleanerWorker implements Cleaner {
     }
 
     private void unlessClosed(Executor thread, Runnable action) {
-      thread.execute(
-          () -> {
-            if (!closed) {
-              action.run();
-            }
-          });
+      try {
+        thread.execute(
+            () -> {
+              if (!closed) {
+                action.run();
+              }
+            });
+      } catch (RejectedExecutionException _) {
+        // The node is stopping.
+      }
     }
 
     private BatchCleaner cleaner() {

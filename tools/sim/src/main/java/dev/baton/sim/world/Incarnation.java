@@ -83,7 +83,8 @@ public final class Incarnation {
                 store,
                 storage.folder(),
                 new Coordinators(),
-                new Reporter()));
+                new Reporter(),
+                machine.cleaner().on(realm.timeline(), machine.drive(), loop)));
   }
 
   /** Opens the machine's disk and replays its journal, in the same steps as the server. */

@@ -35,9 +35,9 @@ public final class SimulatedCleaner {
     fails = true;
   }
 
-  /** For one process. The executor runs a task on its loop, once the work's time has passed. */
-  Cleaner on(Executor later) {
-    return new Port(later);
+  /** For one process. A call takes as long as the drive's background work. */
+  Cleaner on(Timeline timeline, Drive drive, Loop loop) {
+    return new Port(task -> timeline.afterMicros(drive.backgroundMicros(), () -> loop.run(task)));
   }
 
   private final class Port implements Cleaner {
