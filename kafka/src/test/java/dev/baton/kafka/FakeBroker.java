@@ -337,7 +337,8 @@ final class FakeBroker implements Broker, Broker.Topics {
     }
     boolean inRange = offset >= log.startOffset && offset <= log.endOffset;
     Status status = inRange ? Status.OK : Status.OFFSET_OUT_OF_RANGE;
-    var reading = new Reading(status, memory.copy(batches), log.startOffset, log.endOffset);
+    var reading =
+        new Reading(status, memory.copy(batches), log.startOffset, log.endOffset, log.cleanedTo);
     bytesRead += memory.usedBytes();
     if (partition.index() % 2 == 0) {
       done.accept(reading);
@@ -369,7 +370,11 @@ final class FakeBroker implements Broker, Broker.Topics {
     reads++;
     var reading =
         new Reading(
-            Status.OK, memory.copy(found.stream().toList()), log.startOffset, log.endOffset);
+            Status.OK,
+            memory.copy(found.stream().toList()),
+            log.startOffset,
+            log.endOffset,
+            log.cleanedTo);
     bytesRead += memory.usedBytes();
     if (heldReads == null) {
       done.accept(reading);
@@ -392,6 +397,7 @@ final class FakeBroker implements Broker, Broker.Topics {
           }
           watcher.onBounds(
               startOffset(partition), hasReplicas ? realm.logs.get(partition).endOffset : -1);
+          watcher.onCleaned(realm.logs.get(partition).cleanedTo);
         };
     watchers.add(listener);
     return () -> watchers.remove(listener);

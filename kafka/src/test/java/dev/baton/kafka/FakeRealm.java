@@ -64,6 +64,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     Route route;
     long startOffset;
     long endOffset;
+    long cleanedTo;
 
     void changed(Batch appended) {
       List.copyOf(watchers).forEach(watcher -> watcher.accept(appended));

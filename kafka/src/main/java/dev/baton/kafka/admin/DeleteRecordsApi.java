@@ -1,12 +1,14 @@
 package dev.baton.kafka.admin;
 
 import dev.baton.core.api.Sender;
+import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Trim;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
@@ -56,10 +58,13 @@ public final class DeleteRecordsApi {
         outcomes.attempt(
             asked,
             done -> {
-              PartitionId partition =
-                  MetadataCache.partition(outcomes.existing(topic.name(), Uuid.ZERO_UUID), index);
+              Topic existing = outcomes.existing(topic.name(), Uuid.ZERO_UUID);
+              PartitionId partition = MetadataCache.partition(existing, index);
               if (partition == null) {
                 throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
+              }
+              if (!CleanupPolicy.deletes(existing)) {
+                throw Errors.POLICY_VIOLATION.exception("its cleanup.policy lacks delete");
               }
               ClientProfile profile = exchange.client().profile();
               if ((profile.remembersLeaders() || profile.has(Trait.KEEPS_LEADERS))

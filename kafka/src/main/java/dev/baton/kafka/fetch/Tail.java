@@ -148,6 +148,12 @@ final class Tail implements Broker.Watcher {
     wakeCursors();
   }
 
+  /** A cached value must not outlive its tombstone in the store, or a deleted key would return. */
+  @Override
+  public void onCleaned(long cleanedTo) {
+    cachedFrom = Math.max(cachedFrom, cleanedTo);
+  }
+
   /** Gives the size of its payload. */
   int evictOldest() {
     Batch oldest = batches.removeFirst();

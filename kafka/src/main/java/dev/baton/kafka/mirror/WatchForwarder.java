@@ -38,6 +38,11 @@ final class WatchForwarder implements Broker.Watcher {
   }
 
   @Override
+  public void onCleaned(long cleanedTo) {
+    subscriber.post(() -> watcher.onCleaned(cleanedTo));
+  }
+
+  @Override
   public void onBounds(long start, long end) {
     if (start != startOffset || end != endOffset) {
       startOffset = start;

@@ -84,6 +84,11 @@ final class BatchChecker {
     return decompressedBytes;
   }
 
+  /** Whether a record of the batch that has just passed has no key. */
+  boolean sawKeyless() {
+    return scanner.hasKeyless();
+  }
+
   /** What taking scheduled records out of their batches has added to the request. */
   int splitBytes() {
     return splitter.madeBytes();

@@ -108,6 +108,10 @@ final class DuplicateSearch {
 
     boolean reachedEnd;
     boolean wasTrimmed;
+
+    /** Compaction may have removed the first copy, even after the leader gave its verdict. */
+    boolean wasCompacted;
+
     long stepBack = FIRST_STEP_BACK;
     long bytesLeft = MAX_SEARCHED_BYTES;
 
@@ -151,7 +155,10 @@ final class DuplicateSearch {
 
     void goBack() {
       if (before <= verdict.getStartOffset() || bytesLeft < 0) {
-        miss(!reachedEnd ? Miss.UNKNOWN : wasTrimmed ? Miss.ABSENT : Miss.NEVER_STORED);
+        miss(
+            !reachedEnd || wasCompacted
+                ? Miss.UNKNOWN
+                : wasTrimmed ? Miss.ABSENT : Miss.NEVER_STORED);
         return;
       }
       long until = before;
@@ -173,10 +180,11 @@ final class DuplicateSearch {
         return;
       }
       wasTrimmed |= reading.startOffset() > 0;
+      wasCompacted |= reading.cleanedTo() > reading.startOffset();
       reachedEnd |= reading.batches().isEmpty() && readFrom >= reading.endOffset();
       long next = until;
       for (Batch batch : reading.batches()) {
-        long found = compare(batch);
+        long found = compare(batch, reading.cleanedTo());
         if (found != NO_MATCH) {
           end(
               found == TAKEN
@@ -196,25 +204,27 @@ final class DuplicateSearch {
       }
     }
 
-    long compare(Batch batch) {
+    long compare(Batch batch, long cleanedTo) {
       if (batch.getPayload().asReadOnlyByteBuffer().slice().getLong(PRODUCER_ID_AT)
           != retry.getProducerId()) {
         return NO_MATCH;
       }
       RecordBatch stored = OutgoingRecords.copyOf(batch).firstBatch();
+      // A compacted batch spans other offsets than it did, and may have lost records.
+      long sequences = stored.nextOffset() - stored.baseOffset();
       // Sequences wrap.
       int ahead = (retry.getFirstSequence() - stored.baseSequence()) & Integer.MAX_VALUE;
       int behind = -ahead & Integer.MAX_VALUE;
       if (stored.producerEpoch() != retry.getProducerEpoch()
-          || (ahead >= batch.getCount() && behind >= retry.getCount())) {
+          || (ahead >= sequences && behind >= retry.getCount())) {
         return NO_MATCH;
       }
       boolean same =
           ahead == 0
-              && batch.getCount() == retry.getCount()
+              && stored.countOrNull() == retry.getCount()
               && (batch.getPayload().equals(retry.getPayload())
                   || Fingerprint.of(stored) == retry.getFingerprint());
-      return same ? batch.getBaseOffset() : TAKEN;
+      return same ? stored.baseOffset() : batch.getBaseOffset() < cleanedTo ? NO_MATCH : TAKEN;
     }
 
     void miss(Miss miss) {

@@ -26,6 +26,9 @@ final class PartitionWrite {
   /** Why the checks refuse the batch, unless it is stored already. */
   @Nullable ApiException overLimit;
 
+  /** One of its records has no key. */
+  boolean hasKeyless;
+
   /** The epoch in which the batch was last tried, if not its own. */
   int lentEpoch;
 

@@ -3,6 +3,7 @@ package dev.baton.kafka.produce;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerRanges;
@@ -73,6 +74,7 @@ public final class ProduceApi {
       try {
         checkOptions(message);
         write.request = checker.check(write.sent);
+        write.hasKeyless = checker.sawKeyless();
       } catch (ApiException e) {
         write.request = checker.asPossibleRetry(write.sent, e);
         if (write.request == null) {
@@ -99,6 +101,10 @@ public final class ProduceApi {
   private static boolean isTooLarge(PartitionWrite write, Topic topic) {
     return requireNonNull(write.sent).size()
         > Math.min(TopicSetting.MAX_MESSAGE_BYTES.of(topic), Limits.BATCH_BYTES);
+  }
+
+  private static boolean lacksKey(PartitionWrite write, Topic topic) {
+    return write.hasKeyless && CleanupPolicy.compacts(topic);
   }
 
   /** Only facts get a code that makes a client give up, or change its epoch. */
@@ -138,7 +144,10 @@ public final class ProduceApi {
         PartitionWrite write = writes.get(i);
         Topic topic = topicOf(write);
         if (!write.hasFailed()
-            && (topic == null || !MetadataCache.has(topic, write.index) || isTooLarge(write, topic))
+            && (topic == null
+                || !MetadataCache.has(topic, write.index)
+                || isTooLarge(write, topic)
+                || lacksKey(write, topic))
             && exchange.awaitCatalog()) {
           return;
         }
@@ -200,6 +209,9 @@ public final class ProduceApi {
         refuseUnlessStored(write, partition, Errors.forException(cause), cause.getMessage());
       } else if (isTooLarge(write, topic)) {
         refuseAsTooLarge(write, topic, partition);
+      } else if (lacksKey(write, topic)) {
+        String cause = "A record has no key, and topic " + topic.getName() + " is compacted";
+        refuseByConfig(write, partition, Errors.INVALID_RECORD, cause);
       } else if (refresh.refusesBatch(exchange.client())) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
         write.fail(Errors.NOT_LEADER_OR_FOLLOWER, null);
@@ -221,10 +233,6 @@ public final class ProduceApi {
       }
     }
 
-    /**
-     * A producer that hears MESSAGE_TOO_LARGE gives the records up, or sends them again in smaller
-     * batches. So the limit must be the present one, and must not have let the batch in before.
-     */
     private void refuseAsTooLarge(PartitionWrite write, Topic topic, PartitionId partition) {
       int bytes = requireNonNull(write.sent).size();
       long allowed = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
@@ -232,13 +240,22 @@ public final class ProduceApi {
           bytes > allowed
               ? "The batch has %d bytes, and max.message.bytes is %d".formatted(bytes, allowed)
               : BatchLimit.refusal(bytes, Limits.BATCH_BYTES);
+      refuseByConfig(write, partition, Errors.MESSAGE_TOO_LARGE, cause);
+    }
+
+    /**
+     * A producer that hears the error gives the records up, or sends them again in other batches.
+     * So the topic's config must be the present one, and must not have let the batch in before.
+     */
+    private void refuseByConfig(
+        PartitionWrite write, PartitionId partition, Errors error, String cause) {
       if (!exchange.isCatalogConfirmed()) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
         write.fail(Errors.NOT_LEADER_OR_FOLLOWER, cause + " as far as this node can tell");
       } else if (!write.records().hasProducerId()) {
-        write.fail(Errors.MESSAGE_TOO_LARGE, cause);
+        write.fail(error, cause);
       } else {
-        refuseUnlessStored(write, partition, Errors.MESSAGE_TOO_LARGE, cause);
+        refuseUnlessStored(write, partition, error, cause);
       }
     }
 

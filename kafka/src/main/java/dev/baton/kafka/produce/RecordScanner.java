@@ -20,6 +20,7 @@ final class RecordScanner {
   private int scanned;
   private long maxTimestamp;
   private boolean hasScheduled;
+  private boolean hasKeyless;
   private int mostHeaders;
 
   void startBatch(long timestampOfBase) {
@@ -27,6 +28,7 @@ final class RecordScanner {
     scanned = 0;
     maxTimestamp = -1;
     hasScheduled = false;
+    hasKeyless = false;
     mostHeaders = 0;
     fingerprint.reset();
   }
@@ -38,6 +40,10 @@ final class RecordScanner {
 
   boolean hasScheduled() {
     return hasScheduled;
+  }
+
+  boolean hasKeyless() {
+    return hasKeyless;
   }
 
   /** On any one record. */
@@ -71,7 +77,7 @@ final class RecordScanner {
     if (offset != scanned) {
       throw new InvalidRecordException("Record " + scanned + " has offset " + offset);
     }
-    addToFingerprint(in); // The key.
+    hasKeyless |= addToFingerprint(in) < 0; // The key.
     addToFingerprint(in); // The value.
     int headers = ByteUtils.readVarint(in);
     if (headers < 0) {
@@ -91,9 +97,11 @@ final class RecordScanner {
     }
   }
 
-  private void addToFingerprint(ByteBuffer in) {
+  /** Gives the field's length, or -1 for null. */
+  private int addToFingerprint(ByteBuffer in) {
     int length = skipField(in);
     fingerprint.add(in.array(), in.arrayOffset() + in.position() - length, length);
+    return length;
   }
 
   /** Gives its length, or -1 for null. */

@@ -1,0 +1,149 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.BY_NAME;
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.idempotentBatch;
+import static dev.baton.kafka.Samples.write;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.port.Cleaner;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Status;
+import dev.baton.kafka.cleaner.CleanerWorker;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
+
+class CompactedTopicTest extends OnFakeRealm {
+  @Test
+  void aRecordWithNoKeyIsRefusedUnlessItsBatchWasStoredBefore() throws IOException {
+    write(client, 0, idempotentBatch(0));
+    setPolicy("compact");
+
+    assertThat(write(client, 0, idempotentBatch(0)).baseOffset()).isZero();
+    for (MemoryRecords keyless : List.of(idempotentBatch(1), Samples.batch(1))) {
+      var answer = write(client, 0, keyless);
+      assertThat(answer.errorCode()).isEqualTo(Errors.INVALID_RECORD.code());
+      assertThat(answer.errorMessage()).contains("no key", TOPIC);
+    }
+    assertThat(write(client, 0, keyed(8, 1, "")).baseOffset()).isOne();
+  }
+
+  @Test
+  void recordsKeepTheirOffsetsInFetchesAndInLookupsByTime() throws IOException {
+    write(client, 0, keyed(1, 10, "a", "b"));
+    write(client, 0, keyed(2, 20, "a", "c", "b", "d", "b"));
+    write(client, 0, keyed(3, 30, "a", "b"));
+    compact();
+
+    assertThat(fetchFrom(0)).containsExactly("0@3", "0@5", "0@7", "0@8");
+    assertThat(fetchFrom(6)).containsExactly("0@7", "0@8");
+    assertThat(offsetAt(10)).isEqualTo(3);
+    assertThat(offsetAt(21)).isEqualTo(7);
+  }
+
+  @Test
+  void aRemovedRecordLeavesTheCacheOfAPartitionThatIsStillRead() throws IOException {
+    write(client, 0, keyed(1, 1, "first"));
+    fetchFrom(0);
+    write(client, 0, keyed(2, 1, "a", "a"));
+    compact();
+
+    assertThat(fetchFrom(1)).containsExactly("0@2");
+  }
+
+  @Test
+  void aForgottenProducerIsNotMadeToSendAReplacedValueAgain() throws IOException {
+    write(client, 0, keyed(1, 1, "a"));
+    write(client, 0, keyed(2, 2, "a"));
+    compact();
+    realm.run(() -> realm.old.callStatus = Status.PRODUCER_FORGOTTEN);
+
+    assertThat(write(client, 0, keyed(1, 1, "a")).errorCode())
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+    assertThat(write(client, 0, keyed(2, 2, "a")).baseOffset()).isOne();
+  }
+
+  @Test
+  void recordsAreDeletedOnlyIfThePolicyHasDelete() throws IOException {
+    write(client, 0, keyed(1, 1, "a"));
+
+    setPolicy("compact");
+    assertThat(deleteFirstRecord()).isEqualTo(Errors.POLICY_VIOLATION);
+    setPolicy("compact,delete");
+    assertThat(deleteFirstRecord()).isEqualTo(Errors.NONE);
+  }
+
+  private Errors deleteFirstRecord() throws IOException {
+    var topic =
+        new DeleteRecordsTopic()
+            .setName(TOPIC)
+            .setPartitions(List.of(new DeleteRecordsPartition().setOffset(1)));
+    var request = new DeleteRecordsRequestData().setTopics(List.of(topic)).setTimeoutMs(30_000);
+    var response = client.call(request, 2, DeleteRecordsResponseData.class);
+    return Errors.forCode(response.topics().find(TOPIC).partitions().find(0).errorCode());
+  }
+
+  private List<String> fetchFrom(long offset) throws IOException {
+    return Samples.records(client.call(Samples.fetch(offset), BY_NAME, FetchResponseData.class));
+  }
+
+  private long offsetAt(long timestamp) throws IOException {
+    var response = client.call(Samples.listOffsets(0, timestamp), 7, ListOffsetsResponseData.class);
+    return response.topics().getFirst().partitions().getFirst().offset();
+  }
+
+  private static MemoryRecords keyed(long producer, long timestamp, String... keys) {
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE,
+        producer,
+        (short) 0,
+        0,
+        Arrays.stream(keys)
+            .map(key -> new SimpleRecord(timestamp, key.getBytes(UTF_8), new byte[1]))
+            .toArray(SimpleRecord[]::new));
+  }
+
+  private void setPolicy(String policy) {
+    realm.run(
+        () ->
+            realm.publish(
+                realm.topic(TOPIC).toBuilder().putConfigs("cleanup.policy", policy).build()));
+  }
+
+  /** Does to the whole of the first partition what the core's pass would. */
+  private void compact() {
+    setPolicy("compact");
+    realm.run(
+        () -> {
+          FakeRealm.Log log = realm.log(TOPIC, 0);
+          List<Batch> inputs = List.copyOf(log.batches);
+          log.batches.clear();
+          Cleaner.KeyMap keys =
+              new CleanerWorker(Runnable::run, Runnable::run).open(Assertions::fail);
+          keys.note(inputs, _ -> {});
+          keys.rewrite(inputs, 0, left -> left.batches().forEach(it -> addCleaned(log, it)));
+          keys.close();
+        });
+  }
+
+  private static void addCleaned(FakeRealm.Log log, Batch batch) {
+    long from = log.cleanedTo;
+    log.cleanedTo = batch.getBaseOffset() + batch.getCount();
+    log.batches.add(
+        batch.toBuilder().setBaseOffset(from).setCount((int) (log.cleanedTo - from)).build());
+  }
+}
