@@ -17,6 +17,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.sim.check.LossesAreListed;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.KeyedPayload;
 import dev.baton.sim.world.Realm;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,7 +147,19 @@ record UncheckedClients(Scenario scenario, Dice dice) {
       if (reading.batches().isEmpty()) {
         return batches;
       }
-      batches.addAll(reading.batches());
+      reading.batches().forEach(batch -> batches.add(asWritten(batch)));
     }
+  }
+
+  /**
+   * These clients' records have no keys, so compaction moves their batches but keeps them whole.
+   */
+  private static Batch asWritten(Batch batch) {
+    KeyedPayload payload = KeyedPayload.of(batch);
+    return batch.toBuilder()
+        .setBaseOffset(payload.origin())
+        .setCount((int) (batch.getBaseOffset() + batch.getCount() - payload.origin()))
+        .setPayload(payload.sent())
+        .build();
   }
 }

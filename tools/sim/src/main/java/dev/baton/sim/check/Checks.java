@@ -27,6 +27,7 @@ public final class Checks {
   public final RevocationsHold revocations = new RevocationsHold();
   public final WrongClocks clocks = new WrongClocks();
   public final RetentionIsKept retention;
+  public final SwapsAreSafe swaps;
 
   private final OneDenseOrder order = new OneDenseOrder();
   public final LatestSurvives compaction = new LatestSurvives(order);
@@ -45,7 +46,8 @@ public final class Checks {
 
   public Checks(LongSupplier nowMs) {
     retention = new RetentionIsKept(order, compaction, clocks, nowMs);
-    ofRecords = List.of(new ReleasedHistoryIsRight(), new Stores(), timers, clocks);
+    swaps = new SwapsAreSafe(compaction, retention, clocks, nowMs);
+    ofRecords = List.of(new ReleasedHistoryIsRight(), new Stores(), swaps, timers, clocks);
   }
 
   /** The checks that listen to nodes, where the others listen to clients. */

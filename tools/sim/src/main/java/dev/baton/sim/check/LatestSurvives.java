@@ -6,12 +6,11 @@ import dev.baton.core.proto.Batch;
 import dev.baton.sim.world.KeyedPayload;
 import dev.baton.sim.world.KeyedPayload.Item;
 import dev.baton.sim.world.Violation;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -25,7 +24,9 @@ public final class LatestSurvives {
     final Map<String, Long> latestOffsets = new HashMap<>();
   }
 
-  private final Set<Integer> compacted = new HashSet<>();
+  /** By topic, from the first request that asked to compact it. */
+  private final Map<Integer, List<Map<String, String>>> askedConfigs = new HashMap<>();
+
   private final Map<PartitionId, Table> tables = new HashMap<>();
   private final OneDenseOrder order;
 
@@ -34,13 +35,25 @@ public final class LatestSurvives {
   }
 
   void configAsked(int topic, Map<String, String> configs) {
-    if (configs.getOrDefault(CleanupPolicy.CLEANUP_POLICY, "").contains("compact")) {
-      compacted.add(topic);
+    if (askedConfigs.containsKey(topic)) {
+      askedConfigs.get(topic).add(configs);
+    } else if (configs.getOrDefault(CleanupPolicy.CLEANUP_POLICY, "").contains("compact")) {
+      var first = new HashMap<>(CleanupPolicy.DEFAULTS);
+      first.putAll(configs);
+      askedConfigs.put(topic, new ArrayList<>(List.of(first)));
     }
   }
 
   public boolean mayBeCompacted(PartitionId partition) {
-    return compacted.contains(partition.topic());
+    return askedConfigs.containsKey(partition.topic());
+  }
+
+  /** The lowest value of a config that may have been in force during compaction. */
+  long leastAsked(PartitionId partition, String config) {
+    return askedConfigs.getOrDefault(partition.topic(), List.of()).stream()
+        .filter(asked -> asked.containsKey(config))
+        .mapToLong(asked -> Long.parseLong(asked.get(config)))
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   void placed(Sent batch, long offset) {

@@ -1,5 +1,7 @@
 package dev.baton.sim.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.sim.world.KeyedPayload;
@@ -62,6 +64,12 @@ public final class RetentionIsKept {
 
   void sent(Sent batch) {
     sentAtMs.put(batch, nowMs.getAsLong());
+  }
+
+  /** Since the record at the offset was first sent. */
+  long longestAgeMs(PartitionId partition, long offset) {
+    Sent batch = requireNonNull(order.log(partition).floorEntry(offset)).getValue();
+    return nowMs.getAsLong() - sentAtMs.getOrDefault(batch, 0L);
   }
 
   void startsAt(PartitionId partition, long startOffset) {

@@ -1,6 +1,7 @@
 package dev.baton.sim.client;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Topic;
 import dev.baton.sim.check.Checks;
 import dev.baton.sim.world.Dice;
@@ -90,7 +91,9 @@ public final class Clients {
   /** Notes a topic that some node's catalog has shown. From now on it must not vanish. */
   public void discover(Topic topic) {
     for (int index = 0; index < topic.getFirstLegsCount(); index++) {
-      topicNames.put(new PartitionId(topic.getNumber(), index), topic.getName());
+      var partition = new PartitionId(topic.getNumber(), index);
+      topicNames.put(partition, topic.getName());
+      checks.swaps.startsOn(partition, Routes.nodes(topic.getFirstLegs(index)));
     }
   }
 

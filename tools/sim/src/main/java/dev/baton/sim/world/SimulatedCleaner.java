@@ -35,6 +35,11 @@ public final class SimulatedCleaner {
     fails = true;
   }
 
+  public void heal() {
+    losesRecord = false;
+    fails = false;
+  }
+
   /** For one process. A call takes as long as the drive's background work. */
   Cleaner on(Timeline timeline, Drive drive, Loop loop) {
     return new Port(task -> timeline.afterMicros(drive.backgroundMicros(), () -> loop.run(task)));
