@@ -3,6 +3,7 @@ package dev.baton.server;
 import static dev.baton.server.Settings.either;
 import static dev.baton.server.Settings.number;
 
+import dev.baton.core.history.Scrubber;
 import dev.baton.server.net.Address;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.SmallFiles;
@@ -38,7 +39,8 @@ public record NodeConfig(
     Path secretFile,
     SecurityConfig security,
     int clientThreads,
-    long checkpointBytes) {
+    long checkpointBytes,
+    long scrubPeriodHours) {
 
   /** Where a listener binds, and how others should dial it. */
   public record Endpoint(InetSocketAddress listen, Address advertise) {}
@@ -71,7 +73,8 @@ public record NodeConfig(
           "tls.ports",
           "allow.unencrypted",
           "client.threads",
-          "checkpoint.bytes");
+          "checkpoint.bytes",
+          "scrub.period.hours");
 
   private static final long DEFAULT_CHECKPOINT_BYTES = 128 << 20;
 
@@ -104,7 +107,10 @@ public record NodeConfig(
                 .intValue(),
             settings
                 .optional("checkpoint.bytes", number(1 << 16, 1L << 40))
-                .orElse(DEFAULT_CHECKPOINT_BYTES));
+                .orElse(DEFAULT_CHECKPOINT_BYTES),
+            settings
+                .optional("scrub.period.hours", number(1, 365 * 24))
+                .orElse(Scrubber.DEFAULT_PERIOD_HOURS));
     config.checkTogether(settings);
     return config;
   }

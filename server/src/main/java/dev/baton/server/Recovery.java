@@ -63,6 +63,7 @@ record Recovery(
                 text(config.seeds()),
                 text(config.link()),
                 Math.min(config.checkpointBytes(), storage.maxCheckpointBytes()),
+                config.scrubPeriodHours(),
                 RelaySettings.DEFAULT,
                 ProducerLimits.forHeap(Runtime.getRuntime().maxMemory()),
                 Runtime.getRuntime().maxMemory()),

@@ -211,6 +211,9 @@ public final class Inquiries {
               inquiry.getCount(), count -> done.accept(Finding.newBuilder().setCount(count)));
       case DISK -> disk.report(report -> done.accept(Finding.newBuilder().setDisk(report)));
       case EXAMINE -> inspector.examine(partition, inquiry.getExamine(), done);
+      case STILL_INSPECTING ->
+          done.accept(
+              Finding.newBuilder().setProgress(inspector.renew(inquiry.getStillInspecting())));
       case STATS -> {
         if (inquiry.getStats().getToRetire()) {
           retiringUntilMs = host.scheduler().nowMs() + RETIRING_MS;

@@ -11,6 +11,7 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.Selection;
 import dev.baton.core.proto.Examination;
+import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Inquiry.Examine;
 import dev.baton.core.proto.Reply;
@@ -22,12 +23,16 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Inspects the users' partitions a page at a time. The caller holds the place, so any node can give
  * the next page. A node keeps only the reading that it has begun, which may outlast many requests.
+ * The members read only for as long as the caller goes on asking.
  */
 public final class Inspections {
   private static final int PAGE_PARTITIONS = 1_000;
@@ -43,6 +48,10 @@ public final class Inspections {
 
   private static final class Run {
     final Map<PartitionId, Job> jobs = new HashMap<>();
+
+    /** What each node that is still reading has last said. */
+    final Map<Integer, Finding.Progress> progress = new TreeMap<>();
+
     final long id;
     long askedAtMs;
 
@@ -106,24 +115,41 @@ public final class Inspections {
     run.jobs.keySet().removeIf(partition -> partition.packed() <= request.after());
     var page = new ArrayList<Job>();
     for (Survey.Item item : left.subList(0, Math.min(left.size(), PAGE_PARTITIONS))) {
-      Job job = run.jobs.computeIfAbsent(item.id(), _ -> new Job(item, request, run.id));
+      Job job = run.jobs.computeIfAbsent(item.id(), _ -> new Job(item, request, run));
       if (job.attempts == 0) {
         job.examine();
       }
       page.add(job);
     }
-    answer(request, page, left.size(), nowMs + PAGE_WAIT_MS, done);
+    renew(run);
+    // Once more, so that the answer has fresh figures.
+    host.scheduler().after(PAGE_WAIT_MS - 5 * POLL_MS, () -> renew(run));
+    answer(request, run, page, left.size(), nowMs + PAGE_WAIT_MS, done);
+  }
+
+  private void renew(Run run) {
+    var reading = new TreeSet<Integer>();
+    run.jobs.values().forEach(job -> reading.addAll(job.unanswered));
+    run.progress.keySet().retainAll(reading);
+    for (int node : reading) {
+      inquiries.ask(
+          node,
+          PartitionId.CATALOG,
+          Inquiry.newBuilder().setStillInspecting(run.id),
+          finding -> run.progress.put(node, finding.getProgress()));
+    }
   }
 
   private void answer(
       Inspection.Request request,
+      Run run,
       List<Job> page,
       int left,
       long untilMs,
       Consumer<Inspection> done) {
     List<Job> finished = page.stream().takeWhile(job -> job.finished).toList();
     if (finished.size() < page.size() && host.scheduler().nowMs() < untilMs) {
-      host.scheduler().after(POLL_MS, () -> answer(request, page, left, untilMs, done));
+      host.scheduler().after(POLL_MS, () -> answer(request, run, page, left, untilMs, done));
       return;
     }
     if (finished.size() == left) {
@@ -136,21 +162,35 @@ public final class Inspections {
       }
     }
     long next = finished.isEmpty() ? request.after() : finished.getLast().item.id().packed();
-    done.accept(new Inspection(rows, next, left - finished.size()));
+    long partlyRead =
+        run.progress.values().stream().mapToLong(Finding.Progress::getBytesRead).sum();
+    long unread = run.progress.values().stream().mapToLong(Finding.Progress::getBytesLeft).sum();
+    long ahead =
+        partlyRead + page.stream().skip(finished.size()).mapToLong(job -> job.bytesRead).sum();
+    // The partitions beyond the page are taken to be like those in it.
+    long pageBytes = partlyRead + unread + page.stream().mapToLong(job -> job.bytesRead).sum();
+    long beyond = pageBytes / PAGE_PARTITIONS * (left - page.size());
+    int remaining = left - finished.size();
+    done.accept(
+        remaining == 0
+            ? new Inspection(rows, next, 0, 0, 0)
+            : new Inspection(rows, next, remaining, ahead, unread + beyond));
   }
 
   private final class Job {
     final Survey.Item item;
     final Inspection.Request request;
-    final long runId;
+    final Run run;
+    final Set<Integer> unanswered = new LinkedHashSet<>();
+    long bytesRead;
     int attempts;
     boolean finished;
 
     /** None for a partition that has been deleted meanwhile. */
     Inspection.@Nullable Partition row;
 
-    Job(Survey.Item item, Inspection.Request request, long runId) {
-      this.runId = runId;
+    Job(Survey.Item item, Inspection.Request request, Run run) {
+      this.run = run;
       this.item = item;
       this.request = request;
     }
@@ -176,7 +216,8 @@ public final class Inspections {
         nodes.addAll(Routes.nodes(route.getLeg()));
       }
       var found = new LinkedHashMap<Integer, Examination>();
-      var unanswered = new LinkedHashSet<>(nodes);
+      unanswered.addAll(nodes);
+      bytesRead = 0;
       for (int node : nodes) {
         inquiries.ask(
             node,
@@ -185,6 +226,7 @@ public final class Inspections {
             finding -> {
               if (finding.hasExamination()) {
                 found.put(node, finding.getExamination());
+                bytesRead += finding.getExamination().getBytesRead();
               }
               if (unanswered.remove(node) && unanswered.isEmpty()) {
                 conclude(
@@ -202,7 +244,8 @@ public final class Inspections {
 
     /** Damage is repaired once it is found, so another attempt could hide it. */
     private void conclude(Inspection.Partition judged) {
-      if (judged.verdict() == Inspection.Verdict.UNANSWERED && attempts < ATTEMPTS) {
+      boolean wanted = host.scheduler().nowMs() - run.askedAtMs <= ABANDONED_AFTER_MS;
+      if (judged.verdict() == Inspection.Verdict.UNANSWERED && attempts < ATTEMPTS && wanted) {
         host.scheduler().after(RETRY_MS, this::examine);
       } else {
         row = judged;
@@ -212,7 +255,8 @@ public final class Inspections {
 
     private Examine.Builder question() {
       return Examine.newBuilder()
-          .setInspection(runId)
+          .setInspection(run.id)
+          .setRenews(true)
           .setBytesPerSecond(
               request.bytesPerSecond() > 0
                   ? request.bytesPerSecond()

@@ -39,6 +39,7 @@ import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.health.DiskWatch;
 import dev.baton.core.health.PeerLatencyProbes;
+import dev.baton.core.history.BackgroundPacer;
 import dev.baton.core.history.EarlyCopies;
 import dev.baton.core.history.HistoryPeers;
 import dev.baton.core.history.HistoryRepair;
@@ -105,6 +106,7 @@ public final class Node {
    * @param seeds peer addresses in the node's own cluster, the same list on all its nodes
    * @param link peer addresses in a cluster whose realm this one joins, or none
    * @param checkpointBytes how much journal may build up before a checkpoint
+   * @param scrubPeriodHours the time in which all stored history is to be read back once
    */
   public record Config(
       Member self,
@@ -112,6 +114,7 @@ public final class Node {
       List<String> seeds,
       List<String> link,
       long checkpointBytes,
+      long scrubPeriodHours,
       RelaySettings relaySettings,
       ProducerLimits producerLimits,
       long heapBytes) {}
@@ -138,6 +141,7 @@ public final class Node {
   private final UnsequencedWrites unsequenced;
   private final SharedState shared;
   private final CatalogCopy catalog;
+  private final BackgroundPacer pacer;
   private final HistoryPeers historyPeers;
   private final Releases releases;
   private final HistoryRepair historyRepair;
@@ -198,12 +202,21 @@ public final class Node {
     unsequenced = new UnsequencedWrites(host, calls);
     shared = new SharedState(host, replicas, calls);
     catalog = new CatalogCopy(replicas, shared);
-    historyPeers = new HistoryPeers(host, ports.transfers(), config.heapBytes());
+    pacer = new BackgroundPacer(scheduler);
+    historyPeers = new HistoryPeers(host, ports.transfers(), pacer, config.heapBytes());
     releases = new Releases(host, calls);
     historyRepair =
         new HistoryRepair(
-            host, replicas, historyPeers, releases, ports.folder(), this::pacedCopyBytesPerSecond);
-    scrubber = new Scrubber(host, replicas, historyRepair, ports.folder());
+            host,
+            replicas,
+            historyPeers,
+            releases,
+            ports.folder(),
+            pacer,
+            this::pacedCopyBytesPerSecond);
+    scrubber =
+        new Scrubber(
+            host, replicas, historyRepair, ports.folder(), pacer, config.scrubPeriodHours());
     leftovers = new Leftovers(host, replicas, calls, ports.folder());
     counter = new NodeCounter(host, replicas, catalog, calls, historyRepair.copied());
     usage = new UsageCollector(host, replicas, catalog);
@@ -212,7 +225,7 @@ public final class Node {
             host,
             counter,
             new DiskReporter(host, replicas, catalog, counter),
-            new ReplicaInspector(host, replicas, historyRepair),
+            new ReplicaInspector(host, replicas, historyRepair, pacer),
             new StatsCollector(host, replicas, calls, usage, counter),
             new Salvager(host, replicas, checkpointer, ports.folder()),
             new CensusAnswer(host, replicas));
@@ -294,7 +307,9 @@ public final class Node {
       leftovers.start();
       probes.start();
       staleRoutes.start();
-      new WriteWaits(host, calls::takeLongestWriteMs).start();
+      var writeWaits = new WriteWaits(host, calls::takeLongestWriteMs, pacer);
+      writeWaits.start();
+      probes.onInterval(writeWaits::pace);
       host.peers().start();
     }
   }

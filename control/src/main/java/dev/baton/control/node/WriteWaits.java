@@ -1,5 +1,6 @@
 package dev.baton.control.node;
 
+import dev.baton.core.history.BackgroundPacer;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Headroom;
 import dev.baton.core.proto.NodeState;
@@ -8,7 +9,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Puts the longest recent wait of this node's producers in its state, to steer moves by, and
- * whether it has lacked {@link Headroom} for long enough to give some leaders away.
+ * whether it has lacked {@link Headroom} for long enough to give some leaders away. The same waits
+ * pace its background work.
  */
 final class WriteWaits {
   private static final long INTERVAL_MS = 250;
@@ -19,11 +21,15 @@ final class WriteWaits {
 
   private final Host host;
   private final LongSupplier takeLongestWriteMs;
+  private final BackgroundPacer pacer;
   private final long[] longestMs = new long[INTERVALS_KEPT];
+  private long longestSinceStateMs;
+  private long longestSincePaceMs;
   private int next;
   private long copedAtMs;
 
-  WriteWaits(Host host, LongSupplier takeLongestWriteMs) {
+  WriteWaits(Host host, LongSupplier takeLongestWriteMs, BackgroundPacer pacer) {
+    this.pacer = pacer;
     this.host = host;
     this.takeLongestWriteMs = takeLongestWriteMs;
     this.copedAtMs = host.scheduler().nowMs();
@@ -32,8 +38,10 @@ final class WriteWaits {
   void start() {
     host.scheduler().after(INTERVAL_MS, this::start);
     NodeState nodeState = host.directory().nodeState();
+    takeWaits();
     // A request has waited for the loop before it is timed.
-    longestMs[next] = takeLongestWriteMs.getAsLong() + nodeState.getLagMs();
+    longestMs[next] = longestSinceStateMs + nodeState.getLagMs();
+    longestSinceStateMs = 0;
     next = (next + 1) % INTERVALS_KEPT;
     int waitMs = (int) Arrays.stream(longestMs).max().orElseThrow();
     if (waitMs != nodeState.getWriteWaitMs()) {
@@ -51,6 +59,20 @@ final class WriteWaits {
         !host.directory().isSlow(host.node())
             && host.directory().nearPeers().anyMatch(host.directory()::isUp);
     noteOverload(inCharge && (pushesBack || (room.cpu() <= Headroom.RESERVE && waitsLong)));
+  }
+
+  /** To be called once in each of the pacer's intervals. */
+  void pace() {
+    takeWaits();
+    Headroom room = Headroom.of(host.directory().nodeState());
+    pacer.onInterval(longestSincePaceMs, room.cpu() > 0 && room.disk() > 0 && room.link() > 0);
+    longestSincePaceMs = 0;
+  }
+
+  private void takeWaits() {
+    long waitMs = takeLongestWriteMs.getAsLong();
+    longestSinceStateMs = Math.max(longestSinceStateMs, waitMs);
+    longestSincePaceMs = Math.max(longestSincePaceMs, waitMs);
   }
 
   private void noteOverload(boolean struggles) {

@@ -8,9 +8,13 @@ import java.util.List;
  * @param partitions the next ones in order; none if the next is still being read
  * @param next the {@code after} with which to ask again
  * @param remaining how many partitions follow
+ * @param bytesAhead what has been read so far of those that follow
+ * @param bytesLeft about how much of them is still to be read, or zero if that is not known
  */
-public record Inspection(List<Partition> partitions, long next, int remaining) {
-  public static final long DEFAULT_BYTES_PER_SECOND = 100_000_000;
+public record Inspection(
+    List<Partition> partitions, long next, int remaining, long bytesAhead, long bytesLeft) {
+  /** Nodes read more slowly than this whenever live writes would wait. */
+  public static final long DEFAULT_BYTES_PER_SECOND = 1_000_000_000;
 
   /** How much is read back from the disks. */
   public enum Depth {

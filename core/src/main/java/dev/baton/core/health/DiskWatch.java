@@ -86,10 +86,13 @@ public final class DiskWatch {
   /**
    * Several leaders write here, and an entry goes to the journal, to a checkpoint or two and to the
    * store before the disk is next measured. Zero if the disk has room for whatever a heap holds.
+   * Zero too once something else has taken the reserve, or this one member would make its
+   * partitions refuse every batch.
    */
   private static long writeShare(DiskSpace space) {
     long share = space.freeBytes() / 16;
-    return share > 256 << 20 ? 0 : Math.max(share, 1);
+    boolean beyondHelp = space.freeBytes() < space.reserveBytes() / 8;
+    return share > 256 << 20 || beyondHelp ? 0 : Math.max(share, 1);
   }
 
   private void warn(DiskSpace space, String news) {

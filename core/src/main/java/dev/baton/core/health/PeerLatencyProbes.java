@@ -66,6 +66,7 @@ public final class PeerLatencyProbes {
   private final Journal journal;
   private final SyncTimer disk;
   private final Map<Integer, Peer> probed = new TreeMap<>();
+  private Runnable onInterval = () -> {};
   private long activeUntilMs;
 
   public PeerLatencyProbes(
@@ -75,6 +76,11 @@ public final class PeerLatencyProbes {
     this.scheduler = scheduler;
     this.journal = journal;
     this.disk = new SyncTimer(journal, scheduler);
+  }
+
+  /** The listener runs whenever the node's state has fresh figures of its disk and links. */
+  public void onInterval(Runnable listener) {
+    onInterval = listener;
   }
 
   public void start() {
@@ -95,6 +101,7 @@ public final class PeerLatencyProbes {
       probed.values().forEach(peer -> peer.trips.forget());
     }
     publishOwnWaits();
+    onInterval.run();
   }
 
   public void onProbe(Member from, Probe probe) {

@@ -47,12 +47,13 @@ final class Copier {
   private final Host host;
   private final HistoryPeers peers;
   private final Verifier verifier;
-  private final Pace pace;
+  private final BackgroundPacer.Flow repairs;
+  private final BackgroundPacer.Flow copies;
   private final Shortfalls shortfalls;
   private final Runnable onNoRoom;
   private final Meter copied = new Meter();
 
-  /** History that has too few copies goes first, and is not throttled. */
+  /** History that has too few copies goes first, and no move's limit applies to it. */
   private final JobsBySource urgent = new JobsBySource();
 
   private final JobsBySource paced = new JobsBySource();
@@ -65,13 +66,15 @@ final class Copier {
       Host host,
       HistoryPeers peers,
       Verifier verifier,
+      BackgroundPacer pacer,
       LongSupplier pacedBytesPerSecond,
       Runnable onNoRoom) {
     this.onNoRoom = onNoRoom;
     this.host = host;
     this.peers = peers;
     this.verifier = verifier;
-    this.pace = new Pace(host.scheduler(), pacedBytesPerSecond, this::next);
+    this.repairs = pacer.flow(BackgroundPacer.Work.REPAIR, this::next);
+    this.copies = pacer.flow(BackgroundPacer.Work.COPY, pacedBytesPerSecond, this::next);
     this.shortfalls = new Shortfalls(host);
   }
 
@@ -109,8 +112,9 @@ final class Copier {
 
   private void next() {
     while (reading < Math.min(READS_AT_ONCE, peers.roomForTransfers()) && hasRoom()) {
-      Job job =
-          urgent.isEmpty() && !paced.isEmpty() && pace.allows() ? paced.poll() : urgent.poll();
+      JobsBySource jobs = urgent.isEmpty() ? paced : urgent;
+      BackgroundPacer.Flow flow = urgent.isEmpty() ? copies : repairs;
+      Job job = !jobs.isEmpty() && flow.allows() ? jobs.poll() : null;
       if (job == null) {
         return;
       }
@@ -123,7 +127,7 @@ final class Copier {
         }
         host.scheduler().after(job.passedOver().isEmpty() ? 0 : RETRY_MS, job.done());
       } else {
-        read(job, hole);
+        read(job, hole, flow);
       }
     }
   }
@@ -148,10 +152,10 @@ final class Copier {
     return !low;
   }
 
-  /** A paced read is paid for in advance, or one allowance would let all the reads go at once. */
-  private void read(Job job, Verifier.Hole hole) {
-    int deposit = isUrgent(job.replica()) ? 0 : pace.stepBytes(READ_BYTES);
-    pace.spend(deposit);
+  /** A read is paid for in advance, or one allowance would let all the reads go at once. */
+  private void read(Job job, Verifier.Hole hole, BackgroundPacer.Flow flow) {
+    int deposit = flow.stepBytes(READ_BYTES);
+    flow.spend(deposit);
     int source = peers.firstHolder(job.replica(), job.skip());
     reading++;
     readsBySource.incrementAndGet(source);
@@ -159,11 +163,11 @@ final class Copier {
         job.replica(),
         hole.history().key(),
         hole.offset(),
-        isUrgent(job.replica()) ? READ_BYTES : deposit,
+        deposit,
         job.skip(),
         batches -> {
           readsBySource.decrementAndGet(source);
-          pace.spend(-deposit);
+          flow.spend(batches.payloadBytes() - deposit);
           store(job, hole, batches);
         });
   }
@@ -201,9 +205,6 @@ final class Copier {
     long bytes = batches.payloadBytes();
     host.observer().copied(bytes);
     copied.add(bytes, host.scheduler().nowMs());
-    if (!isUrgent(job.replica())) {
-      pace.spend(bytes);
-    }
     host.store()
         .whenRoom(
             () -> {

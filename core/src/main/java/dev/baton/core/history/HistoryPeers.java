@@ -49,6 +49,10 @@ public final class HistoryPeers {
   private final Host host;
   private final Transfers transfers;
   private final PeerReads reads;
+
+  /** The host bounds the transfers that it asks to have served. */
+  private final PacedQueue served;
+
   private final long heapBytes;
 
   /** A search may wait for other nodes' reads, so it must never hold their room. */
@@ -59,7 +63,8 @@ public final class HistoryPeers {
   private final PendingReplies<HistoryReply> replies = new PendingReplies<>(NOTHING);
   private final PendingReplies<PackedBatches> transferred = new PendingReplies<>(NO_BATCHES);
 
-  public HistoryPeers(Host host, Transfers transfers, long heapBytes) {
+  public HistoryPeers(Host host, Transfers transfers, BackgroundPacer pacer, long heapBytes) {
+    this.served = new PacedQueue(pacer, BackgroundPacer.Work.SERVING, Integer.MAX_VALUE);
     this.host = host;
     this.transfers = transfers;
     this.heapBytes = heapBytes;
@@ -118,7 +123,7 @@ public final class HistoryPeers {
    *
    * @param skip how many holders to pass over at first, because their copies failed a check
    */
-  void fetchPacked(
+  public void fetchPacked(
       Replica replica,
       PartitionId key,
       long offset,
@@ -215,7 +220,19 @@ public final class HistoryPeers {
   public void onTransfer(TransferRequest request, PackedBatches answer, Runnable done) {
     if (request.getToIncarnation() == host.self().getIncarnation()) {
       var key = PartitionId.unpack(request.getPartition());
-      host.store().read(key, request.getOffset(), request.getMaxBytes(), answer, done);
+      served.add(
+          request.getMaxBytes(),
+          read ->
+              host.store()
+                  .read(
+                      key,
+                      request.getOffset(),
+                      request.getMaxBytes(),
+                      answer,
+                      () -> {
+                        read.accept(answer.payloadBytes());
+                        done.run();
+                      }));
     } else {
       done.run();
     }
@@ -275,14 +292,12 @@ public final class HistoryPeers {
       ReadMemory memory,
       Consumer<HistoryReply.Builder> done) {
     host.store()
-        .read(
+        .readIntact(
             key,
             request.getOffset(),
             request.getMaxBytes(),
             memory,
-            batches ->
-                done.accept(
-                    HistoryReply.newBuilder().addAllBatches(Digests.intactPrefix(batches))));
+            intact -> done.accept(HistoryReply.newBuilder().addAllBatches(intact.batches())));
   }
 
   private <T> void askInTurn(

@@ -88,12 +88,13 @@ public final class HistoryRepair {
       HistoryPeers peers,
       Releases releases,
       DataFolder folder,
+      BackgroundPacer pacer,
       LongSupplier moveBytesPerSecond) {
     this.host = host;
     this.replicas = replicas;
     this.releases = releases;
-    this.verifier = new Verifier(host, peers);
-    this.copier = new Copier(host, peers, verifier, moveBytesPerSecond, this::onNoRoom);
+    this.verifier = new Verifier(host, peers, pacer);
+    this.copier = new Copier(host, peers, verifier, pacer, moveBytesPerSecond, this::onNoRoom);
     this.standIns = new StandIns(host, peers);
     peers.onAskedIfWhole(this::isWhole);
     this.reclaimer = new Reclaimer(host, folder);
@@ -256,7 +257,7 @@ public final class HistoryRepair {
       host.scheduler().soon(done);
       return;
     }
-    verifier.verify(
+    verifier.verifyCopy(
         replica,
         piece.key(),
         piece.chunk(),
@@ -323,7 +324,7 @@ public final class HistoryRepair {
       return;
     }
     Piece piece = pieces.next();
-    verifier.verify(
+    verifier.verifyCopy(
         replica,
         piece.key(),
         piece.chunk(),

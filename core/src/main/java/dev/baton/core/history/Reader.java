@@ -5,7 +5,6 @@ import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
-import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
@@ -208,18 +207,15 @@ public final class Reader {
     long offset = key.equals(replica.id()) ? replica.state().data().records().skipGaps(from) : from;
     memory.reuse();
     host.store()
-        .read(
+        .readIntact(
             key,
             offset,
             maxBytes,
             memory,
-            stored -> {
-              List<Batch> intact = Digests.intactPrefix(stored);
-              if (intact.size() < stored.size()) {
-                repairAt(replica, key, stored.get(intact.size()).getBaseOffset());
-              }
-              if (!intact.isEmpty() || (stored.isEmpty() && memory.refusedCost() > 0)) {
-                done.accept(intact);
+            intact -> {
+              intact.corruptOffset().ifPresent(corrupt -> repairAt(replica, key, corrupt));
+              if (!intact.batches().isEmpty() || memory.refusedCost() > 0) {
+                done.accept(intact.batches());
               } else {
                 fetchFromPeers(replica, key, offset, maxBytes, memory, done);
               }

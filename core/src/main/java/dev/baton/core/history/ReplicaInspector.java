@@ -13,17 +13,29 @@ import dev.baton.core.state.Crossings;
 import dev.baton.core.state.DataContent;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes this node's replica of a partition for an inspection, and reads its records back from
  * the files to show that they are what the log says. What proves damaged is then repaired.
+ *
+ * <p>Inspections take turns, a chunk at a time. One whose caller has gone is soon no longer read.
  */
 public final class ReplicaInspector {
   private static final int READS_AT_ONCE = 2;
   private static final int MAX_WAITING = 10_000;
   private static final int MAX_FLAWS = 10;
+
+  /** A caller that waits renews its inspection about every two seconds. */
+  private static final long PAUSE_AFTER_MS = 5_000;
+
+  private static final long DROP_AFTER_MS = 60_000;
 
   /** A sound member hears of a commit a moment after its leader. */
   private static final long CATCH_UP_MS = 1_000;
@@ -34,17 +46,34 @@ public final class ReplicaInspector {
   private final Replicas replicas;
   private final HistoryRepair historyRepair;
   private final DiskChecks diskChecks;
-  private final Pace pace;
-  private final Deque<Job> waiting = new ArrayDeque<>();
-  private long bytesPerSecond;
+  private final BackgroundPacer pacer;
+
+  /** By their ids, in the order of their turns. */
+  private final SequencedMap<Long, Run> runs = new LinkedHashMap<>();
+
   private int reading;
 
-  public ReplicaInspector(Host host, Replicas replicas, HistoryRepair historyRepair) {
+  public ReplicaInspector(
+      Host host, Replicas replicas, HistoryRepair historyRepair, BackgroundPacer pacer) {
     this.host = host;
     this.replicas = replicas;
     this.historyRepair = historyRepair;
     this.diskChecks = new DiskChecks(host);
-    this.pace = new Pace(host.scheduler(), () -> bytesPerSecond, this::next);
+    this.pacer = pacer;
+  }
+
+  /** Notes that somebody still waits for an inspection, and says how far it has come here. */
+  public Finding.Progress renew(long inspection) {
+    var progress = Finding.Progress.newBuilder();
+    Run run = runs.get(inspection);
+    if (run != null) {
+      run.wantedAtMs = host.scheduler().nowMs();
+      progress.setBytesRead(run.jobs.stream().mapToLong(job -> job.found.getBytesRead()).sum());
+      progress.setBytesLeft(
+          run.jobs.stream().mapToLong(job -> job.bytes).sum() - progress.getBytesRead());
+      host.scheduler().soon(this::next);
+    }
+    return progress.build();
   }
 
   /** Finds nothing if there is no replica here, or too much is waiting to be read. */
@@ -55,7 +84,8 @@ public final class ReplicaInspector {
   private void examine(
       PartitionId partition, Examine request, long patienceMs, Consumer<Finding.Builder> done) {
     Replica replica = replicas.get(partition);
-    if (replica == null || !partition.isData() || waiting.size() >= MAX_WAITING) {
+    int waiting = runs.values().stream().mapToInt(run -> run.jobs.size()).sum();
+    if (replica == null || !partition.isData() || waiting >= MAX_WAITING) {
       done.accept(Finding.newBuilder());
       return;
     }
@@ -73,7 +103,9 @@ public final class ReplicaInspector {
       job.pieces.stream().filter(job::isHeld).forEach(piece -> job.count(piece, piece.chunk()));
       job.finish();
     } else {
-      bytesPerSecond = request.getBytesPerSecond();
+      Run run = runs.computeIfAbsent(request.getInspection(), _ -> new Run(request));
+      run.wantedAtMs = host.scheduler().nowMs();
+      run.jobs.add(job);
       // Until they are flushed, recent records would be read from memory.
       host.store()
           .flush(
@@ -82,31 +114,43 @@ public final class ReplicaInspector {
                       request.getInspection(),
                       sound -> {
                         job.found.setUnmended(!sound);
-                        waiting.add(job);
+                        run.ready.add(job);
                         next();
                       }));
     }
   }
 
   private void next() {
-    while (reading < READS_AT_ONCE && !waiting.isEmpty() && pace.allows()) {
-      Job job = waiting.removeFirst();
+    while (reading < READS_AT_ONCE) {
+      Run run = nextInTurn();
+      if (run == null) {
+        return;
+      }
+      Job job = run.ready.removeFirst();
       HistoryRepair.Piece piece = job.pieces.poll();
       if (piece == null) {
-        job.finish();
+        run.finish(job);
       } else if (job.isHeld(piece)) {
-        read(job, piece);
+        read(run, job, piece);
       } else {
         job.lacks(piece, true);
-        waiting.addFirst(job);
+        run.ready.addFirst(job);
       }
     }
   }
 
-  private void read(Job job, HistoryRepair.Piece piece) {
+  private @Nullable Run nextInTurn() {
+    Run run = runs.values().stream().filter(Run::mayRead).findFirst().orElse(null);
+    if (run != null) {
+      runs.putLast(run.id, run);
+    }
+    return run;
+  }
+
+  private void read(Run run, Job job, HistoryRepair.Piece piece) {
     Chunk chunk = piece.chunk();
     reading++;
-    pace.spend(chunk.getBytes());
+    run.flow.spend(chunk.getBytes());
     host.store()
         .digest(
             piece.key(),
@@ -121,9 +165,59 @@ public final class ReplicaInspector {
                 historyRepair.scrub(job.replica, piece, () -> {});
               }
               reading--;
-              waiting.addFirst(job);
+              run.ready.addFirst(job);
               host.scheduler().soon(this::next);
             });
+  }
+
+  /** What one inspection has asked of this node, and has yet to get. */
+  private final class Run {
+    final long id;
+    final boolean isRenewed;
+    final BackgroundPacer.Flow flow;
+    final Set<Job> jobs = new LinkedHashSet<>();
+
+    /** Those whose next chunk can be read. */
+    final Deque<Job> ready = new ArrayDeque<>();
+
+    long wantedAtMs;
+
+    Run(Examine request) {
+      id = request.getInspection();
+      isRenewed = request.getRenews();
+      flow =
+          pacer.flow(
+              BackgroundPacer.Work.VERIFY, request::getBytesPerSecond, ReplicaInspector.this::next);
+      host.scheduler().after(PAUSE_AFTER_MS, this::dropIfAbandoned);
+    }
+
+    boolean mayRead() {
+      return !ready.isEmpty() && unwantedForMs() < PAUSE_AFTER_MS && flow.allows();
+    }
+
+    void finish(Job job) {
+      jobs.remove(job);
+      if (jobs.isEmpty()) {
+        runs.remove(id);
+      }
+      job.finish();
+    }
+
+    private long unwantedForMs() {
+      return isRenewed ? host.scheduler().nowMs() - wantedAtMs : 0;
+    }
+
+    private void dropIfAbandoned() {
+      if (jobs.isEmpty()) {
+        return;
+      }
+      if (unwantedForMs() < DROP_AFTER_MS) {
+        host.scheduler().after(PAUSE_AFTER_MS, this::dropIfAbandoned);
+      } else {
+        runs.remove(id);
+        jobs.forEach(job -> job.done.accept(Finding.newBuilder()));
+      }
+    }
   }
 
   /** One replica, as it was when the question came. */
@@ -131,6 +225,7 @@ public final class ReplicaInspector {
     final Replica replica;
     final Examination.Builder found;
     final Deque<HistoryRepair.Piece> pieces;
+    final long bytes;
     final Crossing latest;
     final Consumer<Finding.Builder> done;
 
@@ -155,6 +250,7 @@ public final class ReplicaInspector {
           HistoryRepair.pieces(replica)
               .filter(piece -> reading == Examine.Reading.EVERYTHING || wasMoved(piece))
               .collect(Collectors.toCollection(ArrayDeque::new));
+      bytes = pieces.stream().mapToLong(piece -> piece.chunk().getBytes()).sum();
     }
 
     boolean isHeld(HistoryRepair.Piece piece) {

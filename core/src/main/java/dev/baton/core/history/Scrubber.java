@@ -18,13 +18,15 @@ import java.util.stream.Stream;
  * pass goes once round the store from where the last run had come, so restarts hide no part of it.
  */
 public final class Scrubber {
+  /** At this period a node reads 4 TB at the minimum rate. */
+  public static final long DEFAULT_PERIOD_HOURS = 7 * 24;
+
   private static final long FIRST_PASS_AFTER_MS = 10_000;
   private static final long BETWEEN_PASSES_MS = 3_600_000;
-  private static final long BYTES_PER_MS = 8_000;
-  private static final long MIN_CHUNK_MS = 20;
+  private static final long MIN_BYTES_PER_SECOND = 8_000_000;
 
-  /** A large store is read faster, so that the pauses of a pass add up to no more. */
-  private static final long MAX_PAUSES_MS = 12 * 3_600_000;
+  /** A small chunk costs the disk as much as one of this size. */
+  private static final long MIN_CHUNK_BYTES = 160_000;
 
   private static final long SAVE_MARK_MS = 5_000;
 
@@ -41,15 +43,27 @@ public final class Scrubber {
   private final HistoryRepair historyRepair;
   private final DataFolder folder;
   private final ScrubMark start;
+  private final long periodSeconds;
+  private final BackgroundPacer.Flow flow;
+  private Runnable onAllowed = () -> {};
   private long savedAtMs;
-  private long speedUp = 1;
+  private long bytesPerSecond = MIN_BYTES_PER_SECOND;
 
-  public Scrubber(Host host, Replicas replicas, HistoryRepair historyRepair, DataFolder folder) {
+  /** A large store is read fast enough that a pass takes no longer than the period. */
+  public Scrubber(
+      Host host,
+      Replicas replicas,
+      HistoryRepair historyRepair,
+      DataFolder folder,
+      BackgroundPacer pacer,
+      long periodHours) {
     this.host = host;
     this.replicas = replicas;
     this.historyRepair = historyRepair;
     this.folder = folder;
     start = folder.scrubMark();
+    periodSeconds = periodHours * 3_600;
+    flow = pacer.flow(BackgroundPacer.Work.SCRUB, () -> bytesPerSecond, () -> onAllowed.run());
   }
 
   public void start() {
@@ -65,7 +79,7 @@ public final class Scrubber {
             .flatMap(replica -> replica.state().content().histories().stream())
             .mapToLong(History::bytes)
             .sum();
-    speedUp = 1 + bytes / BYTES_PER_MS / MAX_PAUSES_MS;
+    bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytes / periodSeconds);
     List<PartitionId> all = replicas.all().stream().map(Replica::id).sorted().toList();
     nextReplica(
         Stream.of(true, false)
@@ -100,8 +114,12 @@ public final class Scrubber {
       nextReplica(rest);
       return;
     }
+    if (!flow.allows()) {
+      onAllowed = () -> nextPiece(replica, pieces, rest);
+      return;
+    }
     Piece piece = pieces.next();
-    long pauseMs = Math.max(piece.chunk().getBytes() / BYTES_PER_MS, MIN_CHUNK_MS) / speedUp;
+    flow.spend(Math.max(piece.chunk().getBytes(), MIN_CHUNK_BYTES));
     historyRepair.scrub(
         replica,
         piece,
@@ -110,7 +128,7 @@ public final class Scrubber {
             savedAtMs = host.scheduler().nowMs();
             folder.saveScrubMark(markOf(piece));
           }
-          host.scheduler().after(pauseMs, () -> nextPiece(replica, pieces, rest));
+          host.scheduler().soon(() -> nextPiece(replica, pieces, rest));
         });
   }
 

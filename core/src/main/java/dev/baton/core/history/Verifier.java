@@ -17,10 +17,16 @@ final class Verifier {
 
   private static final long RETRY_MS = 2_000;
 
+  /** Fewer than the store has readers, so that a consumer's read never waits for a whole chunk. */
+  private static final int COPIES_CHECKED_AT_ONCE = 3;
+
   private final Host host;
   private final HistoryPeers peers;
+  private final PacedQueue copyChecks;
 
-  Verifier(Host host, HistoryPeers peers) {
+  Verifier(Host host, HistoryPeers peers, BackgroundPacer pacer) {
+    this.copyChecks =
+        new PacedQueue(pacer, BackgroundPacer.Work.CHECKING_COPY, COPIES_CHECKED_AT_ONCE);
     this.host = host;
     this.peers = peers;
   }
@@ -45,14 +51,27 @@ final class Verifier {
     return host.store().firstMissing(piece.key(), chunk.getFirstOffset()) >= chunk.getEndOffset();
   }
 
+  /** As {@link #verify}, for a chunk that has been copied, when live writes leave room for it. */
+  void verifyCopy(Replica replica, PartitionId key, Chunk chunk, Consumer<Boolean> passed) {
+    copyChecks.add(
+        chunk.getBytes(),
+        read -> verify(replica, key, chunk, () -> read.accept(chunk.getBytes()), passed));
+  }
+
   /** Nothing may be copied into the chunk meanwhile. */
   void verify(Replica replica, PartitionId key, Chunk chunk, Consumer<Boolean> passed) {
+    verify(replica, key, chunk, () -> {}, passed);
+  }
+
+  private void verify(
+      Replica replica, PartitionId key, Chunk chunk, Runnable onRead, Consumer<Boolean> passed) {
     host.store()
         .digest(
             key,
             chunk.getFirstOffset(),
             chunk.getEndOffset(),
             digest -> {
+              onRead.run();
               if (digest == chunk.getDigest() || isExpired(replica, key, chunk)) {
                 passed.accept(true);
               } else if (host.store().firstMissing(key, chunk.getFirstOffset())

@@ -7,6 +7,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.proto.Batch;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -18,6 +19,8 @@ import java.util.function.LongConsumer;
  * Every offset given to a method that removes records is a boundary between batches.
  */
 public interface RecordStore extends BatchSink {
+  /** Batches that are as their producers sent them, and the offset of the next if that is not. */
+  record Intact(List<Batch> batches, OptionalLong corruptOffset) {}
 
   /** Adds a batch, unless it is already held. It can be read at once. */
   @Override
@@ -55,9 +58,13 @@ public interface RecordStore extends BatchSink {
       Consumer<List<Batch>> done);
 
   /**
-   * The same for another store. It also stops before a payload that does not match its checksum.
-   * Another thread may use {@code answer} until {@code done} runs.
+   * The same, but it stops before a payload that does not match its checksum. What comes from the
+   * files is checked off the protocol loop.
    */
+  void readIntact(
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Intact> done);
+
+  /** The same for another store. Another thread may use {@code answer} until {@code done} runs. */
   void read(PartitionId partition, long offset, int maxBytes, PackedBatches answer, Runnable done);
 
   /**

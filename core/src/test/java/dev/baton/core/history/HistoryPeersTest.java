@@ -26,7 +26,8 @@ class HistoryPeersTest {
   private final TestRealm realm = new TestRealm();
   private final TestNode holder = realm.start(1);
   private final TestNode asker = realm.start(2);
-  private final HistoryPeers peers = new HistoryPeers(holder.host, null, HEAP_BYTES);
+  private final HistoryPeers peers =
+      new HistoryPeers(holder.host, null, new BackgroundPacer(holder.host.scheduler()), HEAP_BYTES);
 
   @BeforeEach
   void store() {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -82,6 +83,17 @@ public final class MemoryStore implements RecordStore {
   public void read(
       PartitionId partition, long offset, int maxBytes, PackedBatches answer, Runnable done) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void readIntact(
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Intact> done) {
+    read(
+        partition,
+        offset,
+        maxBytes,
+        memory,
+        batches -> done.accept(new Intact(batches, OptionalLong.empty())));
   }
 
   @Override

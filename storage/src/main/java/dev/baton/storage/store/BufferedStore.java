@@ -207,8 +207,19 @@ public final class BufferedStore implements RecordStore {
       int maxBytes,
       ReadMemory memory,
       Consumer<List<Batch>> done) {
-    var answer = new ReadAnswer.Listed(maxBytes, memory);
+    var answer = new ReadAnswer.Listed(maxBytes, memory, /* checks= */ false);
     read(partition, offset, answer, () -> done.accept(answer.batches));
+  }
+
+  @Override
+  public void readIntact(
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Intact> done) {
+    var answer = new ReadAnswer.Listed(maxBytes, memory, /* checks= */ true);
+    read(
+        partition,
+        offset,
+        answer,
+        () -> done.accept(new Intact(answer.batches, answer.corruptOffset)));
   }
 
   @Override

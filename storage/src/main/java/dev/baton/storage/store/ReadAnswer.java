@@ -2,10 +2,12 @@ package dev.baton.storage.store;
 
 import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.model.Digests;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.proto.Batch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Gathers what a read gives: one batch, and then as many as fit. */
 abstract class ReadAnswer {
@@ -54,23 +56,35 @@ abstract class ReadAnswer {
   static final class Listed extends ReadAnswer {
     final List<Batch> batches = new ArrayList<>(2);
 
+    OptionalLong corruptOffset = OptionalLong.empty();
     private final ReadMemory memory;
+    private final boolean checks;
 
-    Listed(int maxBytes, ReadMemory memory) {
+    Listed(int maxBytes, ReadMemory memory, boolean checks) {
       super(maxBytes);
+      this.checks = checks;
       this.memory = memory;
     }
 
     @Override
     boolean keep(BatchCursor batch) {
       byte[] payload = memory.take(batch.payloadBytes());
-      return payload != null && batches.add(batch.copy(payload));
+      if (payload == null) {
+        return false;
+      }
+      Batch copy = batch.copy(payload);
+      if (checks && Digests.checksum(payload, batch.payloadBytes()) != copy.getChecksum()) {
+        corruptOffset = OptionalLong.of(batch.offset());
+        return false;
+      }
+      return batches.add(copy);
     }
 
     @Override
     void clear() {
       super.clear();
       batches.clear();
+      corruptOffset = OptionalLong.empty();
     }
   }
 

@@ -10,7 +10,6 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer.Event;
-import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.Producer;
@@ -184,8 +183,13 @@ class FullDiskStoriesTest extends Stories {
     scenario.runFor(1_000);
     wires.drop((from, _, message) -> from == rival && isOurs(message) && message.hasVoteRequest());
 
-    // It would otherwise hand over to a member with room.
-    wires.drop((from, _, message) -> from == full.id() && appending(Entry::hasSeal).test(message));
+    // It would otherwise hand over to a member with room. The seal that seats the new disk passes.
+    realm.machine(rival).drive().shrink(DISK_BYTES, -1);
+    scenario.runFor(2_000);
+    var handover =
+        appending(
+            it -> it.hasSeal() && it.getSeal().getNext().getMembers(0).getNode() != full.id());
+    wires.drop((from, _, message) -> from == full.id() && handover.test(message));
 
     Machine replaced = depose(Machine::wipe);
     replaced.start();
@@ -194,6 +198,17 @@ class FullDiskStoriesTest extends Stories {
     assertThat(leader()).isEqualTo(full);
     assertThat(full.process().store().firstMissing(partition, 0)).isLessThan(end);
     assertThat(replaced.process().store().firstMissing(partition, 0)).isEqualTo(end);
+  }
+
+  @Test
+  void aMemberWhoseReserveIsTakenDoesNotStopWrites() {
+    start(3, 0);
+    follower(0).drive().fill(1);
+    scenario.runFor(2_000);
+
+    scenario.write(partition, 5);
+
+    assertThat(count(Event.REFUSED_FOR_DISK)).isZero();
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.baton.core.api.RealmStatus;
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.history.Scrubber;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
@@ -71,6 +72,7 @@ public final class Incarnation {
                 machine.seeds(),
                 machine.link(),
                 checkpointBytes,
+                Scrubber.DEFAULT_PERIOD_HOURS,
                 realm.layout().relaySettings(id),
                 realm.producerLimits(),
                 realm.heapBytes()),

@@ -112,6 +112,20 @@ final class TappedStore implements RecordStore {
   }
 
   @Override
+  public void readIntact(
+      PartitionId key, long offset, int maxBytes, ReadMemory memory, Consumer<Intact> done) {
+    store.readIntact(
+        key,
+        offset,
+        maxBytes,
+        memory,
+        intact -> {
+          realm.witnesses().forEach(witness -> witness.read(member, key, intact.batches()));
+          done.accept(intact);
+        });
+  }
+
+  @Override
   public void skipOlder(PartitionId key, long offset, long timestamp, LongConsumer done) {
     store.skipOlder(key, offset, timestamp, done);
   }
