@@ -6,7 +6,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionMap;
-import dev.baton.core.model.TopicSetting;
+import dev.baton.core.model.RetentionLimits;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.DiskReport;
 import dev.baton.core.proto.Topic;
@@ -49,9 +49,8 @@ public final class DiskReporter {
 
   /** The room that a partition needs beyond its present bytes. */
   static long growthBytes(Topic topic, long bytes, double bytesPerMs) {
-    double keptByTime = bytesPerMs * orForEver(TopicSetting.RETENTION_MS.of(topic));
-    double peak =
-        RETENTION_PEAK * Math.min(keptByTime, orForEver(TopicSetting.RETENTION_BYTES.of(topic)));
+    RetentionLimits keep = RetentionLimits.of(topic);
+    double peak = RETENTION_PEAK * Math.min(bytesPerMs * (double) keep.ms(), (double) keep.bytes());
     double growth = Math.min(bytesPerMs * HORIZON_MS, peak - bytes);
     return (long) Math.clamp(growth, LEAST_GROWTH * bytes, MOST_GROWTH * bytes);
   }
@@ -100,9 +99,5 @@ public final class DiskReporter {
     Sample next = elapsedMs < WINDOW_MS ? start : new Sample(appended, nowMs, rate);
     latest.put(replica.id(), next);
     return next.bytesPerMs() == null ? rate : next.bytesPerMs();
-  }
-
-  private static double orForEver(long limit) {
-    return limit < 0 ? Long.MAX_VALUE : limit;
   }
 }

@@ -1,6 +1,6 @@
 package dev.baton.control.inquiry;
 
-import dev.baton.core.model.TopicSetting;
+import dev.baton.core.model.RetentionLimits;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Topic;
 import java.util.Arrays;
@@ -15,8 +15,7 @@ final class RetentionGauge {
   private final double[] used;
 
   RetentionGauge(Topic topic, List<Chunk> chunks, long wallClockMs) {
-    long keepMs = TopicSetting.RETENTION_MS.of(topic);
-    long keepBytes = TopicSetting.RETENTION_BYTES.of(topic);
+    RetentionLimits keep = RetentionLimits.of(topic);
     endOffsets = new long[chunks.size()];
     used = new double[chunks.size()];
     long laterBytes = 0;
@@ -24,7 +23,7 @@ final class RetentionGauge {
       Chunk chunk = chunks.get(i);
       long ageMs = wallClockMs - chunk.getLastAppendMs();
       endOffsets[i] = chunk.getEndOffset();
-      used[i] = Math.max(share(ageMs, keepMs), share(laterBytes, keepBytes));
+      used[i] = Math.max(share(ageMs, keep.ms()), share(laterBytes, keep.bytes()));
       laterBytes += chunk.getBytes();
     }
   }
@@ -36,8 +35,7 @@ final class RetentionGauge {
     return chunk < used.length ? used[chunk] : 0;
   }
 
-  /** A negative limit is none. */
   private static double share(long amount, long limit) {
-    return limit < 0 ? 0 : Math.clamp((double) amount / Math.max(limit, 1), 0, 1);
+    return limit == Long.MAX_VALUE ? 0 : Math.clamp((double) amount / Math.max(limit, 1), 0, 1);
   }
 }

@@ -97,7 +97,7 @@ public final class UsageCollector {
               topic.getName() + "-" + replica.id().index(),
               data.startOffset(),
               data.endOffset(),
-              new RetentionGauge(topic, data.records().chunks(), host.scheduler().wallClockMs()));
+              new RetentionGauge(topic, data.chunks(), host.scheduler().wallClockMs()));
       return data.commits().all().stream()
           .filter(Commit::hasOffset)
           .map(commit -> () -> add(partition.lagOf(commit)));

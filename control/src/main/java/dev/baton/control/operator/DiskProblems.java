@@ -6,8 +6,10 @@ import dev.baton.core.api.RealmStatus.Problem;
 import dev.baton.core.leg.FullDisks;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Routes;
+import dev.baton.core.model.Sizes;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.proto.CompactionPause;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
@@ -102,8 +104,23 @@ final class DiskProblems {
                 "it keeps expired records, as it cannot confirm their topics' retention",
                 "mend that node's links to the catalog's members, or start them"));
       }
+      if (nodeState != null && nodeState.hasCompactionPause() && !full) {
+        problems.add(paused(node.getId(), nodeState.getCompactionPause()));
+      }
     }
     return problems;
+  }
+
+  private static Problem paused(int leader, CompactionPause pause) {
+    return new Problem(
+        "node " + leader,
+        "compaction is paused in %d of the partitions that it leads, with %s to clean. In %s: %s"
+            .formatted(
+                pause.getPartitions(),
+                Sizes.text(pause.getDirtyBytes()),
+                pause.getPartition(),
+                pause.getCause()),
+        "they grow until that is over, so end it or watch the disks");
   }
 
   private static String cause(NodeState nodeState) {

@@ -30,8 +30,11 @@ record LostHistory(String cause, String remedy) {
       return null;
     }
     boolean records = shortfall.getKey() == route.getPartition();
-    String part =
-        records ? "records before offset " + shortfall.getEndOffset() : "scheduled messages";
+    String others =
+        PartitionId.unpack(shortfall.getKey()).isCleaned()
+            ? "compacted records"
+            : "scheduled messages";
+    String part = records ? "records before offset " + shortfall.getEndOffset() : others;
     List<Integer> down = holders.stream().filter(node -> !directory.isUp(node)).toList();
     String lastResort =
         route.getFormerList().stream()

@@ -90,8 +90,10 @@ record HoldingsCollector(Host host, Replicas replicas) {
       }
     }
     long from = host.store().firstHeld(history.key(), history.retainedFrom());
-    while (from < history.endOffset()) {
-      long to = Math.min(host.store().firstMissing(history.key(), from), history.endOffset());
+    // A better copy may have swapped in what is still only an offer here.
+    long end = history.key().isCleaned() ? Long.MAX_VALUE : history.endOffset();
+    while (from < end) {
+      long to = Math.min(host.store().firstMissing(history.key(), from), end);
       span.addStoredBuilder().setFrom(from).setTo(to);
       from = host.store().firstHeld(history.key(), to);
     }

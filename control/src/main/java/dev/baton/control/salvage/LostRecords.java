@@ -4,6 +4,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Holdings.Copy;
 import dev.baton.core.proto.Holdings.OffsetRange;
+import dev.baton.core.state.Slots;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,8 +13,9 @@ import java.util.stream.Collectors;
 /**
  * A chunk of which no disk holds some part.
  *
- * @param key the records, or a lane of the schedule
- * @param kept the parts that some disk does hold, in order
+ * @param key the records, the cleaned ones, or a lane of the schedule
+ * @param kept the parts that some disk does hold, in order, as the store numbers them
+ * @param lost by their true offsets
  */
 public record LostRecords(PartitionId key, Chunk chunk, List<Kept> kept, List<OffsetRange> lost) {
   public record Kept(int node, OffsetRange offsetRange) {}
@@ -31,6 +33,7 @@ public record LostRecords(PartitionId key, Chunk chunk, List<Kept> kept, List<Of
             span ->
                 span.getIncompleteList().stream().map(chunk -> of(span.getKey(), chunk, copies)))
         .filter(it -> !it.lost.isEmpty())
+        .sorted(Comparator.comparingLong(it -> it.lost.getFirst().getFrom()))
         .toList();
   }
 
@@ -53,7 +56,7 @@ public record LostRecords(PartitionId key, Chunk chunk, List<Kept> kept, List<Of
   }
 
   public boolean isScheduled() {
-    return !key.equals(key.owner());
+    return key.isScheduleLane();
   }
 
   private static LostRecords of(long key, Chunk chunk, List<Copy> copies) {
@@ -79,6 +82,10 @@ public record LostRecords(PartitionId key, Chunk chunk, List<Kept> kept, List<Of
     }
     lost.add(offsetRange(offset, chunk.getEndOffset()));
     lost.removeIf(it -> it.getFrom() == it.getTo());
+    if (Slots.isCleaned(chunk)) {
+      lost.replaceAll(
+          it -> offsetRange(Slots.offset(chunk, it.getFrom()), Slots.offset(chunk, it.getTo())));
+    }
     return new LostRecords(PartitionId.unpack(key), chunk, kept, lost);
   }
 

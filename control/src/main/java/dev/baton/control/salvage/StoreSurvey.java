@@ -137,6 +137,7 @@ final class StoreSurvey {
       soundEntries++;
     }
     state.content().histories().forEach(it -> unread.add(it.key()));
+    unread.removeIf(PartitionId::isCleaned);
     tailEnd = state.content() instanceof DataContent data ? data.endOffset() : 0;
     readNextHistory();
   }

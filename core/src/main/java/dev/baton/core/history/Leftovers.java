@@ -144,11 +144,14 @@ public final class Leftovers {
             .filter(it -> it.key().equals(key))
             .findAny()
             .orElse(null);
-    if (history != null && !history.gaps().isEmpty()) {
+    if (history != null
+        && !(key.isCleaned() ? replica.state().data().records() : history).gaps().isEmpty()) {
       return false;
     }
     if (history != null
-        && host.store().firstMissing(key, history.retainedFrom()) < history.endOffset()) {
+        && history.chunks().stream()
+            .anyMatch(
+                it -> host.store().firstMissing(key, it.getFirstOffset()) < it.getEndOffset())) {
       store.remove(key, 0, history.retainedFrom());
       return false;
     }

@@ -108,6 +108,7 @@ final class Reclaimer {
 
   private static List<List<Gap>> gapsOf(Replica replica) {
     return replica.state().content().histories().stream()
+        .filter(history -> !history.key().isCleaned())
         .map(History::gaps)
         .filter(gaps -> !gaps.isEmpty())
         .toList();

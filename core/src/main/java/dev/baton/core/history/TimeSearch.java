@@ -12,6 +12,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.DataContent;
+import dev.baton.core.state.Slots;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,8 +26,7 @@ record TimeSearch(
   void findHighest(long from, long highest, long searchFrom) {
     DataContent data = replica.state().data();
     long offset = Math.max(from, data.startOffset());
-    List<Chunk> chunks =
-        data.records().chunks().stream().filter(c -> c.getEndOffset() > offset).toList();
+    List<Chunk> chunks = data.chunksBetween(offset, Long.MAX_VALUE);
     long ofWholeChunks =
         chunks.stream()
             .filter(c -> c.getFirstOffset() >= offset)
@@ -62,7 +62,7 @@ record TimeSearch(
     DataContent data = replica.state().data();
     long offset = Math.max(from, data.startOffset());
     Optional<Chunk> chunk =
-        data.records().chunks().stream()
+        data.chunks().stream()
             .filter(c -> c.getEndOffset() > offset && c.getMaxTimestamp() >= timestamp)
             .findFirst();
     if (chunk.isEmpty()) {
@@ -71,10 +71,11 @@ record TimeSearch(
     }
     host.store()
         .skipOlder(
-            replica.id(),
-            Math.max(offset, chunk.get().getFirstOffset()),
+            Slots.key(replica.id(), chunk.get()),
+            Slots.address(chunk.get(), Math.max(offset, chunk.get().getFirstOffset())),
             timestamp,
-            start -> {
+            address -> {
+              long start = address - Slots.address(chunk.get(), 0);
               if (start >= chunk.get().getEndOffset()) {
                 findFirst(start, timestamp);
               } else {

@@ -57,6 +57,8 @@ final class PersistentState {
   /** The records of later entries are folded in without being stored. */
   private long storeThrough = Long.MAX_VALUE;
 
+  private boolean compactionChanged;
+
   PersistentState(Host host, EntryPool pool, Snapshot snapshot) {
     this.host = host;
     this.pool = pool;
@@ -184,10 +186,21 @@ final class PersistentState {
     fold(index, outcomes);
     // A vote in a new leg must not outlive its seal. Other commit points wait for an entry.
     if (state.route().getVersion() != before.getVersion()) {
-      write(
-          JournalRecord.newBuilder()
-              .setEntries(JournalRecord.Entries.newBuilder().setCommitIndex(commitIndex())));
+      writeCommitIndex();
     }
+  }
+
+  void writeCommitIndex() {
+    write(
+        JournalRecord.newBuilder()
+            .setEntries(JournalRecord.Entries.newBuilder().setCommitIndex(commitIndex())));
+  }
+
+  /** Whether an entry has changed a compacted partition's chunks or pass since the last call. */
+  boolean takeCompactionChange() {
+    boolean changed = compactionChanged;
+    compactionChanged = false;
+    return changed;
   }
 
   /**
@@ -247,12 +260,18 @@ final class PersistentState {
 
   /**
    * Frees the space of records that have expired or were given up in a recovery, and of scheduled
-   * messages that were delivered.
+   * messages that were delivered. A compacted partition's chunks are left to {@code Sweeper}.
    */
   void removeExpired() {
     for (History history : state.content().histories()) {
-      host.store().remove(history.key(), 0, history.retainedFrom());
-      history.gaps().forEach(gap -> host.store().remove(history.key(), gap.getFrom(), gap.getTo()));
+      if (history.key().isScheduleLane() || !state.data().cleaned().exists()) {
+        host.store().remove(history.key(), 0, history.retainedFrom());
+      }
+      if (!history.key().isCleaned()) {
+        history
+            .gaps()
+            .forEach(gap -> host.store().remove(history.key(), gap.getFrom(), gap.getTo()));
+      }
     }
   }
 
@@ -311,6 +330,9 @@ final class PersistentState {
       host.observer().applied(id, index, entry);
       if (body == BodyCase.TRIM || body == BodyCase.WRITE_OFF || body == BodyCase.DELIVER) {
         removeExpired();
+      }
+      if (body == BodyCase.TRIM || body == BodyCase.WRITE_OFF || body == BodyCase.COMPACT) {
+        compactionChanged |= state.data().cleaned().exists();
       }
       // No-ops that helped to commit a seal give up their places to the next leg.
       if (body == BodyCase.SEAL

@@ -136,6 +136,12 @@ public final class Replica {
     }
   }
 
+  /** Runs the action once a restart would replay at least to the present state. */
+  public void whenStateIsDurable(Runnable action) {
+    persistent.writeCommitIndex();
+    host.journal().whenDurable(action);
+  }
+
   public void send(Member to, PeerMessage.Builder message) {
     host.peers().send(to, address(message));
   }
@@ -282,6 +288,9 @@ public final class Replica {
     Route before = route();
     persistent.commit(
         index, leadership == null ? PersistentState.Outcomes.IGNORE : leadership::onOutcome);
+    if (persistent.takeCompactionChange()) {
+      noteChunksChanged();
+    }
     afterAdvancing(before);
   }
 
@@ -290,7 +299,7 @@ public final class Replica {
     report(Observer.Event.SNAPSHOT_INSTALLED);
     persistent.install(snapshot);
     persistent.unsettled().onInstalled(snapshot);
-    noteChange();
+    noteChunksChanged();
     afterAdvancing(before);
   }
 
@@ -443,6 +452,14 @@ public final class Replica {
 
   boolean isHistoryWhole() {
     return historyWhole;
+  }
+
+  private void noteChunksChanged() {
+    noteChange();
+    if (watchers != null && state().data().cleaned().exists()) {
+      long cleanedTo = state().data().cleaned().cleanedTo();
+      watchers.all().forEach(watcher -> watcher.onCleaned(cleanedTo));
+    }
   }
 
   private void askForFacts(Member teacher) {

@@ -1,5 +1,7 @@
 package dev.baton.core.model;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.proto.Topic;
 import java.util.Map;
 
@@ -60,7 +62,12 @@ public record CleanupPolicy(
     return text(topic, CLEANUP_POLICY).contains("delete");
   }
 
+  /** Whether all that another policy lets compaction remove may go under this one too. */
+  public boolean removesAllThat(CleanupPolicy other) {
+    return compacts && tombstoneMs <= other.tombstoneMs && minLagMs <= other.minLagMs;
+  }
+
   private static String text(Topic topic, String key) {
-    return topic.getConfigsOrDefault(key, DEFAULTS.get(key));
+    return TopicSetting.text(topic, key, requireNonNull(DEFAULTS.get(key)));
   }
 }

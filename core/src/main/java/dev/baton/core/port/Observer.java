@@ -47,6 +47,10 @@ public interface Observer {
     DAMAGE_REFUSED,
     /** The node has stopped, since another has a past that its own lacks. */
     SUPERSEDED,
+    /** Cleaned chunks have taken the place of their inputs. */
+    COMPACTED,
+    /** A checker has found other records in an offer than it would keep. */
+    COMPACTION_DISPUTED,
     CHECKPOINTED
   }
 

@@ -3,7 +3,7 @@ package dev.baton.core.service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
-import dev.baton.core.model.TopicSetting;
+import dev.baton.core.model.RetentionLimits;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Chunk;
@@ -11,6 +11,7 @@ import dev.baton.core.proto.ChunkOrBuilder;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Trim;
+import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +21,6 @@ import org.jspecify.annotations.Nullable;
  * expires. What seems to have expired goes only once the topic's config has been confirmed.
  */
 final class Retention {
-  private static final long MAX_CHUNK_BYTES = 16 << 20;
-  private static final long MIN_CHUNK_BYTES = 16 << 10;
-
-  /** Whole chunks expire, so a partition keeps up to about this share more than it must. */
-  private static final int CHUNKS_PER_RETENTION = 8;
 
   /** Long waits are taken in steps, in case a clock is set meanwhile. */
   private static final long MAX_WAIT_MS = 3_600_000;
@@ -42,6 +38,8 @@ final class Retention {
   private final RetentionChecks checks;
   private long keepMs = Long.MAX_VALUE;
   private long keepBytes = Long.MAX_VALUE;
+  private long chunkMs = RetentionLimits.NONE.chunkMs();
+  private long chunkBytes = RetentionLimits.NONE.chunkBytes();
   private Scheduler.@Nullable Timer expiry;
   private long waitInDoubtMs = Peers.HEARTBEAT_MS;
   private @Nullable Sighting misdated;
@@ -63,28 +61,28 @@ final class Retention {
 
   /** Until this is called, everything is kept. */
   void configure(Topic topic) {
-    long ms = orForEver(TopicSetting.RETENTION_MS.of(topic));
-    long bytes = orForEver(TopicSetting.RETENTION_BYTES.of(topic));
-    if (ms != keepMs || bytes != keepBytes) {
-      keepMs = ms;
-      keepBytes = bytes;
+    RetentionLimits limits = RetentionLimits.of(topic);
+    if (limits.ms() != keepMs || limits.bytes() != keepBytes) {
+      keepMs = limits.ms();
+      keepBytes = limits.bytes();
+      chunkMs = limits.chunkMs();
+      chunkBytes = limits.chunkBytes();
       enforce();
     }
   }
 
   /** The first offset of the open chunk if it has grown large or old enough, or else -1. */
   long chunkToClose(long nowMs) {
-    long maxBytes = Math.clamp(keepBytes / CHUNKS_PER_RETENTION, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     Chunk open = misdated == null ? null : records().open();
     return open != null && misdated != null && open.getFirstOffset() < misdated.endOffset()
         ? open.getFirstOffset()
-        : records().openChunkIfPast(maxBytes, nowMs - chunkMs());
+        : records().openChunkIfPast(chunkBytes, nowMs - chunkMs);
   }
 
   void onAppended() {
     boolean lacksTimer = expiry == null && keepMs != Long.MAX_VALUE;
-    Chunk oldest = lacksTimer || records().bytes() >= keepBytes ? records().first() : null;
-    if (oldest != null && (lacksTimer || isSurplus(oldest, records().bytes()))) {
+    Chunk oldest = lacksTimer || data().bytes() >= keepBytes ? data().firstChunk() : null;
+    if (oldest != null && (lacksTimer || isSurplus(oldest, data().bytes()))) {
       enforce();
     }
   }
@@ -96,7 +94,7 @@ final class Retention {
     }
     var now = new Moment(clocks.passedMs(), host.scheduler().nowMs());
     long expired = expiredBefore(now);
-    Chunk oldest = records().first();
+    Chunk oldest = data().firstChunk();
     if (expired > 0) {
       trimming = () -> trim(Math.min(expired, expiredBefore(now)));
       checks.whenConfirmed(trimming);
@@ -130,9 +128,9 @@ final class Retention {
         misdated != null && moment.steadyMs() - misdated.steadyMs() >= keepMs
             ? misdated.endOffset()
             : 0;
-    long bytes = records().bytes();
+    long bytes = data().bytes();
     long end = 0;
-    for (Chunk chunk : records().chunks()) {
+    for (Chunk chunk : data().chunks()) {
       if (ageMs(chunk, moment) < keepMs
           && chunk.getEndOffset() > outlived
           && !isSurplus(chunk, bytes)) {
@@ -149,13 +147,13 @@ final class Retention {
     if (misdated != null && oldest.getEndOffset() > misdated.endOffset()) {
       misdated = null;
     }
-    if (misdated == null && oldest.getLastAppendMs() - now.wallMs() > chunkMs()) {
+    if (misdated == null && oldest.getLastAppendMs() - now.wallMs() > chunkMs) {
       misdated = new Sighting(records().endOffset(), now.steadyMs());
     }
     long seenForMs = misdated == null ? 0 : now.steadyMs() - misdated.steadyMs();
     long waitMs = keepMs - Math.max(ageMs(oldest, now), seenForMs);
     // Where clocks differ, some may be about to be set.
-    boolean agree = host.scheduler().wallClockMs() - now.wallMs() < chunkMs();
+    boolean agree = host.scheduler().wallClockMs() - now.wallMs() < chunkMs;
     waitInDoubtMs = agree ? Peers.HEARTBEAT_MS : Math.min(2 * waitInDoubtMs, MAX_WAIT_MS);
     expiry =
         host.scheduler()
@@ -166,16 +164,16 @@ final class Retention {
     return Math.max(moment.wallMs() - chunk.getLastAppendMs(), 0);
   }
 
-  private long chunkMs() {
-    return Math.max(keepMs / CHUNKS_PER_RETENTION, 1_000);
-  }
-
   private boolean isSurplus(ChunkOrBuilder oldest, long totalBytes) {
     return oldest.getClosed() && totalBytes - oldest.getBytes() >= keepBytes;
   }
 
   private History records() {
-    return replica.state().data().records();
+    return data().records();
+  }
+
+  private DataContent data() {
+    return replica.state().data();
   }
 
   private void stop() {
@@ -190,9 +188,5 @@ final class Retention {
       expiry.cancel();
       expiry = null;
     }
-  }
-
-  private static long orForEver(long limit) {
-    return limit < 0 ? Long.MAX_VALUE : limit;
   }
 }

@@ -290,6 +290,17 @@ public final class DataContent implements Content {
     stampedAhead.note(sent.getProducerId(), sent.getMaxTimestamp(), sent.getAppendTimeMs());
   }
 
+  /**
+   * Puts the cleaned chunks that a recovery has found in a store in the place of all records here.
+   * They must go further than those.
+   */
+  public void skipTo(CleanedState found) {
+    crossings.compact(chunks(), found.getChunksList());
+    records.dropBefore(found.getCleanedTo());
+    long slot = found.getChunksList().stream().mapToLong(Slots::slotOf).reduce(0, Math::max);
+    setCleaned(found.toBuilder().setNextSlot(slot + 1).build());
+  }
+
   /** One entry both gives a message its offset and ends its wait, so it appears exactly once. */
   Reply deliver(Deliver deliver, int leaderEpoch, BatchSink store) {
     if (deliver.hasClosesChunk()) {
