@@ -21,6 +21,10 @@ job_share() {
     SERVER_CORES=0-$((cores * 5 / 8 - 1)) CLIENT_CORES=$((cores * 5 / 8))-$((cores - 1))
   fi
   servers_up
+  time_share "$@"
+}
+
+time_share() {
   run_costed load "${share[@]}" "$@"
   report load 'summary, slowest'
   report_costs load

@@ -80,6 +80,15 @@ overload_and_wait() {
   sleep $((backlog / (FITS - rate) + MAX_RECOVERY_SECONDS + 15))
 }
 
+job_share_packets() {
+  prepare_rations packets
+  servers_up
+  queue_packets
+  mapfile -t nodes < <(nodes_of old)
+  ration packets "$NODE_PACKETS" "${nodes[@]}"
+  time_share "$@"
+}
+
 job_slow_cpu() { move_with_slow_node cpu "$@"; }
 
 job_slow_disk() { move_with_slow_node disk "$@"; }

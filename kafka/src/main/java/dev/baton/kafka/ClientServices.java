@@ -91,6 +91,7 @@ final class ClientServices implements AutoCloseable {
   private final UnreadWrites unreadWrites;
   private final ForcedRefresh refresh;
   private final Rejoins rejoins;
+  private final FetchApi fetch;
   private final AccessServices access;
 
   ClientServices(Mirror mirror, Shared shared, Executor loop) {
@@ -108,6 +109,16 @@ final class ClientServices implements AutoCloseable {
     this.unreadWrites = new UnreadWrites(mirror, clients, traffic);
     this.refresh = new ForcedRefresh(mirror, clients, metadataCache, leaders, shared.shedding());
     this.rejoins = new Rejoins(mirror, metadataCache, leaders, shared.pauses());
+    this.fetch =
+        new FetchApi(
+            mirror,
+            metadataCache,
+            leaders,
+            redirects,
+            rejoins,
+            refresh,
+            shared.sessionPartitions(),
+            shared.shedding().loops());
     addMetadataApis();
     addDataApis();
     addAdminApis();
@@ -135,6 +146,7 @@ final class ClientServices implements AutoCloseable {
 
   void addStats(NodeStats.Builder stats) {
     stats.setConnections(stats.getConnections() + clients.all().size());
+    stats.setFetchSpacingMs(Math.max(stats.getFetchSpacingMs(), fetch.spacingMs()));
     shedder.addStats(stats);
   }
 
@@ -165,16 +177,6 @@ final class ClientServices implements AutoCloseable {
   private void addDataApis() {
     var produce = new ProduceApi(mirror, metadataCache, redirects, traffic, refresh);
     var ids = new ProducerIdApi(mirror);
-    var fetch =
-        new FetchApi(
-            mirror,
-            metadataCache,
-            leaders,
-            redirects,
-            rejoins,
-            refresh,
-            shared.sessionPartitions(),
-            shared.shedding().loops());
     var offsets = new ListOffsetsApi(mirror, metadataCache, redirects);
     apis.put(
         ApiKeys.PRODUCE,

@@ -38,6 +38,7 @@ public final class FetchApi {
   private final WaitingPolls waiting;
   private final AtomicLong sessionPartitions;
   private final Tails tails;
+  private final Congestion congestion;
 
   public FetchApi(
       Mirror mirror,
@@ -54,14 +55,9 @@ public final class FetchApi {
     this.mirror = mirror;
     this.metadataCache = metadataCache;
     this.leaders = leaders;
-    this.context =
-        new LongPoll.Context(
-            mirror,
-            metadataCache,
-            redirects,
-            rejoins,
-            new FetchSpacing(loops, mirror::usualCallMs));
-
+    this.congestion = new Congestion(mirror.scheduler(), mirror::usualCallMs);
+    var spacing = new FetchSpacing(loops, mirror::usualCallMs, congestion::delayMs);
+    this.context = new LongPoll.Context(mirror, metadataCache, redirects, rejoins, spacing);
     this.waiting = new WaitingPolls(mirror.scheduler(), rejoins::isPaused);
     leaders.onGain(waiting::gained);
     rejoins.onPause(waiting::paused);
@@ -69,6 +65,11 @@ public final class FetchApi {
 
   public Runnable prepare(Exchange exchange, FetchMessage request) {
     return new Step(exchange, request);
+  }
+
+  /** See {@link FetchSpacing}. */
+  public int spacingMs() {
+    return context.spacing().spacingMs(mirror.scheduler().nowMs());
   }
 
   private void serve(Exchange exchange, FetchMessage request, Map<Cursor.Key, Errors> refused) {
@@ -82,6 +83,10 @@ public final class FetchApi {
     }
     leaders.followCatalog();
     if (client.resident() instanceof Fetcher known) {
+      // This fetch has just acknowledged the last answer, so the kernel's figure is fresh.
+      if (congestion.wantsSample()) {
+        congestion.sample(client.queueDelayMicros());
+      }
       known.fetch(exchange, request, refused);
       return;
     }

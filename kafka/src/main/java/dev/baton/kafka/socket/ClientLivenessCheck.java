@@ -2,11 +2,7 @@ package dev.baton.kafka.socket;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.channel.ChannelException;
 import io.netty.channel.unix.Socket;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 
@@ -20,13 +16,6 @@ import java.util.function.BooleanSupplier;
 public final class ClientLivenessCheck {
   private static final long PATIENCE_MS = 5_000;
   private static final long LONGEST_PAUSE_MS = 16;
-
-  private static final int IPPROTO_TCP = 6;
-  private static final int TCP_INFO = 11;
-
-  // Positions in Linux's struct tcp_info.
-  private static final int UNACKNOWLEDGED_SEGMENTS = 24;
-  private static final int UNSENT_BYTES = 144;
 
   private enum State {
     RUNNING,
@@ -80,12 +69,6 @@ public final class ClientLivenessCheck {
   }
 
   private boolean isAllAcknowledged() {
-    var info = ByteBuffer.allocate(UNSENT_BYTES + Integer.BYTES).order(ByteOrder.nativeOrder());
-    try {
-      socket.getRawOpt(IPPROTO_TCP, TCP_INFO, info);
-    } catch (IOException | ChannelException _) {
-      return false;
-    }
-    return info.getInt(UNACKNOWLEDGED_SEGMENTS) == 0 && info.getInt(UNSENT_BYTES) == 0;
+    return TcpInfo.of(socket).filter(TcpInfo::isAllAcknowledged).isPresent();
   }
 }

@@ -1,5 +1,7 @@
 package dev.baton.kafka.socket;
 
+import static dev.baton.kafka.socket.TcpInfo.IPPROTO_TCP;
+import static dev.baton.kafka.socket.TcpInfo.TCP_INFO;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -58,8 +60,6 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
 
   private static final int WRITABLE_BACKLOG_BYTES = 64 << 10;
   private static final int HANDSHAKE_MS = 10_000;
-  private static final int IPPROTO_TCP = 6;
-  private static final int TCP_INFO = 11;
   private static final int TCP_ESTABLISHED = 1;
   private static final int TCP_THIN_LINEAR_TIMEOUTS = 16;
 

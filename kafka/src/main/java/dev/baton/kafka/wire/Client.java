@@ -176,6 +176,11 @@ public final class Client {
     return held != null || connection.hasBacklog();
   }
 
+  /** See {@link dev.baton.kafka.socket.TcpInfo#queueDelayMicros}. It costs a system call. */
+  public int queueDelayMicros() {
+    return connection.queueDelayMicros();
+  }
+
   /** Whether it has asked for anything but to log in. */
   public boolean isPastLogin() {
     return lastApi != null && !ConnectionPhase.LOGIN_APIS.contains(lastApi);

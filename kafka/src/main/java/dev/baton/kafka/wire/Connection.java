@@ -9,6 +9,7 @@ import dev.baton.kafka.memory.NodeRoom;
 import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.socket.ClientLivenessCheck;
 import dev.baton.kafka.socket.ClientSocket;
+import dev.baton.kafka.socket.TcpInfo;
 import dev.baton.kafka.socket.TlsPort;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -204,6 +205,10 @@ final class Connection implements ClientSocket.Owner {
 
   List<InetAddress> introduced() {
     return socket.introduced();
+  }
+
+  int queueDelayMicros() {
+    return TcpInfo.of(socket).map(TcpInfo::queueDelayMicros).orElse(0);
   }
 
   /** See {@link Exchange#isWaiting}. */
