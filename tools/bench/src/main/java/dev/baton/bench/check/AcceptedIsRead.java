@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class AcceptedIsRead implements Check {
   @Override
   public @Nullable String inspect(Event event, History history) {
-    if (!(event instanceof Event.Finished(String name))) {
+    if (!(event instanceof Event.Finished(String name)) || history.isCompacted()) {
       return null;
     }
     GroupHistory group = history.group(name);

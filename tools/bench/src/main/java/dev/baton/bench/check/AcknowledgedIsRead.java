@@ -25,7 +25,9 @@ final class AcknowledgedIsRead implements Check {
             .filter(
                 message -> {
                   int offset = history.offsetOf(message);
-                  return !(group.hasRead(offset) || group.hasExpired(offset))
+                  return !(group.hasRead(offset)
+                          || group.hasExpired(offset)
+                          || history.isCompacted())
                       || history.messageAt(offset) != message;
                 })
             .map(history::offsetOf)

@@ -6,7 +6,7 @@ import java.util.TreeMap;
 
 /** What one group has read of one partition, and what it has committed there. */
 final class GroupHistory {
-  /** Ranges, from first offset to end, that the group jumped over. Empty in a sound run. */
+  /** Ranges, from first offset to end, that the group jumped over. Only compaction excuses any. */
   private final TreeMap<Long, Long> skipped = new TreeMap<>();
 
   /** Ranges, likewise, that retention deleted before the group got to them. */
@@ -33,6 +33,10 @@ final class GroupHistory {
   /** How many of the expired offsets held messages that no client could name. */
   int expiredUnknown() {
     return expiredUnknown;
+  }
+
+  long skippedOffsets() {
+    return skipped.entrySet().stream().mapToLong(it -> it.getValue() - it.getKey()).sum();
   }
 
   long firstUnread() {

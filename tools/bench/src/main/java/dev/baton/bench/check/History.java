@@ -19,6 +19,7 @@ final class History {
   record Placement(int message, int offset) {}
 
   private final int partition;
+  private final Retention retention;
   private final NearIndexTable messageByOffset = new NearIndexTable();
   private final NearIndexTable offsetByMessage = new NearIndexTable();
   private final BitSet acknowledged = new BitSet();
@@ -29,8 +30,14 @@ final class History {
   private long start;
   private long end;
 
-  History(int partition) {
+  History(int partition, Retention retention) {
+    this.retention = retention;
     this.partition = partition;
+  }
+
+  /** If so, readers may skip records, and {@link LatestIsRead} judges which. */
+  boolean isCompacted() {
+    return retention.compacts();
   }
 
   int nextMessage() {

@@ -9,7 +9,7 @@ final class NoGaps implements Check {
   public @Nullable String inspect(Event event, History history) {
     if (event instanceof Read(Reader reader, long offset, var _)) {
       long next = history.group(reader.group()).readEnd();
-      if (offset > next) {
+      if (offset > next && !history.isCompacted()) {
         return "%s was not given offsets %d to %d".formatted(reader, next, offset - 1);
       }
     }

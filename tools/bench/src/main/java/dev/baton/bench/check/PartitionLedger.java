@@ -13,14 +13,16 @@ public final class PartitionLedger {
   private final Violations violations;
   private final History history;
   private final RetentionIsKept ages;
+  private final LatestIsRead table;
 
   public PartitionLedger(
       TopicPartition name, int index, Violations violations, int clockSkewMs, Retention retention) {
     this.name = name;
     this.index = index;
     this.violations = violations;
-    this.history = new History(index);
+    this.history = new History(index, retention);
     this.ages = new RetentionIsKept(retention);
+    this.table = new LatestIsRead(retention);
     this.checks =
         List.of(
             new IntactPayloads(),
@@ -37,6 +39,7 @@ public final class PartitionLedger {
             new EndNeverFalls(),
             new GroupsReachTheEnd(),
             ages,
+            table,
             new OutOfRangeIsTrue(),
             new ReadBeforeExpiry());
   }
@@ -51,8 +54,18 @@ public final class PartitionLedger {
   }
 
   /** Records a send, and returns the message's number. */
-  public synchronized int nextMessage() {
-    return history.nextMessage();
+  public synchronized int nextMessage(String key) {
+    int message = history.nextMessage();
+    table.sent(message, key);
+    return message;
+  }
+
+  public synchronized void sentAsTombstone(int message, long epochMs) {
+    table.sentAsTombstone(message, epochMs);
+  }
+
+  public synchronized long skippedOffsets(String group) {
+    return history.group(group).skippedOffsets();
   }
 
   public synchronized void record(Event event) {

@@ -3,6 +3,9 @@ package dev.baton.bench.check;
 import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Payloads {
   public static final int HEADER_BYTES = 32;
+
+  /** A tombstone has what would be its value in this header. */
+  public static final String TOMBSTONE_HEADER = "bench-tombstone";
 
   private Payloads() {}
 
@@ -43,7 +49,25 @@ public final class Payloads {
     return key == null || value == null ? null : read(ByteBuffer.wrap(key), ByteBuffer.wrap(value));
   }
 
-  /** The same, for buffers that hold nothing else. It uses them up. */
+  /** The same, for a record that may be a tombstone. It uses the buffers up. */
+  public static @Nullable Stamp read(
+      @Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
+    for (Header header : headers) {
+      if (header.key().equals(TOMBSTONE_HEADER)) {
+        return value == null ? read(key, Utils.wrapNullable(header.value())) : null;
+      }
+    }
+    return read(key, value);
+  }
+
+  public static @Nullable Stamp read(ConsumerRecord<byte[], byte[]> record) {
+    return read(
+        Utils.wrapNullable(record.key()),
+        Utils.wrapNullable(record.value()),
+        record.headers().toArray());
+  }
+
+  /** For buffers that hold nothing else. It uses them up. */
   public static @Nullable Stamp read(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
     if (key == null || value == null || value.remaining() < HEADER_BYTES) {
       return null;

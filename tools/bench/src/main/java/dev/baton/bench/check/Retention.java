@@ -7,6 +7,7 @@ public final class Retention {
 
   private final int clockSkewMs;
   private volatile long keptMs;
+  private volatile long tombstoneMs = -1;
 
   /** Until it is set, any record may be deleted at any time. */
   public Retention(int clockSkewMs) {
@@ -16,6 +17,23 @@ public final class Retention {
   /** Takes the topic configs of these names. A limit on bytes can delete a record of any age. */
   public void set(long retentionMs, long retentionBytes) {
     keptMs = retentionBytes >= 0 ? 0 : retentionMs < 0 ? Long.MAX_VALUE : retentionMs;
+  }
+
+  /** Takes the {@code delete.retention.ms} of topics that are compacted. */
+  public void setCompacted(long deleteRetentionMs) {
+    tombstoneMs = deleteRetentionMs;
+  }
+
+  public boolean compacts() {
+    return tombstoneMs >= 0;
+  }
+
+  public boolean mayExpire() {
+    return keptMs != Long.MAX_VALUE;
+  }
+
+  long certainTombstoneMs() {
+    return tombstoneMs - clockSkewMs - CLOCK_MARGIN_MS;
   }
 
   long keptMs() {

@@ -28,6 +28,9 @@ final class SteadyPositions implements Check {
     } else if (event instanceof Read(Reader reader, long offset, var _)) {
       Position expected = positions.getOrDefault(reader, START);
       positions.put(reader, new Position(offset + 1, false));
+      if (history.isCompacted() && offset >= expected.offset()) {
+        return null;
+      }
       if (expected.resuming()) {
         long ceiling = Math.max(0, history.group(reader.group()).highestCommitSent());
         if (offset < expected.offset() || offset > ceiling) {

@@ -9,6 +9,7 @@ public enum Count {
   DISTANT("distant", "more, for a month ahead"),
   BACKLOG_BYTES("backlogBytes", "bytes of backlog filled"),
   BACKLOG_UNREAD("backlogUnread", "messages of the backlog unread when the load stopped"),
+  COMPACTED("compacted", "times that a reader passed a message which compaction had removed"),
   PROCESSES("processes", "processes of light clients"),
   CPU_MS("cpuMs", "ms of CPU that the load used while timed"),
   PRODUCE_REQUESTS("produceRequests", "produce requests while timed"),

@@ -136,15 +136,22 @@ public final class Member {
       List<? extends ConsumerRecord<?, ?>> records,
       Recorder recorder) {
     long expected = partition.readEnd(group.name());
-    if (records.isEmpty() || records.getFirst().offset() <= expected) {
+    boolean compacts = recorder.retention.compacts();
+    if (records.isEmpty()
+        || records.getFirst().offset() <= expected
+        || (compacts && !recorder.retention.mayExpire())) {
       return;
     }
     long offset = records.getFirst().offset();
     try {
-      if (partition.start() >= offset
-          || consumer.beginningOffsets(List.of(partition.name())).getOrDefault(partition.name(), 0L)
-              >= offset) {
-        recorder.reset(partition, group, reader, expected, offset);
+      long start =
+          partition.start() >= offset
+              ? offset
+              : consumer
+                  .beginningOffsets(List.of(partition.name()))
+                  .getOrDefault(partition.name(), 0L);
+      if (start >= offset || (compacts && start > expected)) {
+        recorder.reset(partition, group, reader, expected, Math.min(start, offset));
       }
     } catch (KafkaException e) {
       recorder.violations.add(
@@ -169,7 +176,7 @@ public final class Member {
       PartitionLedger partition = recorder.partition(name);
       explainJump(consumer, group, reader, partition, records.records(name), recorder);
       for (ConsumerRecord<byte[], byte[]> record : records.records(name)) {
-        Stamp stamp = Payloads.read(record.key(), record.value());
+        Stamp stamp = Payloads.read(record);
         recorder.delivered(partition, group, reader, record.offset(), stamp, null, nowNanos);
       }
     }

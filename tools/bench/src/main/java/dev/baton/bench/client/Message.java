@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +55,12 @@ public final class Message {
     }
     return new Message(
         send,
-        new Stamp(partition.index(), partition.nextMessage(), producer, dueNanos, deliverAtEpochMs),
+        new Stamp(
+            partition.index(),
+            partition.nextMessage(send.key()),
+            producer,
+            dueNanos,
+            deliverAtEpochMs),
         nowNanos,
         recorder);
   }
@@ -99,6 +106,19 @@ public final class Message {
         ? List.of(
             new RecordHeader(DELIVER_AT, Long.toString(stamp.deliverAtEpochMs()).getBytes(UTF_8)))
         : List.of();
+  }
+
+  /** What a stock producer sends. In a compacted topic, every tenth message deletes its key. */
+  @SuppressWarnings("NullAway") // Kafka's types do not say that a value may be null.
+  ProducerRecord<byte[], byte[]> toRecord(TopicPartition to) {
+    boolean deletes = recorder.retention.compacts() && stamp.message() % 10 == 9;
+    var record =
+        new ProducerRecord<>(to.topic(), to.partition(), key, deletes ? null : value(), headers());
+    if (deletes) {
+      record.headers().add(Payloads.TOMBSTONE_HEADER, value());
+      send.partition().sentAsTombstone(stamp.message(), dueEpochMs());
+    }
+    return record;
   }
 
   public boolean hasBeenRead() {

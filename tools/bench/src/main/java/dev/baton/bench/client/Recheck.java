@@ -131,7 +131,7 @@ public record Recheck(KafkaClient network) {
     for (RecordBatch batch : FetchResponse.recordsOrFail(answer).batches()) {
       for (var record : batch) {
         if (record.offset() >= offset) {
-          Stamp stamp = Payloads.read(record.key(), record.value());
+          Stamp stamp = Payloads.read(record.key(), record.value(), record.headers());
           return "%s at %d (producer id %d, epoch %d, sequence %d, leader epoch %d)"
               .formatted(
                   stamp == null ? "a damaged record" : "message " + stamp.message(),

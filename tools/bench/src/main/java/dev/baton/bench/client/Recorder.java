@@ -143,6 +143,9 @@ public final class Recorder {
         reset(partition, group, new Reader(group.name(), 0), readEnd, partition.start());
       }
       partition.record(new Event.Finished(group.name()));
+      if (retention.compacts()) {
+        add(Count.COMPACTED, partition.skippedOffsets(group.name()));
+      }
       if (!group.lagging() && partition.lag(group.name()) > 0) {
         deliveryWaits.record(partition.index(), stoppedAtNanos, Latencies.INFINITE);
       }

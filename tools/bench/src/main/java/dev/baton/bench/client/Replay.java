@@ -39,7 +39,7 @@ public final class Replay {
         PartitionLedger partition = recorder.partition(name);
         Member.explainJump(consumer, group, reader, partition, records.records(name), recorder);
         for (var record : records.records(name)) {
-          Stamp stamp = Payloads.read(record.key(), record.value());
+          Stamp stamp = Payloads.read(record);
           partition.record(new Event.Read(reader, record.offset(), stamp));
         }
       }

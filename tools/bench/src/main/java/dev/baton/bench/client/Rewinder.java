@@ -106,9 +106,9 @@ public final class Rewinder {
   private void rewind(long from, long to) throws ExecutionException, InterruptedException {
     consumer.subscribe(List.of(partition.topic()), new PauseOthers());
     try {
-      expect("after a reset, it resumed at", nextOffset(), from);
+      expect("after a reset, it resumed at", nextOffset(from), from);
       consumer.seek(partition, to);
-      expect("after a seek, it read", nextOffset(), to);
+      expect("after a seek, it read", nextOffset(to), to);
       consumer.commitSync(Map.of(partition, new OffsetAndMetadata(to)));
     } finally {
       consumer.unsubscribe();
@@ -116,11 +116,13 @@ public final class Rewinder {
     expect("after a seek, its commit is", operator.committed(partition), to);
   }
 
-  private long nextOffset() {
+  /** Compaction may have removed the expected record, so any later one then counts as that. */
+  private long nextOffset(long expected) {
     while (true) {
       var records = consumer.poll(Member.POLL).records(partition);
       if (!records.isEmpty()) {
-        return records.getFirst().offset();
+        long offset = records.getFirst().offset();
+        return recorder.retention.compacts() ? Math.min(offset, expected) : offset;
       }
     }
   }

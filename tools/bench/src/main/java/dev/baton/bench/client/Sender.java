@@ -5,7 +5,6 @@ import dev.baton.bench.timing.RunClock;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -82,8 +81,7 @@ public final class Sender {
       boolean mayLackOffset) {
     try {
       producer.send(
-          new ProducerRecord<>(
-              to.topic(), to.partition(), message.key(), message.value(), message.headers()),
+          message.toRecord(to),
           (metadata, error) -> {
             if (error != null) {
               message.failed(error);

@@ -228,7 +228,7 @@ final class Fetcher {
             group,
             reader,
             record.offset(),
-            Payloads.read(record.key(), record.value()),
+            Payloads.read(record.key(), record.value(), record.headers()),
             position.trail,
             nowNanos);
         position.next = record.offset() + 1;

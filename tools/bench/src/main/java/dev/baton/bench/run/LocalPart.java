@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -275,9 +276,15 @@ final class LocalPart implements Part {
     var topic = new ConfigResource(ConfigResource.Type.TOPIC, recorder.topics.getFirst().name());
     try {
       Config config = requireNonNull(admin.describeConfigs(List.of(topic)).all().get().get(topic));
+      ToLongFunction<String> number = name -> Long.parseLong(config.get(name).value());
+      String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
+      boolean deletes = policy.contains(TopicConfig.CLEANUP_POLICY_DELETE);
       recorder.retention.set(
-          Long.parseLong(config.get(TopicConfig.RETENTION_MS_CONFIG).value()),
-          Long.parseLong(config.get(TopicConfig.RETENTION_BYTES_CONFIG).value()));
+          deletes ? number.applyAsLong(TopicConfig.RETENTION_MS_CONFIG) : -1,
+          deletes ? number.applyAsLong(TopicConfig.RETENTION_BYTES_CONFIG) : -1);
+      if (policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+        recorder.retention.setCompacted(number.applyAsLong(TopicConfig.DELETE_RETENTION_MS_CONFIG));
+      }
     } catch (ExecutionException e) {
       // A user who may not describe configs can still run a load, but for the check of retention.
       recorder.error("describe configs", topic.name(), e);

@@ -37,7 +37,7 @@ class ChecksTest {
   @BeforeEach
   void soundRecord() {
     for (int sent = 0; sent < 6; sent++) {
-      ledger.nextMessage();
+      ledger.nextMessage("key");
     }
     record(new Assigned(ANN), new Acknowledged(0, 0), read(ANN, 0, 0));
     record(read(ANN, 1, 1), new Acknowledged(1, 1));
@@ -294,6 +294,70 @@ class ChecksTest {
       retention.set(RETENTION_MS, 1_000);
       record(new Event.StartAudited(4));
       assertThat(broken()).isEmpty();
+    }
+  }
+
+  /** Messages 0 to 5 have the keys a, b, a, b, c and c, and lie at offsets 0 to 5. */
+  @Nested
+  class WithCompaction {
+    private static final long TOMBSTONE_MS = 60_000;
+    private final PartitionLedger table =
+        new PartitionLedger(new TopicPartition("t", 1), PARTITION, violations, 0, retention);
+
+    @BeforeEach
+    void fill() {
+      retention.setCompacted(TOMBSTONE_MS);
+      for (String key : List.of("a", "b", "a", "b", "c", "c")) {
+        int message = table.nextMessage(key);
+        table.record(new Acknowledged(message, message));
+      }
+    }
+
+    @Test
+    void replacedValuesMayBeGone() {
+      assertThat(brokenAfterReading(2, 3, 5)).isEmpty();
+    }
+
+    @Test
+    void aKeysLatestValueMayNot() {
+      assertThat(brokenAfterReading(0, 3, 5)).containsExactly("LatestIsRead");
+    }
+
+    @Test
+    void norMayAYoungTombstone() {
+      table.sentAsTombstone(3, System.currentTimeMillis());
+      assertThat(brokenAfterReading(2, 5)).containsExactly("LatestIsRead");
+    }
+
+    @Test
+    void anOldTombstoneMayGoWithItsValue() {
+      table.sentAsTombstone(3, System.currentTimeMillis() - TOMBSTONE_MS);
+      assertThat(brokenAfterReading(2, 5)).isEmpty();
+    }
+
+    @Test
+    void butNotAlone() {
+      table.sentAsTombstone(3, System.currentTimeMillis() - TOMBSTONE_MS);
+      assertThat(brokenAfterReading(1, 2, 5)).containsExactly("LatestIsRead");
+    }
+
+    @Test
+    void aReaderStillMayNotGoBack() {
+      assertThat(brokenAfterReading(3, 2, 5)).containsExactly("SteadyPositions");
+    }
+
+    @Test
+    void theOnlyRecordOfAKeyIsOwedThoughItsOffsetIsUnknown() {
+      table.record(new Event.Accepted(table.nextMessage("d")));
+      assertThat(brokenAfterReading(2, 3, 5)).containsExactly("LatestIsRead");
+    }
+
+    private List<String> brokenAfterReading(int... offsets) {
+      for (int offset : offsets) {
+        table.record(read(ANN, offset, offset));
+      }
+      table.record(new Finished("g"));
+      return broken();
     }
   }
 

@@ -109,7 +109,7 @@ class MemberTest {
   void whatIsNeverDeliveredWaitsForEver() throws InterruptedException {
     run(
         recorder.clock::startTiming,
-        () -> partition.record(new Event.Acknowledged(partition.nextMessage(), 0)));
+        () -> partition.record(new Event.Acknowledged(partition.nextMessage("key"), 0)));
 
     assertThat(recorder.deliveryWaits.worstOn(0).nanos()).isEqualTo(Latencies.INFINITE);
     assertThat(broken()).containsExactly("AcknowledgedIsRead", "GroupsReachTheEnd");
@@ -127,12 +127,12 @@ class MemberTest {
   }
 
   private void skipOne() {
-    partition.record(new Event.Acknowledged(partition.nextMessage(), 1));
+    partition.record(new Event.Acknowledged(partition.nextMessage("key"), 1));
     deliver(2);
   }
 
   private void deliver(int offset) {
-    partition.record(new Event.Acknowledged(partition.nextMessage(), offset));
+    partition.record(new Event.Acknowledged(partition.nextMessage("key"), offset));
     consumer.addRecord(record(offset));
   }
 

@@ -64,14 +64,14 @@ class SenderTest {
     Probes probes = new Probes(recorder.partitions, 3, 32);
     List<Integer> probed = new ArrayList<>();
     for (int round = 0; round < 2; round++) {
-      recorder.partitions.get(1).nextMessage();
+      recorder.partitions.get(1).nextMessage("key");
       IntStream.range(0, 3)
           .mapToObj(_ -> probes.nextSend())
           .filter(send -> send != null)
           .forEach(
               send -> {
                 PartitionLedger partition = send.partition();
-                partition.nextMessage();
+                partition.nextMessage("key");
                 probed.add(partition.index());
               });
     }
