@@ -39,7 +39,8 @@ def _build() -> Path:
 
 
 class Realm:
-    def __init__(self, folder: Path, baton: Path | None) -> None:
+    def __init__(self, folder: Path, baton: Path | None, *, harms_clients: bool) -> None:
+        self._accept = ["--accept=clients"] if harms_clients else []
         self._folder = str(folder)
         self._baton = baton or _build()
         self.home = "old"
@@ -88,10 +89,10 @@ class Realm:
         self._operate("move", "wait")
 
     def upgrade(self) -> None:
-        self._local("upgrade", f"--cluster={self.home}")
+        self._local("upgrade", f"--cluster={self.home}", *self._accept)
 
     def switch_off_old(self) -> None:
-        self._operate("retire", "old", "--wait")
+        self._operate("retire", "old", "--wait", *self._accept)
         self._local("down", "--cluster=old")
 
     def leave_signpost(self) -> None:

@@ -23,6 +23,8 @@ class Client:
     commit_failure: str = ""
     holds_drains: bool = False
     """A node that is to stop waits minutes for it."""
+    harmed_by_stops: bool = False
+    """Baton refuses to stop a node under it, unless the operator accepts that."""
 
     @property
     def library(self) -> str:
@@ -98,10 +100,13 @@ def everyone(kafkajs_refresh_ms: int) -> list[Client]:
         *_both("kafka-python-2.3", _python("python", "kafka_python"), commit_failure=UNSENT),
         *_both("kafkajs-2.2", kafkajs),
         *(replace(each, holds_drains=True) for each in _both("kafkajs-2.2-stock", stock_kafkajs)),
-        *(Client(each.name, [str(each)], ["own-id"], False) for each in _go("sarama")),
+        *(
+            Client(each.name, [str(each)], ["own-id"], False, harmed_by_stops=each in old_saramas)
+            for each in _go("sarama")
+        ),
         Client(f"{newest_sarama.name}-idempotent", [str(newest_sarama)], ["idempotent"], True),
         *(
-            Client(f"{each.name}-idempotent", [str(each)], ["idempotent"], True, holds_drains=True)
+            replace(_both(each.name, [str(each)])[1], holds_drains=True, harmed_by_stops=True)
             for each in old_saramas
         ),
         *(Client(each.name, [str(each)], [], False) for each in _go("kafka-go")),

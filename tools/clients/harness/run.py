@@ -37,7 +37,8 @@ def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path 
     events = EventFile(folder / "steps.jsonl")
     for client in clients:
         (folder / client.name).mkdir()
-    realm = Realm(folder / "realm", baton)
+    harms_clients = any(client.harmed_by_stops for client in clients)
+    realm = Realm(folder / "realm", baton, harms_clients=harms_clients)
     with ExitStack() as cleanup:
         cleanup.callback(realm.down)
         realm.up(plan.new_nodes, secure=plan.secure, cuttable=plan.cuts_links)

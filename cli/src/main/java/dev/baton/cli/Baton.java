@@ -12,6 +12,7 @@ import dev.baton.cli.command.local.LocalBenchCommand;
 import dev.baton.cli.command.local.LocalCommand;
 import dev.baton.cli.command.realm.AbandonCommand;
 import dev.baton.cli.command.realm.AuditCommand;
+import dev.baton.cli.command.realm.ClientsCommand;
 import dev.baton.cli.command.realm.InitCommand;
 import dev.baton.cli.command.realm.InspectionCommand;
 import dev.baton.cli.command.realm.MoveCommand;
@@ -58,6 +59,7 @@ public final class Baton {
             NodeCommand.class,
             InitCommand.class,
             StatusCommand.class,
+            ClientsCommand.class,
             MoveCommand.class,
             InspectionCommand.Verify.class,
             RetireCommand.class,

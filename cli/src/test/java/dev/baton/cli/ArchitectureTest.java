@@ -110,7 +110,8 @@ class ArchitectureTest {
         .resideInAPackage("dev.baton.kafka..")
         .and()
         .areDeclaredInClassesThat()
-        .haveNameNotMatching("dev\\.baton\\.kafka\\.(mirror\\..*|Port)")
+        .haveNameNotMatching(
+            "dev\\.baton\\.kafka\\.(mirror\\..*|Port|ClientInquiries|roster\\.RejoinCheck)")
         .should()
         .haveRawType("dev.baton.core.api.Broker")
         .check(BATON);

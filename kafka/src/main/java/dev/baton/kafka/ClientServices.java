@@ -1,5 +1,6 @@
 package dev.baton.kafka;
 
+import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
@@ -25,6 +26,7 @@ import dev.baton.kafka.produce.ProducerIdApi;
 import dev.baton.kafka.produce.Transactions;
 import dev.baton.kafka.rejoin.FetchPauses;
 import dev.baton.kafka.rejoin.Rejoins;
+import dev.baton.kafka.roster.Roster;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
@@ -77,6 +79,7 @@ final class ClientServices implements AutoCloseable {
       AnswerRooms answerRooms,
       SharedByLoops shedding,
       FetchPauses pauses,
+      Roster roster,
       AtomicLong sessionPartitions) {}
 
   private final Mirror mirror;
@@ -99,7 +102,9 @@ final class ClientServices implements AutoCloseable {
     this.mirror = mirror;
     this.clients =
         new Clients(
-            mirror, shared.sasl().isPresent() ? ConnectionPhase.LOGGING_IN : ConnectionPhase.OPEN);
+            mirror,
+            shared.sasl().isPresent() ? ConnectionPhase.LOGGING_IN : ConnectionPhase.OPEN,
+            shared.roster());
     this.metadataCache = new MetadataCache(mirror);
     this.leaders = new Leaders(mirror);
 
@@ -138,6 +143,10 @@ final class ClientServices implements AutoCloseable {
 
   Clients clients() {
     return clients;
+  }
+
+  Scheduler scheduler() {
+    return mirror.scheduler();
   }
 
   UnreadWrites unreadWrites() {

@@ -6,7 +6,6 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.core.proto.Request;
 import dev.baton.groups.AnswerRooms;
@@ -18,11 +17,11 @@ import dev.baton.kafka.mirror.Publisher;
 import dev.baton.kafka.mirror.ReadRoom;
 import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.rejoin.FetchPauses;
+import dev.baton.kafka.roster.Roster;
 import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.socket.TlsPort;
 import dev.baton.kafka.wire.Acceptor;
-import dev.baton.kafka.wire.ClientKinds;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -95,6 +94,7 @@ public final class KafkaListener implements AutoCloseable {
             new AnswerRooms(broker.scheduler(), Runtime.getRuntime().maxMemory()),
             new SharedByLoops(loops.size(), broker.scheduler()::nowMs),
             new FetchPauses(broker.scheduler()::nowMs),
+            new Roster(Runtime.getRuntime().maxMemory()),
             new AtomicLong());
     var readRoom = new ReadRoom(Limits.NODE_READ_BYTES);
     Publisher publisher = on(protocolLoop, () -> new Publisher(broker, protocolLoop, readRoom));
@@ -125,6 +125,8 @@ public final class KafkaListener implements AutoCloseable {
                   (partition, question, done) ->
                       afterUnreadWrites(services, partition, question, done)));
       protocolLoop.execute(() -> broker.onRejoinNotice(shared.pauses()::begin));
+      var inquiries = new ClientInquiries(broker, protocolLoop, shared, services);
+      protocolLoop.execute(() -> broker.setClientPort(inquiries));
       return new KafkaListener(protocolLoop, publisher, services, acceptor, port, stalls);
     } catch (UncheckedIOException e) {
       stalls.close();
@@ -141,12 +143,6 @@ public final class KafkaListener implements AutoCloseable {
   public void addStats(NodeStats.Builder stats, Runnable done) {
     stats.setDeferredRequests(acceptor.deferredRequests());
     inTurn(own -> own.addStats(stats), done);
-  }
-
-  /** Answered on the protocol loop. */
-  public void clientKinds(Consumer<List<ClientKind>> done) {
-    var kinds = new ClientKinds();
-    inTurn(own -> kinds.add(own.clients()), () -> done.accept(kinds.list()));
   }
 
   /** Why every client is turned away, if that is so. */

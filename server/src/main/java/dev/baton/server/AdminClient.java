@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 
 import dev.baton.core.api.Audit;
+import dev.baton.core.api.ClientStatus;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.MovePlan;
@@ -26,6 +27,7 @@ import dev.baton.server.admin.NodeSearch;
 import dev.baton.server.admin.Users;
 import dev.baton.server.net.Address;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -111,6 +113,10 @@ public final class AdminClient {
 
   public List<PartitionStatus> partitions() throws AdminException {
     return ask(AdminRoute.PARTITIONS, NO_BODY, PartitionStatus.All.class).partitions();
+  }
+
+  public ClientStatus.Page clients(ClientStatus.Query query) throws AdminException {
+    return ask(AdminRoute.CLIENTS, Bodies.write(query), ClientStatus.Page.class);
   }
 
   public Audit.Trail audit() throws AdminException {
@@ -220,6 +226,14 @@ public final class AdminClient {
       }
       if (answer.code() == HTTP_OK || answer.code() == HTTP_NO_CONTENT) {
         return answer;
+      }
+      // A node before release 0.5.0 has no gate on clients, and refuses the word that opens it.
+      Optional<byte[]> older =
+          answer.code() == HttpURLConnection.HTTP_BAD_REQUEST
+              ? Bodies.withoutClientsAccepted(body)
+              : Optional.empty();
+      if (older.isPresent()) {
+        return call(route, older.get());
       }
       AdminException latest = failure(node, answer);
       if (!isWorthAnotherNode(route, answer.code())) {

@@ -1,7 +1,6 @@
 package dev.baton.server;
 
 import dev.baton.core.api.Broker;
-import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.kafka.KafkaListener;
 import dev.baton.kafka.login.SaslSettings;
@@ -16,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,16 +114,6 @@ final class KafkaPort {
       open.addStats(stats, done);
     } else {
       done.run();
-    }
-  }
-
-  /** For the protocol loop. */
-  void clientKinds(Consumer<List<ClientKind>> done) {
-    KafkaListener open = listener;
-    if (open != null) {
-      open.clientKinds(done);
-    } else {
-      done.accept(List.of());
     }
   }
 

@@ -5,9 +5,11 @@ import static dev.baton.server.AdminClient.NO_BODY;
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Maintenance.StopCheck;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.UpgradeStatus;
 import dev.baton.server.admin.AdminRoute;
 import dev.baton.server.admin.Bodies;
+import dev.baton.server.admin.MaintenanceApi;
 import dev.baton.server.admin.MaintenanceApi.Advance;
 import dev.baton.server.admin.MaintenanceApi.Decommission;
 import dev.baton.server.admin.MaintenanceApi.Halt;
@@ -24,8 +26,8 @@ public final class MaintenanceClient {
     this.client = client;
   }
 
-  public void drain(List<Integer> nodes) throws AdminException {
-    client.call(AdminRoute.DRAIN, Bodies.write(new Nodes(nodes)));
+  public void drain(List<Integer> nodes, List<Risk> accept) throws AdminException {
+    client.call(AdminRoute.DRAIN, Bodies.writeSetFields(new MaintenanceApi.Drain(nodes, accept)));
   }
 
   public void undrain(List<Integer> nodes) throws AdminException {
@@ -42,16 +44,18 @@ public final class MaintenanceClient {
     return client.ask(AdminRoute.CHECK_STOP, Bodies.write(new Nodes(nodes)), StopCheck.class);
   }
 
-  public void beginDecommission(List<Integer> nodes) throws AdminException {
-    decommission(nodes, "begin");
+  public void beginDecommission(List<Integer> nodes, List<Risk> accept) throws AdminException {
+    decommission(nodes, "begin", accept);
   }
 
   public void finishDecommission(List<Integer> nodes) throws AdminException {
-    decommission(nodes, "finish");
+    decommission(nodes, "finish", List.of());
   }
 
-  private void decommission(List<Integer> nodes, String step) throws AdminException {
-    client.call(AdminRoute.DECOMMISSION, Bodies.write(new Decommission(nodes, step)));
+  private void decommission(List<Integer> nodes, String step, List<Risk> accept)
+      throws AdminException {
+    client.call(
+        AdminRoute.DECOMMISSION, Bodies.writeSetFields(new Decommission(nodes, step, accept)));
   }
 
   public void raiseFeatureLevel(int level) throws AdminException {
@@ -59,7 +63,7 @@ public final class MaintenanceClient {
   }
 
   public void startUpgrade(UpgradeRequest request) throws AdminException {
-    client.call(AdminRoute.START_UPGRADE, Bodies.write(request));
+    client.call(AdminRoute.START_UPGRADE, Bodies.writeSetFields(request));
   }
 
   public UpgradeStatus advanceUpgrade(String driver, boolean restarting) throws AdminException {

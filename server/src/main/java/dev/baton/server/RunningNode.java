@@ -220,7 +220,6 @@ final class RunningNode implements AutoCloseable {
     }
     Node node = core;
     // The loop runs tasks in order, so the core has started before either port is bound.
-    loop.execute(() -> node.setClientKinds(kafka::clientKinds));
     loop.execute(node::start);
     InetSocketAddress peerAddress = config.peer().listen();
     var listener =

@@ -1,5 +1,6 @@
 package dev.baton.server;
 
+import dev.baton.core.api.ClientStatus;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Maintenance;
@@ -99,6 +100,13 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   @Override
   public void startMove(MoveRequest request, Consumer<Reply> done) {
     answer(request, done);
+  }
+
+  @Override
+  public void clients(
+      ClientStatus.Query query, Consumer<ClientStatus.Page> done, Consumer<Reply> failed) {
+    asked.add(query);
+    failed.accept(reply);
   }
 
   @Override

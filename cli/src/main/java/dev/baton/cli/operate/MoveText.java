@@ -254,7 +254,7 @@ public final class MoveText {
     return Instant.ofEpochMilli(epochMs).truncatedTo(ChronoUnit.SECONDS);
   }
 
-  private static String time(long seconds) {
+  static String time(long seconds) {
     if (seconds < 120) {
       return seconds + " s";
     }

@@ -1,6 +1,7 @@
 package dev.baton.cli.operate;
 
 import dev.baton.cli.console.Deadline;
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.server.AdminException;
 import dev.baton.server.MaintenanceClient;
 import java.util.List;
@@ -16,10 +17,11 @@ public record NodeDuties(Admin admin, Deadline deadline, Consumer<String> onProg
     await(realm -> realm.checkStop(nodes).reasons());
   }
 
-  public void decommission(List<Integer> nodes) throws AdminException, InterruptedException {
+  public void decommission(List<Integer> nodes, List<Risk> accept)
+      throws AdminException, InterruptedException {
     await(
         realm -> {
-          realm.beginDecommission(nodes);
+          realm.beginDecommission(nodes, accept);
           return List.of();
         });
     await(

@@ -73,7 +73,7 @@ public final class MoveOptions {
         names = "--accept",
         split = ",",
         paramLabel = "RISK",
-        description = "Go ahead in spite of these checks: replication, disk or health.")
+        description = "Go ahead in spite of these checks: replication, disk, health or clients.")
     @Nullable List<Risk> risks;
 
     public List<Risk> get() {

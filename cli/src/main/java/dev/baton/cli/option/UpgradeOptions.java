@@ -10,6 +10,7 @@ import dev.baton.core.api.UpgradeStatus;
 import dev.baton.server.AdminException;
 import java.time.Duration;
 import java.util.UUID;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that every rolling upgrade has, however its nodes are restarted. */
@@ -26,6 +27,8 @@ public final class UpgradeOptions {
       description = "Halt if one step, such as a drain or a restart, takes longer. Default: 10m.")
   public Duration stepTimeout = Duration.ofMinutes(10);
 
+  @Mixin final MoveOptions.Accept accept = new MoveOptions.Accept();
+
   public UpgradeStatus run(Admin admin, String build, Restarter restarter, Output output)
       throws AdminException, InterruptedException {
     if (stepTimeout.toSeconds() < 1) {
@@ -33,7 +36,12 @@ public final class UpgradeOptions {
     }
     var request =
         new UpgradeRequest(
-            UUID.randomUUID().toString(), cluster, build, byZone, stepTimeout.toMillis());
+            UUID.randomUUID().toString(),
+            cluster,
+            build,
+            byZone,
+            stepTimeout.toMillis(),
+            accept.get());
     try (ProgressDisplay progress = new ProgressDisplay(output.commentary())) {
       return new UpgradeDriver(admin, request, restarter).run(progress::show);
     }

@@ -113,7 +113,7 @@ public final class Training {
   /** What a rolling upgrade does to each node. */
   private static void drainAndReturn(Admin admin, List<Integer> nodes)
       throws AdminException, InterruptedException {
-    admin.insist(client -> new MaintenanceClient(client).drain(nodes));
+    admin.insist(client -> new MaintenanceClient(client).drain(nodes, List.of()));
     Thread.sleep(Duration.ofSeconds(2));
     admin.insist(client -> new MaintenanceClient(client).undrain(nodes));
     Thread.sleep(Duration.ofSeconds(1));

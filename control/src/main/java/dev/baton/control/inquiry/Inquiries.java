@@ -2,11 +2,13 @@ package dev.baton.control.inquiry;
 
 import dev.baton.control.placement.DiskReports;
 import dev.baton.control.salvage.Salvager;
+import dev.baton.core.api.Broker;
 import dev.baton.core.history.ReplicaInspector;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.peer.PendingReplies;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.ClientFinding;
 import dev.baton.core.proto.DiskReport;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
@@ -42,6 +44,7 @@ public final class Inquiries {
   private final CensusAnswer census;
   private final PendingReplies<Finding> awaited = new PendingReplies<>(NOTHING);
   private long retiringUntilMs = Long.MIN_VALUE;
+  private Broker.ClientPort clients = (_, done) -> done.accept(ClientFinding.getDefaultInstance());
 
   public Inquiries(
       Host host,
@@ -92,6 +95,10 @@ public final class Inquiries {
             count(move, false, 10 * GATE_PATIENCE_MS, done);
           }
         });
+  }
+
+  public void setClientPort(Broker.ClientPort port) {
+    clients = port;
   }
 
   public void askForDisk(int node, Consumer<Finding> done) {
@@ -211,6 +218,9 @@ public final class Inquiries {
               inquiry.getCount(), count -> done.accept(Finding.newBuilder().setCount(count)));
       case DISK -> disk.report(report -> done.accept(Finding.newBuilder().setDisk(report)));
       case EXAMINE -> inspector.examine(partition, inquiry.getExamine(), done);
+      case CLIENTS ->
+          clients.answer(
+              inquiry.getClients(), found -> done.accept(Finding.newBuilder().setClients(found)));
       case STILL_INSPECTING ->
           done.accept(
               Finding.newBuilder().setProgress(inspector.renew(inquiry.getStillInspecting())));

@@ -15,7 +15,6 @@ import dev.baton.core.model.Meter;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Chunk;
-import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
@@ -24,17 +23,16 @@ import dev.baton.core.proto.Topic;
 import dev.baton.core.service.ShardService;
 import dev.baton.core.state.History;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 
-/** Counts this node's part in a move when someone asks: its bytes, disk, links and clients. */
+/** Counts this node's part in a move when someone asks: its bytes, disk and links. */
 public final class NodeCounter {
   private final Host host;
   private final Replicas replicas;
   private final CatalogCopy catalog;
   private final Calls calls;
   private final Meter copied;
-  private Consumer<Consumer<List<ClientKind>>> clients = done -> done.accept(List.of());
+
   private DiskSpace disk = new DiskSpace(0, 0);
   private long latestMoveId;
   private long copiedBeforeMove;
@@ -45,10 +43,6 @@ public final class NodeCounter {
     this.replicas = replicas;
     this.catalog = catalog;
     this.copied = copied;
-  }
-
-  public void setClients(Consumer<Consumer<List<ClientKind>>> clients) {
-    this.clients = clients;
   }
 
   public void setDiskSpace(DiskSpace space) {
@@ -115,11 +109,7 @@ public final class NodeCounter {
         },
         () -> {
           count.setHeap(heap.count());
-          if (asked.getForPlan()) {
-            clients.accept(kinds -> done.accept(count.addAllClients(kinds)));
-          } else {
-            done.accept(count);
-          }
+          done.accept(count);
         });
   }
 

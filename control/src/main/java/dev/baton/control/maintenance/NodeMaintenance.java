@@ -1,5 +1,6 @@
 package dev.baton.control.maintenance;
 
+import dev.baton.control.clients.ClientGate;
 import dev.baton.control.controller.UpgradeWatch;
 import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Inquiries;
@@ -8,6 +9,7 @@ import dev.baton.control.placement.Drainer;
 import dev.baton.control.placement.PlacementTrial;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.api.Maintenance;
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.Sender;
 import dev.baton.core.api.UpgradeStatus;
 import dev.baton.core.catalog.CatalogCopy;
@@ -67,10 +69,8 @@ public final class NodeMaintenance implements Maintenance {
   }
 
   @Override
-  public void drain(List<Integer> nodes, Consumer<Reply> done) {
-    write(
-        assign(nodes, Duty.DRAINED),
-        Replies.then(_ -> upgrades.leaveOut(nodes, () -> drain(nodes, done), done), done));
+  public void drain(List<Integer> nodes, List<Risk> accept, Consumer<Reply> done) {
+    unlessHarmful("drain", nodes, accept, () -> markAsDrained(nodes, done), done);
   }
 
   @Override
@@ -95,7 +95,7 @@ public final class NodeMaintenance implements Maintenance {
   }
 
   @Override
-  public void decommission(List<Integer> nodes, Consumer<Reply> done) {
+  public void decommission(List<Integer> nodes, List<Risk> accept, Consumer<Reply> done) {
     informed(
         done,
         () -> {
@@ -103,20 +103,20 @@ public final class NodeMaintenance implements Maintenance {
             remove(nodes, done);
           } else {
             Reply begun = Replies.of(Status.NOT_YET, "nodes " + nodes + " have begun to leave");
-            beginToLeave(nodes, reply -> done.accept(Replies.isOk(reply) ? begun : reply));
+            beginToLeave(nodes, accept, reply -> done.accept(Replies.isOk(reply) ? begun : reply));
           }
         });
   }
 
   @Override
-  public void beginDecommission(List<Integer> nodes, Consumer<Reply> done) {
+  public void beginDecommission(List<Integer> nodes, List<Risk> accept, Consumer<Reply> done) {
     informed(
         done,
         () -> {
           if (areLeaving(nodes)) {
             done.accept(Replies.OK);
           } else {
-            beginToLeave(nodes, done);
+            beginToLeave(nodes, accept, done);
           }
         });
   }
@@ -236,18 +236,37 @@ public final class NodeMaintenance implements Maintenance {
         });
   }
 
+  /** The clients of a node that is out of service are being sent away already. */
+  private void unlessHarmful(
+      String step, List<Integer> nodes, List<Risk> accept, Runnable next, Consumer<Reply> refused) {
+    List<Integer> serving =
+        nodes.stream()
+            .filter(node -> host.directory().duties().of(node) == Duty.IN_SERVICE)
+            .toList();
+    new ClientGate(host, catalog, inquiries)
+        .checkStop(step, serving, accept, Replies.then(_ -> next.run(), refused));
+  }
+
+  private void markAsDrained(List<Integer> nodes, Consumer<Reply> done) {
+    write(
+        assign(nodes, Duty.DRAINED),
+        Replies.then(_ -> upgrades.leaveOut(nodes, () -> markAsDrained(nodes, done), done), done));
+  }
+
   private boolean areLeaving(List<Integer> nodes) {
     return nodes.stream().allMatch(host.directory().duties()::isLeaving);
   }
 
-  private void beginToLeave(List<Integer> nodes, Consumer<Reply> done) {
+  private void beginToLeave(List<Integer> nodes, List<Risk> accept, Consumer<Reply> done) {
     List<String> clusters =
         nodes.stream()
             .flatMap(node -> Stream.ofNullable(host.directory().info(node)))
             .map(NodeInfo::getCluster)
             .distinct()
             .toList();
-    ifSeatsFit(nodes, clusters.iterator(), () -> markAsLeaving(nodes, done), done);
+    Runnable leave =
+        () -> unlessHarmful("decommission", nodes, accept, () -> markAsLeaving(nodes, done), done);
+    ifSeatsFit(nodes, clusters.iterator(), leave, done);
   }
 
   /** Refuses unless the nodes that stay in each cluster have room for the seats of the others. */

@@ -1,6 +1,7 @@
 package dev.baton.control.maintenance;
 
 import dev.baton.core.api.Maintenance.UpgradeRequest;
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.leg.Host;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Member;
@@ -33,6 +34,7 @@ record UpgradeSteps(Host host, CatalogContent catalog) {
             .setCluster(request.cluster())
             .setBuild(request.build())
             .setByZone(request.byZone())
+            .setSparesClients(!request.accept().contains(Risk.CLIENTS))
             .setStepTimeoutMs(request.stepTimeoutMs())
             .addAllWave(wave);
     for (NodeInfo node : nodes) {

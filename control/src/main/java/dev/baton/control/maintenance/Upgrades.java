@@ -2,6 +2,7 @@ package dev.baton.control.maintenance;
 
 import static dev.baton.core.state.MaintenanceTable.DRIVER_GONE_MS;
 
+import dev.baton.control.clients.ClientGate;
 import dev.baton.control.controller.UpgradeWatch;
 import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Inquiries;
@@ -9,6 +10,7 @@ import dev.baton.control.maintenance.Wave.Verdict;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.UpgradeStatus;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
@@ -22,11 +24,13 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Upgrade;
 import dev.baton.core.proto.Upgrade.State;
+import dev.baton.core.proto.UpgradeOrBuilder;
 import dev.baton.core.state.MaintenanceTable;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Records a rolling upgrade's progress in the catalog. Only the operator's command can restart a
@@ -66,11 +70,13 @@ final class Upgrades {
     if (current.getDriver().equals(request.driver())) {
       done.accept(Replies.OK);
     } else if (Replies.isOk(verdict)) {
+      Upgrade.Builder next = steps().begin(request, current);
       // The version pins the move that was found to be at rest.
-      write(
-          steps().begin(request, current),
-          MaintenanceChange.newBuilder().setCheckedVersion(catalog.version()),
-          done);
+      var change = MaintenanceChange.newBuilder().setCheckedVersion(catalog.version());
+      checkClients(
+          next,
+          Stream.concat(next.getWaveList().stream(), next.getPendingList().stream()),
+          Replies.then(_ -> write(next, change, done), done));
     } else {
       done.accept(verdict);
     }
@@ -78,7 +84,42 @@ final class Upgrades {
 
   void advance(
       String driver, boolean restarting, Consumer<UpgradeStatus> done, Consumer<Reply> failed) {
-    judge(restarting, verdict -> advance(driver, verdict, done, failed));
+    judge(restarting, verdict -> unlessHarmful(verdict, it -> advance(driver, it, done, failed)));
+  }
+
+  /** A client may have come since the start, so each wave is checked just before it is drained. */
+  private void unlessHarmful(Verdict verdict, Consumer<Verdict> done) {
+    Upgrade judged = table().upgrade();
+    if (!(verdict instanceof Verdict.Proceed)
+        || judged.getState() != State.RUNNING
+        || judged.getStep() != Upgrade.Step.CHECKING) {
+      done.accept(verdict);
+      return;
+    }
+    checkClients(
+        judged,
+        judged.getWaveList().stream(),
+        reply -> {
+          if (!UpgradeWatch.isSameStep(judged, table().upgrade())) {
+            done.accept(new Verdict.Wait("the step has just begun", List.of()));
+          } else if (Replies.isOk(reply)) {
+            done.accept(verdict);
+          } else if (reply.getStatus() == Status.NOT_YET
+              && watch.stepAgeMs() < judged.getStepTimeoutMs()) {
+            done.accept(new Verdict.Wait(reply.getReason(), List.of()));
+          } else {
+            done.accept(new Verdict.Halt(reply.getReason()));
+          }
+        });
+  }
+
+  private void checkClients(UpgradeOrBuilder upgrade, Stream<Integer> nodes, Consumer<Reply> done) {
+    new ClientGate(host, catalog, inquiries)
+        .checkStop(
+            "upgrade",
+            nodes.filter(node -> table().duty(node) == Duty.IN_SERVICE).toList(),
+            upgrade.getSparesClients() ? List.of() : List.of(Risk.CLIENTS),
+            done);
   }
 
   private void advance(

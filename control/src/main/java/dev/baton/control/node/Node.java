@@ -74,7 +74,6 @@ import dev.baton.core.port.Observer;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.port.Transfers;
-import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
@@ -90,7 +89,6 @@ import dev.baton.core.service.LeaderServices;
 import dev.baton.core.service.ProducerLimits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -370,11 +368,6 @@ public final class Node {
     lowDiskLeaders.reconsider();
     counter.setDiskSpace(space);
     historyRepair.setDiskSpace(space);
-  }
-
-  /** It is asked, and answers, on the protocol loop when an operator plans a move. */
-  public void setClientKinds(Consumer<Consumer<List<ClientKind>>> kinds) {
-    counter.setClients(kinds);
   }
 
   private long pacedCopyBytesPerSecond() {

@@ -214,6 +214,11 @@ record NodeBroker(
   }
 
   @Override
+  public void setClientPort(ClientPort port) {
+    inquiries.setClientPort(port);
+  }
+
+  @Override
   public void setIntake(Intake intake) {
     unsequenced.setIntake(intake);
   }

@@ -1,5 +1,6 @@
 package dev.baton.control.operator;
 
+import dev.baton.control.clients.MoveClients;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.PlacementTrial;
@@ -278,7 +279,16 @@ final class Moves {
                 misfit -> {
                   var preflight = new Preflight(host, move, accept, counts, misfit);
                   Consumer<RealmStatus> plan =
-                      status -> done.accept(preflight.plan(conflict(current, move), status));
+                      status ->
+                          MoveClients.find(
+                              host,
+                              inquiries,
+                              move,
+                              preflight.topicNumbers(),
+                              List.copyOf(counts.keySet()),
+                              clients ->
+                                  done.accept(
+                                      preflight.plan(conflict(current, move), status, clients)));
                   Slices.run(
                       host.scheduler(),
                       Survey.lazily(catalog.content(), host.routes()),

@@ -1,8 +1,10 @@
 package dev.baton.control.operator;
 
+import dev.baton.control.clients.ClientList;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.Inspections;
 import dev.baton.control.lifecycle.ClusterBootstrap;
+import dev.baton.core.api.ClientStatus;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.MovePlan;
@@ -92,6 +94,12 @@ public final class NodeOperator implements Operator {
   @Override
   public void partitions(Consumer<PartitionStatus.All> done) {
     new PartitionList(host, catalog).describe(done);
+  }
+
+  @Override
+  public void clients(
+      ClientStatus.Query query, Consumer<ClientStatus.Page> done, Consumer<Reply> failed) {
+    new ClientList(host, catalog.content(), inquiries).page(query, done, failed);
   }
 
   @Override

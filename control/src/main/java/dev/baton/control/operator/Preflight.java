@@ -2,6 +2,7 @@ package dev.baton.control.operator;
 
 import static java.util.stream.Collectors.toCollection;
 
+import dev.baton.control.clients.MoveClients;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.move.MovePace;
 import dev.baton.control.move.MoveScope;
@@ -54,6 +55,7 @@ final class Preflight {
   private final List<Survey.Item> lowered = new ArrayList<>();
   private final SortedSet<String> unwritable = new TreeSet<>();
   private final Map<String, MovePlan.TopicShare> topics = new TreeMap<>();
+  private final Set<Integer> topicNumbers = new TreeSet<>();
   private MoveCounts makeup = MoveCounts.NONE;
   private int moving;
   private long cost;
@@ -100,6 +102,7 @@ final class Preflight {
       }
     }
     if (item.id().isData()) {
+      topicNumbers.add(topic.getNumber());
       topics
           .computeIfAbsent(topic.getName(), _ -> emptyShare(topic))
           .partitions()
@@ -108,13 +111,12 @@ final class Preflight {
   }
 
   /** {@code conflict} is the other work that keeps this move from starting, if any. */
-  MovePlan plan(Optional<String> conflict, RealmStatus status) {
+  MovePlan plan(Optional<String> conflict, RealmStatus status, MoveClients clients) {
     long handoffSeconds = MovePace.secondsFor(cost, move, targets.size());
     long busiestBytes = room.busiestNodesBytes();
     long copySeconds =
         (long) Math.ceil(COPY_OVERHEAD * busiestBytes / MoveScope.copyBytesPerSecond(move));
     long seconds = Math.max(handoffSeconds, copySeconds);
-    List<MovePlan.Client> clients = ClientRisks.among(counts.values());
     return new MovePlan(
         move.getFrom(),
         move.getTo(),
@@ -133,8 +135,8 @@ final class Preflight {
             replication(),
             disk(),
             heap(),
-            clients(clients)),
-        clients,
+            clients.check(accepted)),
+        clients.kinds(),
         move.getHold(),
         makeup,
         List.copyOf(topics.values()));
@@ -256,11 +258,9 @@ final class Preflight {
         .orElse(new Check("heap", Result.OK, move.getTo() + " can hold the state and the batches"));
   }
 
-  private static Check clients(List<MovePlan.Client> atRisk) {
-    int connections = atRisk.stream().mapToInt(MovePlan.Client::connections).sum();
-    return connections == 0
-        ? new Check("clients", Result.OK, "none that is connected now is at risk")
-        : new Check("clients", Result.WARNING, connections + " connections are at risk");
+  /** The numbers of the topics of which it would take a partition. */
+  Set<Integer> topicNumbers() {
+    return topicNumbers;
   }
 
   private Check risk(Risk risk, String detail) {

@@ -1,5 +1,6 @@
 package dev.baton.control.operator;
 
+import dev.baton.control.clients.ClientGate;
 import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.move.MoveScope;
@@ -69,7 +70,9 @@ final class Retirement {
         accept,
         Survey.existing(catalog.content()),
         DATA_CHECKS,
-        Replies.then(_ -> checkClients(cluster, record, done), done));
+        Replies.then(
+            _ -> unlessHarmful(cluster, accept, () -> checkClients(cluster, record, done), done),
+            done));
   }
 
   private Reply checkMove(String cluster) {
@@ -169,6 +172,14 @@ final class Retirement {
                   replication.lostByMoving(first).orElseThrow(),
                   scope.move().getTo()));
     }
+  }
+
+  /** This comes first, since nodes send their last clients away once they are asked for those. */
+  private void unlessHarmful(
+      String cluster, List<Risk> accept, Runnable passed, Consumer<Reply> failed) {
+    List<Integer> nodes = host.directory().nodesOf(cluster).stream().map(NodeInfo::getId).toList();
+    new ClientGate(host, catalog, inquiries)
+        .checkStop("retire", nodes, accept, Replies.then(_ -> passed.run(), failed));
   }
 
   /** The nodes are asked now, since a quick move can end before their heartbeats count anyone. */

@@ -4,6 +4,8 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.ClientFinding;
+import dev.baton.core.proto.ClientInquiry;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
@@ -126,6 +128,13 @@ public interface Broker extends RealmView {
    * Sets how the node waits until the writes that clients have sent it have come to {@link #call}.
    */
   default void setIntake(Intake intake) {}
+
+  /** The Kafka port's answers about its clients. It is asked, and answers, on the protocol loop. */
+  interface ClientPort {
+    void answer(ClientInquiry inquiry, Consumer<ClientFinding> done);
+  }
+
+  default void setClientPort(ClientPort port) {}
 
   /** The port's part in a confirmation to a new leader. */
   interface Intake {

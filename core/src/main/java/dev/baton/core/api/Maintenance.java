@@ -1,12 +1,14 @@
 package dev.baton.core.api;
 
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.proto.Reply;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * What an operator can ask of any node in order to stop, upgrade or remove nodes. Every call may be
- * repeated, and a reply other than {@code OK} has a one-line reason.
+ * repeated, and a reply other than {@code OK} has a one-line reason. A drain, decommission or
+ * upgrade that would harm a connected client is refused, unless {@link Risk#CLIENTS} is accepted.
  */
 public interface Maintenance {
   /** Whether nodes may be stopped together now, and if not, why. */
@@ -21,10 +23,24 @@ public interface Maintenance {
    * @param stepTimeoutMs the upgrade halts if one step takes longer
    */
   record UpgradeRequest(
-      String driver, String cluster, String build, boolean byZone, long stepTimeoutMs) {}
+      String driver,
+      String cluster,
+      String build,
+      boolean byZone,
+      long stepTimeoutMs,
+      List<Risk> accept) {
+    public UpgradeRequest(
+        String driver, String cluster, String build, boolean byZone, long stepTimeoutMs) {
+      this(driver, cluster, build, byZone, stepTimeoutMs, List.of());
+    }
+  }
 
   /** Answered once the duty is durable. It lasts until {@link #undrain}, through restarts too. */
-  void drain(List<Integer> nodes, Consumer<Reply> done);
+  void drain(List<Integer> nodes, List<Risk> accept, Consumer<Reply> done);
+
+  default void drain(List<Integer> nodes, Consumer<Reply> done) {
+    drain(nodes, List.of(), done);
+  }
 
   /** Also calls off a decommission that has not ended. */
   void undrain(List<Integer> nodes, Consumer<Reply> done);
@@ -42,10 +58,14 @@ public interface Maintenance {
   void blockUser(String cluster, String user, boolean blocked, Consumer<Reply> done);
 
   /** Starts to empty the nodes. {@code OK} only when they may be switched off for good. */
-  void decommission(List<Integer> nodes, Consumer<Reply> done);
+  void decommission(List<Integer> nodes, List<Risk> accept, Consumer<Reply> done);
+
+  default void decommission(List<Integer> nodes, Consumer<Reply> done) {
+    decommission(nodes, List.of(), done);
+  }
 
   /** The first half of {@link #decommission}: {@code OK} once the nodes are leaving. */
-  void beginDecommission(List<Integer> nodes, Consumer<Reply> done);
+  void beginDecommission(List<Integer> nodes, List<Risk> accept, Consumer<Reply> done);
 
   /** The second half, for a caller that repeats it. It is refused after an {@link #undrain}. */
   void finishDecommission(List<Integer> nodes, Consumer<Reply> done);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaBytes all that the target's nodes would copy, before compression
  * @param handoffSeconds until every write goes to the target
  * @param seconds until the target holds all history
- * @param clients the kinds of connected client that a move may disturb
+ * @param clients the kinds of connected client that are at risk, of the topics that it takes
  * @param hold whether the source would keep its copies
  * @param counts none from a node of release 0.1.0, and likewise the topics
  */
@@ -51,8 +51,7 @@ public record MovePlan(
    * The connections that share a library and a risk.
    *
    * @param software the library's name and version, as it gave them
-   * @param clientIds the first {@link #MAX_IDS} in alphabetical order, of those that nodes of
-   *     release 0.4.0 or later have seen
+   * @param clientIds the first {@link #MAX_IDS} in alphabetical order
    * @param moreClientIds whether that limit left some out
    */
   public record Client(
@@ -62,6 +61,6 @@ public record MovePlan(
       String risk,
       @Nullable List<String> clientIds,
       boolean moreClientIds) {
-    public static final int MAX_IDS = 50;
+    public static final int MAX_IDS = 1_000;
   }
 }

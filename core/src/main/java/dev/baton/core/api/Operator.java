@@ -11,7 +11,8 @@ public interface Operator {
   enum Risk {
     REPLICATION,
     DISK,
-    HEALTH
+    HEALTH,
+    CLIENTS
   }
 
   /**
@@ -103,6 +104,9 @@ public interface Operator {
 
   /** Every partition's route, also from this node's present view. */
   void partitions(Consumer<PartitionStatus.All> done);
+
+  /** One page of the clients that the nodes have seen. */
+  void clients(ClientStatus.Query query, Consumer<ClientStatus.Page> done, Consumer<Reply> failed);
 
   /** Checks and estimates a move, and changes nothing. */
   void planMove(MoveRequest request, Consumer<MovePlan> done, Consumer<Reply> failed);

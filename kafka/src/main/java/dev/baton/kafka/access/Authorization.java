@@ -223,7 +223,7 @@ final class Authorization {
       var parsed =
           AbstractRequest.parseRequest(exchange.header().apiKey(), version(), bytes).request;
       return OffsetFetchErrors.adapt(
-          exchange.client().profile().library(),
+          exchange.client().profile(),
           parsed.data(),
           parsed.getErrorResponse(error.exception()).data());
     } catch (RuntimeException malformed) {

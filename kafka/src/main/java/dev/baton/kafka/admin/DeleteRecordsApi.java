@@ -67,7 +67,7 @@ public final class DeleteRecordsApi {
                 throw Errors.POLICY_VIOLATION.exception("its cleanup.policy lacks delete");
               }
               ClientProfile profile = exchange.client().profile();
-              if ((profile.remembersLeaders() || profile.has(Trait.KEEPS_LEADERS))
+              if ((profile.has(Trait.REMEMBERS_LEADERS) || profile.has(Trait.KEEPS_LEADERS))
                   && redirects.shed(partition, exchange.client())) {
                 throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
               }

@@ -1,40 +1,62 @@
 package dev.baton.kafka.clients;
 
+import static dev.baton.kafka.clients.ClientLibrary.Trait.ASKS_ONLY_BOOTSTRAP;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.AWAITS_VERSIONS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.BREAKS_AT_RETRY;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.COMMITS_LIKE_ADMIN;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.DIALS_WITHIN_SEND;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.FOLLOWS_AT_REFRESH;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.FOLLOWS_BY_COMMITS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.FRAGILE_COMMITS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.FRAGILE_PRODUCER;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.GREETS_IN_OLDEST_VERSION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.HANGS_IN_LOGIN;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_COORDINATOR;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_EPOCH_OF_DELETED_TOPIC;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_LEADERS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_NO_OFFSET;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.LEAVES_GAPS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.NUMBERS_RECORDS_ONCE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.OVERLOOKS_CLOSE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.OVERTAKES_ITSELF;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.PIPELINES_COMMITS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RACES_WITH_VALIDATION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.READS_ON_WHILE_VALIDATING;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_BEFORE_SENDING;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REJOINS_TO_FOLLOW;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_BY_FIRST_PARTITION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_LOOKUPS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.SENDS_PARTITIONS_APART;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.SHOWS_AGE_BY_PRODUCE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.SHOWS_UNSUPPORTED_CAUSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.SKIPS_SEQUENCES;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.STALLS_AT_GROUP_ERROR;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.SURVIVES_CLOSE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.SURVIVES_CLOSE_IN_PAUSE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.SURVIVES_CLOSE_OF_READS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.UNRECOGNIZED;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.UNTESTED;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.VALIDATES_POSITIONS;
 
+import dev.baton.core.model.Invariants;
 import dev.baton.groups.routing.GroupClient;
 import java.nio.ByteBuffer;
-import java.util.Set;
+import java.util.Arrays;
 import org.apache.kafka.common.protocol.ApiKeys;
 
-/** What Baton knows of each client library, and how it tells them apart. */
+/** The traits of each client library, and the signs by which {@link ClientIdentity} knows it. */
 public enum ClientLibrary {
   JAVA(
       Redirection.THROTTLE,
-      "",
+      OVERTAKES_ITSELF,
+      AWAITS_VERSIONS,
+      KEEPS_NO_OFFSET,
+      SHOWS_UNSUPPORTED_CAUSE,
       SURVIVES_CLOSE,
       NUMBERS_RECORDS_ONCE,
       REFRESHES_ON_CLOSE,
@@ -48,7 +70,9 @@ public enum ClientLibrary {
       FETCHES_PAST_SILENT_BROKER),
   LIBRDKAFKA(
       Redirection.CLOSE,
-      "",
+      OVERTAKES_ITSELF,
+      SENDS_PARTITIONS_APART,
+      STALLS_AT_GROUP_ERROR,
       SURVIVES_CLOSE,
       NUMBERS_RECORDS_ONCE,
       REFRESHES_ON_CLOSE,
@@ -64,20 +88,24 @@ public enum ClientLibrary {
       DROPS_UNLISTED_BROKERS),
   KAFKA_PYTHON(
       Redirection.LONG_THROTTLE,
-      "its writes pause for up to 1.4 s",
+      OVERTAKES_ITSELF,
+      KEEPS_NO_OFFSET,
+      SURVIVES_CLOSE_IN_PAUSE,
       PIPELINES_COMMITS,
       REUSES_COORDINATOR_CONNECTION,
       HANGS_IN_LOGIN),
 
   /** It has one batch of a partition in flight, and refreshes as soon as it reads a close. */
-  AIOKAFKA(Redirection.REFUSE, "", SURVIVES_CLOSE),
+  AIOKAFKA(Redirection.REFUSE, KEEPS_NO_OFFSET, SURVIVES_CLOSE),
   KAFKAJS(
       Redirection.NONE,
-      "it rejoins its group, and a producer holds up retire until its own metadata refresh",
+      KEEPS_NO_OFFSET,
+      FOLLOWS_AT_REFRESH,
+      REFRESHES_BEFORE_SENDING,
+      DIALS_WITHIN_SEND,
       REJOINS_TO_FOLLOW),
   FRANZ_GO(
       Redirection.REFUSE,
-      "",
       SURVIVES_CLOSE,
       RETRIES_LOOKUPS,
       VALIDATES_POSITIONS,
@@ -85,11 +113,10 @@ public enum ClientLibrary {
       RETRIES_BY_FIRST_PARTITION),
 
   /** After a close it dials the same node again, and it soon stops reading from the connection. */
-  FRANZ_GO_WITHOUT_ACKS(
-      Redirection.NONE, "it holds up retire until its own metadata refresh", OVERLOOKS_CLOSE),
+  FRANZ_GO_WITHOUT_ACKS(Redirection.NONE, FOLLOWS_AT_REFRESH, FRAGILE_PRODUCER, OVERLOOKS_CLOSE),
   SARAMA(
       Redirection.REFUSE,
-      "a member that commits nothing rejoins its group",
+      SHOWS_AGE_BY_PRODUCE,
       RETRIES_LOOKUPS,
       FOLLOWS_BY_COMMITS,
       REJOINS_TO_FOLLOW,
@@ -99,38 +126,40 @@ public enum ClientLibrary {
   /** Before 1.50. It retries a batch ahead of those in flight, and then sends newer ones first. */
   OLD_SARAMA(
       Redirection.REFUSE_IN_LULL,
-      "it follows only in a lull, and a close can reorder its sends: restart it before retire",
+      FRAGILE_PRODUCER,
       RETRIES_LOOKUPS,
       FOLLOWS_BY_COMMITS,
       REJOINS_TO_FOLLOW,
       OVERLOOKS_CLOSE),
 
-  /** Any retry can leave its sequence numbers wrong for good. */
+  /** The same with idempotence. */
   OLD_IDEMPOTENT_SARAMA(
       Redirection.NONE,
-      "it never follows, and a retry can fail all its later sends: restart it before retire",
+      FRAGILE_PRODUCER,
+      BREAKS_AT_RETRY,
       FOLLOWS_BY_COMMITS,
       REJOINS_TO_FOLLOW,
       OVERLOOKS_CLOSE,
       SKIPS_SEQUENCES),
   KAFKA_GO(
       Redirection.NONE,
-      "it rejoins its group, and needs its configured addresses for as long as it runs",
+      FOLLOWS_AT_REFRESH,
+      GREETS_IN_OLDEST_VERSION,
+      ASKS_ONLY_BOOTSTRAP,
       REJOINS_TO_FOLLOW,
       OVERLOOKS_CLOSE),
 
-  /** Any other that names itself. Nothing is known of how it takes a close that crosses a send. */
+  /** Any other that names itself. */
   NAMED(
       Redirection.NONE,
-      "a producer without leader hints is forwarded until its own metadata refresh",
+      UNTESTED,
+      OVERTAKES_ITSELF,
+      SURVIVES_CLOSE_OF_READS,
       KEEPS_COORDINATOR,
       PIPELINES_COMMITS),
 
   /** Any other. It may be kafkajs, and is treated with the same care. */
-  UNKNOWN(
-      Redirection.NONE,
-      "it may rejoin its group, or not learn of new nodes while idle",
-      REJOINS_TO_FOLLOW);
+  UNKNOWN(Redirection.NONE, UNTESTED, UNRECOGNIZED, REJOINS_TO_FOLLOW);
 
   /**
    * How a producer is sent to a new leader, unless it is idempotent and takes hints. Each way is
@@ -248,7 +277,72 @@ public enum ClientLibrary {
     FETCHES_PAST_SILENT_BROKER,
 
     /** Its producer sends again what it had in flight to a broker that has left Metadata. */
-    DROPS_UNLISTED_BROKERS
+    DROPS_UNLISTED_BROKERS,
+    /** Its producer turns to a new leader with batches in flight to the old one. */
+    OVERTAKES_ITSELF,
+    /**
+     * Its producer sends each partition in a request of its own, and refreshes all leaders at once.
+     */
+    SENDS_PARTITIONS_APART,
+    /** It sends nothing until it has the versions, so its handshake shows its round trip. */
+    AWAITS_VERSIONS,
+    /** It reports a base offset of -1 as it is, and adds no record's place in the batch to it. */
+    KEEPS_NO_OFFSET,
+    /** It gives up at UNSUPPORTED_VERSION from a coordinator lookup, and shows the message. */
+    SHOWS_UNSUPPORTED_CAUSE,
+    /** After a group's error in OffsetFetch, its consumer may never ask again. */
+    STALLS_AT_GROUP_ERROR,
+    /** Its producer watches its socket while it is throttled, and loses nothing by a close then. */
+    SURVIVES_CLOSE_IN_PAUSE,
+    /** Whatever else it does, a connection that has not produced has nothing to lose but a read. */
+    SURVIVES_CLOSE_OF_READS,
+    /** Any retry can leave its sequence numbers wrong for good. */
+    BREAKS_AT_RETRY,
+    /**
+     * Its producer turns to a new leader at its own metadata refresh, within 5 minutes by default.
+     */
+    FOLLOWS_AT_REFRESH,
+    /** After a long silence, its producer refreshes its metadata before it sends. */
+    REFRESHES_BEFORE_SENDING,
+    /**
+     * Its retry skips each broker that has answered part of the send, and it never starts a new
+     * producer epoch.
+     */
+    RETRIES_PARTLY,
+    /** It dials a node in the middle of a send, and retries the whole send if that fails. */
+    DIALS_WITHIN_SEND,
+    /** It sends ApiVersions v0, as only kafka-go and aiokafka do. */
+    GREETS_IN_OLDEST_VERSION,
+    /** It asks only its configured addresses for leaders. */
+    ASKS_ONLY_BOOTSTRAP,
+    /** No answer is sure to send its producer on, and that suffers if its node just goes. */
+    FRAGILE_PRODUCER,
+    /** REBOOTSTRAP_REQUIRED in Metadata makes it close its connections. */
+    OBEYS_REBOOTSTRAP,
+    /** By default, it is lost for good once the brokers that it knows are gone. */
+    NEVER_BOOTSTRAPS_AGAIN,
+    /** Its admin calls go to a partition's former leader until that one refuses them. */
+    REMEMBERS_LEADERS,
+    /** Such a call waits for that leader to be listed, even if it has gone for good. */
+    AWAITS_REMEMBERED_LEADERS,
+    /** Metadata shows it all leader epochs, so each new leader makes its consumer validate. */
+    VALIDATES_AT_EVERY_LEADER,
+    /** Only its old releases send a later Produce than they were offered. */
+    SHOWS_AGE_BY_PRODUCE,
+    /** Nothing is known of how it takes a close that crosses a send. */
+    UNTESTED,
+    /** It has shown no library at all. */
+    UNRECOGNIZED;
+
+    @SuppressWarnings("EnumOrdinal") // The bits never leave the process.
+    long bit() {
+      return 1L << ordinal();
+    }
+
+    static long bitsOf(Trait... traits) {
+      Invariants.check(values().length <= Long.SIZE, "a long holds all traits");
+      return Arrays.stream(traits).mapToLong(Trait::bit).reduce(0, (a, b) -> a | b);
+    }
   }
 
   /** kafkajs and kafka-python 2.0 stop at v7. */
@@ -265,15 +359,11 @@ public enum ClientLibrary {
   private static final int SEQUENCE_POSITION = 53;
 
   private final Redirection redirection;
-  private final String caveat;
+  private final long traits;
 
-  @SuppressWarnings("ImmutableEnumChecker") // Set.of
-  private final Set<Trait> traits;
-
-  ClientLibrary(Redirection redirection, String caveat, Trait... traits) {
+  ClientLibrary(Redirection redirection, Trait... traits) {
     this.redirection = redirection;
-    this.caveat = caveat;
-    this.traits = Set.of(traits);
+    this.traits = Trait.bitsOf(traits);
   }
 
   GroupClient.Kind groupKind() {
@@ -282,21 +372,54 @@ public enum ClientLibrary {
       // Not kafkajs, which retries each commit by itself, after any newer ones.
       case SARAMA, OLD_SARAMA, OLD_IDEMPOTENT_SARAMA, KAFKA_GO -> GroupClient.Kind.KEEPS_ORDER;
       default ->
-          has(PIPELINES_COMMITS) ? GroupClient.Kind.PIPELINES : GroupClient.Kind.AWAITS_ANSWERS;
+          (traits & PIPELINES_COMMITS.bit()) != 0
+              ? GroupClient.Kind.PIPELINES
+              : GroupClient.Kind.AWAITS_ANSWERS;
     };
   }
 
-  public Redirection redirection() {
+  Redirection redirection() {
     return redirection;
   }
 
-  /** What a planned move does to its applications, if anything. */
-  public String caveat() {
-    return caveat;
+  long traits() {
+    return traits;
   }
 
-  public boolean has(Trait trait) {
-    return traits.contains(trait);
+  /** For one that gives no name. */
+  String shownName() {
+    return switch (this) {
+      case KAFKA_PYTHON -> "kafka-python";
+      case AIOKAFKA -> "aiokafka";
+      case KAFKAJS -> "kafkajs";
+      case SARAMA, OLD_SARAMA, OLD_IDEMPOTENT_SARAMA -> "sarama";
+      case KAFKA_GO -> "kafka-go";
+      default -> "";
+    };
+  }
+
+  /** Why a leaving node waits for its {@link Trait#FRAGILE_PRODUCER}, and what helps. */
+  String advice() {
+    return switch (this) {
+      case KAFKAJS ->
+          "is a kafkajs producer, which a close can make lose messages: restart it, or wait for its"
+              + " own metadata refresh, by default every 5 minutes";
+      case OLD_IDEMPOTENT_SARAMA ->
+          "is an idempotent producer of an old Sarama, which never follows, and whose sends can"
+              + " fail for good after a close: restart it, as the node waits only 6 minutes";
+      case OLD_SARAMA ->
+          "is a producer of an old Sarama, which follows only in a lull, and whose sends a close"
+              + " can reorder: pause or restart it, as the node waits only 6 minutes";
+      case FRANZ_GO_WITHOUT_ACKS ->
+          "is a franz-go producer without acknowledgements, which nothing can send on: restart it,"
+              + " or wait for its own metadata refresh, by default every 5 minutes";
+      case KAFKA_PYTHON ->
+          "is a producer of an old kafka-python, whose sends a close can fail: restart it, or wait"
+              + " for its own metadata refresh, by default every 5 minutes";
+      default ->
+          "is a producer that does not name its library, so a close may be unsafe: restart it, or"
+              + " the node waits up to 6 minutes for it to follow";
+    };
   }
 
   /** By the name that it gives in ApiVersions. */

@@ -3,9 +3,10 @@ package dev.baton.kafka.clients;
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.routing.GroupClient;
+import dev.baton.kafka.clients.ClientLibrary.Redirection;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import java.util.EnumSet;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.jspecify.annotations.Nullable;
@@ -36,30 +37,15 @@ public final class ClientProfile {
           ApiKeys.DESCRIBE_GROUPS,
           ApiKeys.CONSUMER_GROUP_DESCRIBE);
 
-  /** Old Sarama's traits that do another library no harm. */
-  private static final Set<ClientLibrary.Trait> SAFE_TO_SUSPECT =
-      Set.of(ClientLibrary.Trait.OVERLOOKS_CLOSE, ClientLibrary.Trait.FOLLOWS_BY_COMMITS);
+  private static final short KAFKAJS_FETCH_VERSION = 11;
 
-  private static final Pattern SARAMA_46_TO_49 = Pattern.compile("v1\\.4[6-9]\\.");
-
-  /** A wrapper's own version may come first. */
-  private static final Pattern LIBRDKAFKA_1 = Pattern.compile("(.*rdkafka-)?1\\.\\d+\\.\\d+");
-
-  private static final int MAX_TEXT_LENGTH = 60;
-  private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
-
+  private final ClientIdentity identity = new ClientIdentity();
+  private final ClientUsage usage = new ClientUsage();
   private final CommitRhythm commits = new CommitRhythm();
   private final AdminCalls adminCalls = new AdminCalls();
   private final UncommittedPartitions uncommitted = new UncommittedPartitions();
-  private ClientLibrary library = ClientLibrary.UNKNOWN;
-  private JavaRelease javaRelease = JavaRelease.BEFORE_4;
-  private String software = "";
-  private String softwareVersion = "";
-  private String clientId = "";
-  private short apiVersionsVersion = -1;
-  private boolean hadEarlierRequests;
   private boolean pastHandshake;
-  private boolean mayBeOldSarama;
+  private short fetchVersion = -1;
   private boolean doneWork;
   private boolean streams;
   private boolean sentAdminRequest;
@@ -68,10 +54,8 @@ public final class ClientProfile {
   private long servedAtMs = NEVER;
   private long keptAtMs = NEVER;
   private @Nullable PartitionId lastProducedTo;
-  private short produceVersion = -1;
-  private boolean producedWithoutIdempotence;
+  private boolean asksForNoAcks;
   private boolean producedWithoutAcks;
-  private boolean recognized;
   private long throttledAtMs = NEVER;
   private long lullFromMs = NEVER;
   private long misdirectedAtMs = NEVER;
@@ -89,18 +73,7 @@ public final class ClientProfile {
   /** It has sent ApiVersions. */
   public void introduced(
       String name, String version, @Nullable String id, short requestVersion, int correlationId) {
-    hadEarlierRequests = correlationId > 1;
-    software = printable(name);
-    softwareVersion = printable(version);
-    apiVersionsVersion = requestVersion;
-    javaRelease =
-        JavaRelease.claimedBy(softwareVersion)
-            .atLeast(JavaRelease.provedBy(ApiKeys.API_VERSIONS, requestVersion));
-    // An old Sarama may produce first.
-    if (library != ClientLibrary.OLD_SARAMA && library != ClientLibrary.OLD_IDEMPOTENT_SARAMA) {
-      library = ClientLibrary.named(name);
-    }
-    identify(id);
+    identity.introduced(name, version, id, requestVersion, correlationId);
   }
 
   /** A request has arrived this long after the answer to its ApiVersions. */
@@ -118,8 +91,10 @@ public final class ClientProfile {
 
   /** It has sent a request other than ApiVersions. */
   public void sent(ApiKeys key, short version, @Nullable String id) {
-    mayBeOldSarama |= apiVersionsVersion < 0 && ClientLibrary.isDefaultOfOldSarama(key, version);
-    javaRelease = javaRelease.atLeast(JavaRelease.provedBy(key, version));
+    identity.sent(key, version);
+    if (key == ApiKeys.FETCH) {
+      fetchVersion = version;
+    }
     streams |= key == ApiKeys.FETCH || key == ApiKeys.PRODUCE;
     sentAdminRequest |= NEVER_TO_CONSUMERS_COORDINATOR.contains(key);
     if (!doneWork) {
@@ -127,7 +102,7 @@ public final class ClientProfile {
     }
     if (!pastHandshake) {
       pastHandshake = true;
-      identify(id);
+      identity.gaveClientId(id);
     }
   }
 
@@ -147,8 +122,7 @@ public final class ClientProfile {
 
   public void produced(PartitionId partition, short version, boolean idempotent) {
     lastProducedTo = partition;
-    produceVersion = version;
-    producedWithoutIdempotence |= !idempotent;
+    identity.produced(version, idempotent);
   }
 
   public void producedWithoutAcks() {
@@ -178,28 +152,12 @@ public final class ClientProfile {
 
   /** Takes the first batch as evidence of the library. */
   public void recognize(ByteString batch, boolean answered) {
-    if (recognized) {
-      return;
-    }
-    recognized = !batch.isEmpty();
-    if (library == ClientLibrary.UNKNOWN) {
-      library =
-          ClientLibrary.producing(batch.asReadOnlyByteBuffer(), produceVersion, apiVersionsVersion);
-    }
-    if (library == ClientLibrary.FRANZ_GO && !answered) {
-      library = ClientLibrary.FRANZ_GO_WITHOUT_ACKS;
-    }
-    if (library == ClientLibrary.SARAMA && isOldSarama()) {
-      library =
-          isIdempotentProducer() ? ClientLibrary.OLD_IDEMPOTENT_SARAMA : ClientLibrary.OLD_SARAMA;
-    }
+    asksForNoAcks = !answered;
+    identity.wrote(batch, answered);
   }
 
-  /** The version that it gives may be its application's, or none, so it cannot prove it new. */
-  private boolean isOldSarama() {
-    return software.isEmpty()
-        || produceVersion > ClientLibrary.PRODUCE_OFFERED_TO_SARAMA
-        || SARAMA_46_TO_49.matcher(softwareVersion).lookingAt();
+  boolean asksForNoAcks() {
+    return asksForNoAcks;
   }
 
   /** It has refreshed its metadata here, while this node led nothing. */
@@ -211,29 +169,31 @@ public final class ClientProfile {
     return toldOfVacancyAtMs;
   }
 
-  /** It has produced as kafkajs and kafka-python 2.0 do. */
-  public boolean isOldProducer() {
-    return produceVersion >= 0 && produceVersion < ClientLibrary.FIRST_RECENT_PRODUCE;
+  /**
+   * Whether the connection may be closed at all. A send can cross any close, so a producer must be
+   * known to repeat it, or to watch its socket while it pauses.
+   */
+  public boolean mayBeClosed() {
+    return produceVersion() < 0
+        ? !has(Trait.OVERLOOKS_CLOSE)
+        : has(Trait.SURVIVES_CLOSE) || has(Trait.SURVIVES_CLOSE_IN_PAUSE);
   }
 
-  /** With a client id of its own, it shows by the oldest ApiVersions, once it has fetched. */
-  public boolean mayBeKafkaGo() {
-    return library == ClientLibrary.KAFKA_GO
-        || (library == ClientLibrary.UNKNOWN && apiVersionsVersion == 0);
+  boolean hasFetched() {
+    return fetchVersion >= 0;
   }
 
-  /** kafkajs asks only its first node for versions, so it shows nothing else before it sends. */
-  public boolean mayBeKafkajsBeforeItsFirstSend() {
-    return !doneWork
-        && (library == ClientLibrary.KAFKAJS
-            || (library == ClientLibrary.UNKNOWN && apiVersionsVersion < 0));
+  /** aiokafka greets as kafka-go does, and fetches as kafkajs does. It follows with no rejoin. */
+  public boolean fetchesForRejoiner() {
+    return has(Trait.REJOINS_TO_FOLLOW)
+        && !(has(Trait.GREETS_IN_OLDEST_VERSION) && fetchVersion >= KAFKAJS_FETCH_VERSION);
   }
 
-  /** A batch with a producer id does not show which library wrote it. */
-  public boolean mayBeKafkajsProducer() {
-    return isOldProducer()
-        && (library == ClientLibrary.KAFKAJS
-            || (library == ClientLibrary.UNKNOWN && isIdempotentProducer()));
+  /** Only kafkajs does. */
+  public boolean rejoinsIfFetchIsRefused() {
+    return fetchesForRejoiner()
+        && fetchVersion == KAFKAJS_FETCH_VERSION
+        && !has(Trait.FOLLOWS_BY_COMMITS);
   }
 
   /** It is due to produce elsewhere, and cannot be told so in a response. */
@@ -260,7 +220,7 @@ public final class ClientProfile {
           adminCalls.calledCoordinator(nowMs);
       case OFFSET_COMMIT -> {
         commits.committed(nowMs);
-        if (has(ClientLibrary.Trait.COMMITS_LIKE_ADMIN)) {
+        if (has(Trait.COMMITS_LIKE_ADMIN)) {
           adminCalls.calledCoordinator(nowMs);
         } else {
           followsRefusals = true;
@@ -288,39 +248,35 @@ public final class ClientProfile {
     return rejoined;
   }
 
-  public ClientLibrary library() {
-    return library;
+  public Redirection redirection() {
+    return identity.library().redirection();
   }
 
-  /**
-   * librdkafka 1 has no admin call that commits, and numbers the requests to its coordinator across
-   * connections.
-   */
+  /** For operators only. Handlers go by {@linkplain #has traits}. */
+  public String libraryName() {
+    return identity.libraryName();
+  }
+
+  /** Why a leaving node waits for a {@link Trait#FRAGILE_PRODUCER}, and what helps. */
+  public String advice() {
+    return identity.library().advice();
+  }
+
   public GroupClient.Kind groupKind() {
-    return library == ClientLibrary.LIBRDKAFKA
-            && hadEarlierRequests
-            && LIBRDKAFKA_1.matcher(softwareVersion).matches()
-        ? GroupClient.Kind.RESUMES
-        : library.groupKind();
+    return identity.groupKind();
   }
 
-  public boolean has(ClientLibrary.Trait trait) {
-    // Too weak a sign to decide how a producer is sent on.
-    boolean suspected = mayBeOldSarama && library == ClientLibrary.UNKNOWN && produceVersion < 0;
-    return library.has(trait) || (suspected && SAFE_TO_SUSPECT.contains(trait));
+  public boolean has(Trait trait) {
+    return identity.has(trait);
   }
 
-  /** As given in ApiVersions, cut short and printable. So are the version and the client id. */
+  /** As given in ApiVersions, cut short and printable. So is the client id. */
   public String software() {
-    return software;
-  }
-
-  public String softwareVersion() {
-    return softwareVersion;
+    return identity.software();
   }
 
   public String clientId() {
-    return clientId;
+    return identity.clientId();
   }
 
   public boolean isPastHandshake() {
@@ -342,43 +298,19 @@ public final class ClientProfile {
 
   /** -1 until it has produced. */
   public short produceVersion() {
-    return produceVersion;
+    return identity.produceVersion();
   }
 
   public boolean hasProducedWithoutHints() {
-    return produceVersion >= 0 && produceVersion < FIRST_PRODUCE_WITH_HINTS;
+    return produceVersion() >= 0 && produceVersion() < FIRST_PRODUCE_WITH_HINTS;
   }
 
   public boolean hasProducedWithoutIdempotence() {
-    return producedWithoutIdempotence;
+    return identity.hasProducedWithoutIdempotence();
   }
 
   public boolean isIdempotentProducer() {
-    return produceVersion >= 0 && !producedWithoutIdempotence;
-  }
-
-  /** Whether {@code REBOOTSTRAP_REQUIRED} in Metadata makes it close its connections. */
-  public boolean obeysRebootstrap() {
-    return isJava4OrLater();
-  }
-
-  /** Whether, by default, it is lost for good once the brokers that it knows are gone. */
-  public boolean neverBootstrapsAgain() {
-    return library == ClientLibrary.JAVA && !isJava4OrLater();
-  }
-
-  /** Whether its admin calls go to a partition's former leader until that one refuses them. */
-  public boolean remembersLeaders() {
-    return isJava4OrLater();
-  }
-
-  /** Whether such a call waits for that leader to be listed, even if it has gone for good. */
-  public boolean awaitsRememberedLeaders() {
-    return library == ClientLibrary.JAVA && javaRelease == JavaRelease.FROM_4_0;
-  }
-
-  private boolean isJava4OrLater() {
-    return library == ClientLibrary.JAVA && javaRelease != JavaRelease.BEFORE_4;
+    return produceVersion() >= 0 && !hasProducedWithoutIdempotence();
   }
 
   public boolean isMisdirected() {
@@ -421,9 +353,7 @@ public final class ClientProfile {
 
   /** It keeps calling on groups, with no request whose refusal would send it on. */
   public boolean keepsToCoordinator() {
-    return has(ClientLibrary.Trait.KEEPS_COORDINATOR)
-        && adminCalls.keepsCallingCoordinator()
-        && !followsRefusals;
+    return has(Trait.KEEPS_COORDINATOR) && adminCalls.keepsCallingCoordinator() && !followsRefusals;
   }
 
   /** It has looked up offsets here by cached leaders, and no fetch or batch will correct those. */
@@ -433,7 +363,7 @@ public final class ClientProfile {
 
   /** Whether a commit by this connection is known to be a reset, and not a consumer's. */
   public boolean isKnownAdmin() {
-    return sentAdminRequest && has(ClientLibrary.Trait.COMMITS_LIKE_ADMIN);
+    return sentAdminRequest && has(Trait.COMMITS_LIKE_ADMIN);
   }
 
   /** It has committed, and has neither shown itself an admin client nor come back like one. */
@@ -454,17 +384,7 @@ public final class ClientProfile {
     return commits;
   }
 
-  private void identify(@Nullable String id) {
-    clientId = id == null ? "" : printable(id);
-    if (library == ClientLibrary.UNKNOWN && id != null) {
-      library = ClientLibrary.withClientId(id);
-    }
-  }
-
-  /** A client's text, made fit to keep and to print. */
-  private static String printable(String text) {
-    return UNPRINTABLE
-        .matcher(text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)))
-        .replaceAll("?");
+  public ClientUsage usage() {
+    return usage;
   }
 }

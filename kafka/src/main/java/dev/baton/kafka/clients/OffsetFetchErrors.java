@@ -27,10 +27,10 @@ public final class OffsetFetchErrors {
   private OffsetFetchErrors() {}
 
   /** Any other answer passes unchanged. */
-  public static ApiMessage adapt(ClientLibrary library, ApiMessage request, ApiMessage response) {
+  public static ApiMessage adapt(ClientProfile client, ApiMessage request, ApiMessage response) {
     if (request instanceof OffsetFetchRequestData fetch
         && response instanceof OffsetFetchResponseData answer) {
-      boolean librdkafka = library == ClientLibrary.LIBRDKAFKA;
+      boolean librdkafka = client.has(ClientLibrary.Trait.STALLS_AT_GROUP_ERROR);
       if (answer.errorCode() != 0 && answer.topics().isEmpty() && fetch.topics() != null) {
         if (librdkafka && strandsLibrdkafka(fetch, answer.errorCode())) {
           answer.setErrorCode(Errors.NONE.code());

@@ -21,19 +21,29 @@ public final class UncommittedPartitions {
   private @Nullable LongHashSet partitions;
 
   private boolean tooMany;
+  private boolean wasTold;
 
   /** False unless that is known. */
   public boolean isEmpty() {
     return partitions != null && partitions.isEmpty() && !tooMany;
   }
 
+  /**
+   * The same, but false too for a member that has yet to ask for its commits on this connection.
+   */
+  boolean isSurelyEmpty() {
+    return wasTold && isEmpty();
+  }
+
   /** The member asks for all its commits again after this. */
   public void onJoin() {
     partitions = new LongHashSet();
     tooMany = false;
+    wasTold = false;
   }
 
   public void onTold(OffsetFetchResponseData commits) {
+    wasTold = true;
     for (var topic : commits.topics()) {
       topic
           .partitions()

@@ -394,6 +394,7 @@ final class LongPoll {
         return null;
       }
       session.bind(cursor, partition);
+      exchange.client().profile().usage().uses(partition.topic());
     }
     Route route = requireNonNull(cursor.tail).route();
     if (route == null || route.getDeleted()) {
@@ -691,6 +692,7 @@ final class LongPoll {
     long nextAtMs = context.spacing().nextAnswerAtMs(answer.batches(), answer.bytes(), nowMs);
     // One that has more to read, or an error to act on, comes straight back.
     session.setNextAnswerAtMs(due ? nowMs : nextAtMs);
+    exchange.client().profile().usage().read(answer.bytes(), nowMs);
     var reply = answer.close(session.id());
     if (refused == null) {
       exchange.answer(reply);

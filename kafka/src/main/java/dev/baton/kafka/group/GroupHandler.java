@@ -10,6 +10,7 @@ import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.groups.routing.GroupClient;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.clients.ClientUsage;
 import dev.baton.kafka.clients.OffsetFetchErrors;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.rejoin.Rejoins;
@@ -20,15 +21,18 @@ import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -91,6 +95,7 @@ public final class GroupHandler {
       profile.sentJoin(join.memberId(), exchange.version());
       profile.uncommitted().onJoin();
     }
+    noteMembership(profile.usage(), request, nowMs);
     long sparedMs = sparedMs(client, request, nowMs);
     AnswerRoom room = AnswerRooms.small();
     var asker = askerOf(exchange, request, sparedMs, room);
@@ -119,9 +124,13 @@ public final class GroupHandler {
               && followsByCommits(profile)
               && GroupApi.isServedElsewhere(mirror, commit.groupId())) {
             failStored((OffsetCommitResponseData) response, Errors.NOT_COORDINATOR.code());
+            profile.usage().left();
           } else if (response instanceof OffsetCommitResponseData results
               && profile.has(Trait.RETRIES_BY_FIRST_PARTITION)) {
             failWhole(results);
+          }
+          if (isSentAway(response)) {
+            profile.usage().left();
           }
           tell(exchange, request, response);
           if (answer.mustReconnect()) {
@@ -135,6 +144,17 @@ public final class GroupHandler {
             closeOnceAbandoned(client);
           }
         });
+  }
+
+  private static void noteMembership(ClientUsage usage, ApiMessage request, long nowMs) {
+    switch (request) {
+      case HeartbeatRequestData it -> usage.isMember(it.groupId(), it.memberId(), nowMs);
+      case SyncGroupRequestData it -> usage.isMember(it.groupId(), it.memberId(), nowMs);
+      case ConsumerGroupHeartbeatRequestData it ->
+          usage.isMember(it.groupId(), it.memberId(), nowMs);
+      case LeaveGroupRequestData _ -> usage.left();
+      default -> {}
+    }
   }
 
   /**
@@ -189,7 +209,7 @@ public final class GroupHandler {
       if (profile.has(Trait.REJOINS_TO_FOLLOW)) {
         profile.uncommitted().onTold(commits);
       }
-      exchange.answer(OffsetFetchErrors.adapt(profile.library(), request, commits));
+      exchange.answer(OffsetFetchErrors.adapt(profile, request, commits));
     } else if (request instanceof HeartbeatRequestData beat && isSentAway(response)) {
       rejoins.beforeSendingAway(
           exchange.client(), PartitionId.shardOf(beat.groupId()), () -> exchange.answer(response));

@@ -3,7 +3,6 @@ package dev.baton.kafka.login;
 import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
 import dev.baton.kafka.access.AccessGate;
-import dev.baton.kafka.clients.ClientLibrary;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.memory.Limits;
@@ -112,8 +111,8 @@ public final class SaslApi implements AutoCloseable {
    */
   private static boolean isNamelessKafkaPython(Exchange token) {
     ClientProfile profile = token.client().profile();
-    return profile.library() == ClientLibrary.UNKNOWN
-        && !profile.mayBeKafkaGo()
+    return profile.has(Trait.UNRECOGNIZED)
+        && !profile.has(Trait.GREETS_IN_OLDEST_VERSION)
         && token.version() == 0
         && token.header().correlationId() == 2;
   }

@@ -1,6 +1,7 @@
 package dev.baton.kafka.metadata;
 
 import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
@@ -84,7 +85,7 @@ public final class ApiVersionsApi {
     if (request.nodeId() < 0) {
       refresh.mayBeBootstrap(exchange);
     }
-    exchange.answer(profile.library() == ClientLibrary.SARAMA ? offerToSarama() : offer());
+    exchange.answer(profile.has(Trait.SHOWS_AGE_BY_PRODUCE) ? offerToSarama() : offer());
   }
 
   private static ApiVersionsResponseData refusal(Errors error) {

@@ -202,7 +202,9 @@ public final class MetadataApi {
     }
     BrokerList list = brokerLists.of(serving, alsoListed);
     boolean kafkajsRefresh =
-        exchange.version() == KAFKAJS_VERSION && profile.mayBeKafkajsProducer() && !named.isEmpty();
+        exchange.version() == KAFKAJS_VERSION
+            && profile.has(Trait.RETRIES_PARTLY)
+            && !named.isEmpty();
     if (kafkajsRefresh && !leaders.leadsAnything()) {
       profile.toldOfVacancy(mirror.scheduler().nowMs());
     }
@@ -226,7 +228,7 @@ public final class MetadataApi {
       Map<Integer, Endpoint> serving,
       Set<Endpoint> alsoListed) {
     ClientProfile profile = exchange.client().profile();
-    if (profile.awaitsRememberedLeaders()) {
+    if (profile.has(Trait.AWAITS_REMEMBERED_LEADERS)) {
       alsoListed.addAll(metadataCache.standIns());
     }
     Set<Integer> numbers = monitors.topicsToTell(exchange.client());

@@ -5,8 +5,8 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Request;
-import dev.baton.kafka.clients.ClientLibrary;
 import dev.baton.kafka.clients.ClientLibrary.Redirection;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Leaders;
@@ -138,10 +138,7 @@ public final class ProducerTraffic {
 
   /** The others have one batch of a partition in flight, or keep to a node until it fails them. */
   static boolean overtakesItself(Client client) {
-    return switch (client.profile().library()) {
-      case JAVA, LIBRDKAFKA, KAFKA_PYTHON, NAMED -> true;
-      default -> false;
-    };
+    return client.profile().has(Trait.OVERTAKES_ITSELF);
   }
 
   /**
@@ -150,7 +147,7 @@ public final class ProducerTraffic {
    * needs none once the producer has no connection there.
    */
   static boolean waitsAddUp(Client client) {
-    return client.profile().library() == ClientLibrary.LIBRDKAFKA;
+    return client.profile().has(Trait.SENDS_PARTITIONS_APART);
   }
 
   /**
@@ -201,7 +198,7 @@ public final class ProducerTraffic {
    */
   private boolean isToGoInLull(Client client) {
     ClientProfile profile = client.profile();
-    return profile.library().redirection() == Redirection.REFUSE_IN_LULL
+    return profile.redirection() == Redirection.REFUSE_IN_LULL
         && mirror.isAboutToStop()
         && client.requestsInFlight() == 1
         && scheduler.nowMs() >= profile.lullFromMs();
@@ -224,7 +221,7 @@ public final class ProducerTraffic {
     }
     ClientProfile profile = client.profile();
     boolean takesHint = records.hasProducerId() && !profile.hasProducedWithoutHints();
-    if (answered && (takesHint || profile.library().redirection() == Redirection.REFUSE)) {
+    if (answered && (takesHint || profile.redirection() == Redirection.REFUSE)) {
       return refusesNow(client, partition, records);
     }
     if (answered && refusesInLull(new Arrival(client, partition))) {
@@ -235,7 +232,7 @@ public final class ProducerTraffic {
     }
     if (!profile.isMisdirected()) {
       profile.misdirected(scheduler.nowMs());
-      if (SheddingPolicy.mayClose(profile)) {
+      if (profile.mayBeClosed()) {
         scheduler.after(CHECK_MS, () -> closeWhenSafe(client));
       }
     }
@@ -268,9 +265,7 @@ public final class ProducerTraffic {
    */
   public void failedUnanswered(Client client) {
     ClientProfile profile = client.profile();
-    boolean known =
-        profile.library() != ClientLibrary.UNKNOWN && profile.library() != ClientLibrary.NAMED;
-    if (!known || SheddingPolicy.mayClose(profile)) {
+    if (profile.has(Trait.UNTESTED) || profile.mayBeClosed()) {
       client.closeAfterAnswers();
     }
   }
@@ -308,6 +303,6 @@ public final class ProducerTraffic {
   }
 
   private static boolean needsLongThrottle(Client client) {
-    return client.profile().library().redirection() == Redirection.LONG_THROTTLE;
+    return client.profile().redirection() == Redirection.LONG_THROTTLE;
   }
 }

@@ -6,7 +6,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
-import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
@@ -133,7 +133,7 @@ public final class UnreadWrites {
     if (!profile.hasProducedWithoutIdempotence()) {
       return profile.hasDoneWork() ? 0 : headStartMs;
     }
-    long roundTripMs = profile.library() == ClientLibrary.JAVA ? profile.roundTripMs() : 0;
+    long roundTripMs = profile.has(Trait.AWAITS_VERSIONS) ? profile.roundTripMs() : 0;
     return headStartMs + RESEND_MS + Math.min(roundTripMs, LONGEST_ROUND_TRIP_MS);
   }
 

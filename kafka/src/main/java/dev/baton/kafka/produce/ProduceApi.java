@@ -20,6 +20,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.clients.ClientLibrary;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
+import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.ordering.ProducerTraffic;
@@ -199,11 +200,10 @@ public final class ProduceApi {
         }
         return;
       }
-      exchange
-          .client()
-          .profile()
-          .produced(partition, exchange.version(), write.records().hasProducerId());
-      exchange.client().profile().recognize(write.records().getPayload(), !message.isSentOnce());
+      ClientProfile profile = exchange.client().profile();
+      profile.produced(partition, exchange.version(), write.records().hasProducerId());
+      profile.recognize(write.records().getPayload(), !message.isSentOnce());
+      profile.usage().wrote(partition.topic(), write.records().getCount(), profile.servedAtMs());
       if (write.overLimit != null) {
         ApiException cause = write.overLimit;
         refuseUnlessStored(write, partition, Errors.forException(cause), cause.getMessage());
@@ -416,7 +416,7 @@ public final class ProduceApi {
     private boolean triesLaterEpoch(PartitionWrite write, PartitionId partition, Reply reply) {
       boolean forgotten = reply.getStatus() == Status.PRODUCER_FORGOTTEN;
       if (!(forgotten || reply.getWasForgotten())
-          || !exchange.client().profile().mayBeKafkajsProducer()
+          || !exchange.client().profile().has(Trait.RETRIES_PARTLY)
           || write.records().getProducerEpoch() != 0
           || write.lentEpoch == Short.MAX_VALUE) {
         return false;
@@ -475,10 +475,7 @@ public final class ProduceApi {
      * report other records' offsets. They get a base that keeps every sum negative.
      */
     private long noOffset(Records batch) {
-      return switch (exchange.client().profile().library()) {
-        case JAVA, KAFKA_PYTHON, AIOKAFKA, KAFKAJS -> -1;
-        default -> -batch.getCount();
-      };
+      return exchange.client().profile().has(Trait.KEEPS_NO_OFFSET) ? -1 : -batch.getCount();
     }
 
     private void hint(PartitionWrite write, PartitionId partition, Redirect redirect) {

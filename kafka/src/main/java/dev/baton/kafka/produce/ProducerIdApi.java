@@ -1,6 +1,6 @@
 package dev.baton.kafka.produce;
 
-import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Exchange;
 import java.util.OptionalLong;
@@ -45,7 +45,7 @@ public final class ProducerIdApi {
    * would reach those by itself, so it starts beyond 0. It alone gives no transaction timeout.
    */
   private static boolean mayBeUnnamedSarama(Exchange exchange, InitProducerIdRequestData request) {
-    return exchange.client().profile().library() == ClientLibrary.UNKNOWN
+    return exchange.client().profile().has(Trait.UNRECOGNIZED)
         && exchange.version() < 2
         && request.transactionTimeoutMs() == 0;
   }

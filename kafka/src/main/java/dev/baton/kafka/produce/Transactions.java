@@ -1,6 +1,6 @@
 package dev.baton.kafka.produce;
 
-import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.RefusalLog;
 import org.apache.kafka.common.Node;
@@ -29,7 +29,7 @@ public final class Transactions {
     log.warn("Refused " + exchange.client().describe() + ": " + REASON);
     // After the second code Java drops the message. After any other, librdkafka keeps asking.
     Errors error =
-        exchange.client().profile().library() == ClientLibrary.JAVA
+        exchange.client().profile().has(Trait.SHOWS_UNSUPPORTED_CAUSE)
             ? Errors.UNSUPPORTED_VERSION
             : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
     FindCoordinatorResponseData response;

@@ -31,8 +31,6 @@ public final class Rejoins {
   /** For the records that are on their way to be handled. */
   private static final long HANDLING_MS = 200;
 
-  private static final short KAFKAJS_FETCH_VERSION = 11;
-
   private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Leaders leaders;
@@ -69,7 +67,7 @@ public final class Rejoins {
    * its group has commits. kafkajs turns to the leader with no rejoin at its next metadata refresh.
    */
   public boolean keepsFetcher(Exchange fetch) {
-    return rejoinsIfRefused(fetch) && keep(fetch.client());
+    return fetch.client().profile().rejoinsIfFetchIsRefused() && keep(fetch.client());
   }
 
   /**
@@ -89,7 +87,7 @@ public final class Rejoins {
 
   /** The same for a fetch that is refused with NOT_LEADER_OR_FOLLOWER. */
   public void beforeRefusing(Exchange fetch, PartitionId partition, Runnable step) {
-    if (rejoinsIfRefused(fetch)) {
+    if (fetch.client().profile().rejoinsIfFetchIsRefused()) {
       afterPause(fetch.client(), partition, step);
     } else {
       step.run();
@@ -98,7 +96,9 @@ public final class Rejoins {
 
   /** A fetch that began before this time is to get no records. */
   public long pausedUntilMs(Exchange fetch) {
-    return mayRejoin(fetch) ? pauses.untilMs(fetch.client()) : ClientProfile.NEVER;
+    return fetch.client().profile().fetchesForRejoiner()
+        ? pauses.untilMs(fetch.client())
+        : ClientProfile.NEVER;
   }
 
   public boolean isPaused(Client client) {
@@ -138,19 +138,5 @@ public final class Rejoins {
 
   private boolean isWithin(long spanMs, long timeMs) {
     return timeMs > mirror.scheduler().nowMs() - spanMs;
-  }
-
-  /** Only kafkajs does. */
-  private static boolean rejoinsIfRefused(Exchange fetch) {
-    return mayRejoin(fetch)
-        && fetch.version() == KAFKAJS_FETCH_VERSION
-        && !fetch.client().profile().has(Trait.FOLLOWS_BY_COMMITS);
-  }
-
-  /** aiokafka greets as kafka-go does, and fetches as kafkajs does. It follows with no rejoin. */
-  private static boolean mayRejoin(Exchange fetch) {
-    ClientProfile profile = fetch.client().profile();
-    return profile.has(Trait.REJOINS_TO_FOLLOW)
-        && !(profile.mayBeKafkaGo() && fetch.version() >= KAFKAJS_FETCH_VERSION);
   }
 }

@@ -1,7 +1,7 @@
 package dev.baton.kafka.shedding;
 
 import dev.baton.core.port.Scheduler;
-import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.wire.Client;
 import java.net.InetAddress;
@@ -46,9 +46,7 @@ public final class EarlyReconnects {
 
   private void promptIfSilent(Client client) {
     ClientProfile profile = client.profile();
-    boolean mayBeIt =
-        profile.library() == ClientLibrary.UNKNOWN
-            || profile.library() == ClientLibrary.KAFKA_PYTHON;
+    boolean mayBeIt = profile.has(Trait.UNRECOGNIZED) || profile.has(Trait.SURVIVES_CLOSE_IN_PAUSE);
     if (!mayBeIt
         || client.prompts() > 0
         || client.isClosed()

@@ -3,6 +3,7 @@ package dev.baton.kafka.shedding;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
@@ -108,7 +109,7 @@ final class Rebootstrap {
   /** For a connection that has sent ApiVersions with this correlation id. */
   void closeIfBootstrap(Client client, int correlationId) {
     if (correlationId <= LAST_BOOTSTRAP_CORRELATION_ID
-        && client.profile().obeysRebootstrap()
+        && client.profile().has(Trait.OBEYS_REBOOTSTRAP)
         && closing.add(client)) {
       scheduler.after(UNUSED_MS, () -> closeIfUnused(client));
     }
@@ -123,7 +124,7 @@ final class Rebootstrap {
   /** For each connection, when a node has fallen silent. True if it is a producer to be freed. */
   boolean enrol(Client client) {
     ClientProfile profile = client.profile();
-    if (!profile.obeysRebootstrap()) {
+    if (!profile.has(Trait.OBEYS_REBOOTSTRAP)) {
       return false;
     }
     if (profile.isIdempotentProducer()) {
@@ -143,7 +144,7 @@ final class Rebootstrap {
   void enrolAgain(Client client, PartitionId partition) {
     Attempt attempt = attemptsByOld.get(client);
     if (failedOver.contains(partition)
-        && client.profile().obeysRebootstrap()
+        && client.profile().has(Trait.OBEYS_REBOOTSTRAP)
         && !producers.contains(client)
         && (attempt == null || !isUnderWay(attempt))
         && enrolledAgain.add(client)) {
@@ -164,7 +165,7 @@ final class Rebootstrap {
   }
 
   MetadataResponseData answer(Client client, MetadataResponseData truth) {
-    if (!client.profile().obeysRebootstrap()
+    if (!client.profile().has(Trait.OBEYS_REBOOTSTRAP)
         || truth.topics().stream().noneMatch(this::hasFailedOver)) {
       return truth;
     }

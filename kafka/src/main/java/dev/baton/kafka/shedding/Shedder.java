@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeStats;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
@@ -225,7 +226,7 @@ public final class Shedder implements AutoCloseable {
     return SheddingPolicy.dependsOnNode(profile, nowMs)
         && (SheddingPolicy.isWorthWaitingFor(
                 profile, nowMs, nowMs - Math.max(lastLedAtMs, profile.keptAtMs()))
-            || (profile.neverBootstrapsAgain() && untold.contains(client)));
+            || (profile.has(Trait.NEVER_BOOTSTRAPS_AGAIN) && untold.contains(client)));
   }
 
   private static String explain(Client client) {

@@ -4,8 +4,8 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.SURVIVES_CLOSE;
 
-import dev.baton.kafka.clients.ClientLibrary;
 import dev.baton.kafka.clients.ClientLibrary.Redirection;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.wire.Client;
 
@@ -120,16 +120,6 @@ public final class SheddingPolicy {
 
   private SheddingPolicy() {}
 
-  /**
-   * Whether the connection may be closed at all. A send can cross any close, so a producer must be
-   * known to repeat it, or to watch its socket while it pauses.
-   */
-  public static boolean mayClose(ClientProfile profile) {
-    return profile.produceVersion() < 0
-        ? !profile.has(OVERLOOKS_CLOSE)
-        : profile.has(SURVIVES_CLOSE) || profile.library() == ClientLibrary.KAFKA_PYTHON;
-  }
-
   /** The throttle time for an answer to a misdirected producer. */
   public static int throttleMs(Snapshot client) {
     ClientProfile profile = client.profile();
@@ -141,7 +131,7 @@ public final class SheddingPolicy {
     if (needsPause(profile)) {
       return (int) (silenceMs(profile) + CLOSING_MS + SPARE_THROTTLE_MS);
     }
-    return switch (profile.library().redirection()) {
+    return switch (profile.redirection()) {
       case THROTTLE, LONG_THROTTLE, CLOSE -> THROTTLE_MS;
       case REFUSE, REFUSE_IN_LULL, NONE -> 0;
     };
@@ -155,7 +145,7 @@ public final class SheddingPolicy {
     if (profile.produceVersion() < 0 || profile.hasProducedWithoutAcks()) {
       return false;
     }
-    return switch (profile.library().redirection()) {
+    return switch (profile.redirection()) {
       case THROTTLE -> profile.hasProducedWithoutIdempotence();
       case LONG_THROTTLE -> true;
       case CLOSE, REFUSE, REFUSE_IN_LULL, NONE -> false;
@@ -167,7 +157,7 @@ public final class SheddingPolicy {
    * silence shows that it has read them, so only the client knows when a close is safe.
    */
   private static boolean needsPrompt(ClientProfile profile) {
-    return profile.library().redirection() == Redirection.LONG_THROTTLE
+    return profile.redirection() == Redirection.LONG_THROTTLE
         && profile.hasProducedWithoutIdempotence()
         && !profile.hasProducedWithoutAcks();
   }
@@ -188,7 +178,7 @@ public final class SheddingPolicy {
     if (!needsPause(profile)) {
       return QUIET_MS;
     }
-    return profile.library().redirection() == Redirection.LONG_THROTTLE
+    return profile.redirection() == Redirection.LONG_THROTTLE
         ? LONG_QUIET_MS
         : Math.min(2 * profile.roundTripMs() + JITTER_MS, LONGEST_SILENCE_MS);
   }
@@ -201,9 +191,9 @@ public final class SheddingPolicy {
 
   /** For a misdirected producer. */
   public static Action forProducer(Snapshot client) {
-    Redirection redirection = client.profile().library().redirection();
+    Redirection redirection = client.profile().redirection();
     long overdueMs = producerOverdueMs(client);
-    if (overdueMs < 0 || !mayClose(client.profile())) {
+    if (overdueMs < 0 || !client.profile().mayBeClosed()) {
       return Action.KEEP;
     }
     if (isPaused(client)) {
@@ -227,7 +217,7 @@ public final class SheddingPolicy {
       return nowMs - profile.servedAtMs() < GROUP_STAY_MS;
     }
     // An idle kafkajs may not have learned yet that the node leads nothing.
-    return profile.mayBeKafkajsProducer()
+    return profile.has(Trait.RETRIES_PARTLY)
         || (profile.isPastHandshake() && !profile.knowsSuccessor())
         || nowMs - profile.servedAtMs() < ACTIVE_MS
         || nowMs - profile.keptAtMs() < GROUP_STAY_MS
@@ -263,8 +253,8 @@ public final class SheddingPolicy {
     long stayMs = profile.isClassicMember() ? classicMs + client.jitterMs() : idleMs;
     long overdueMs = Math.min(vacantMs, client.ageMs()) - stayMs;
     // Whatever else a named library does, it has nothing to lose but a read.
-    boolean survives = profile.has(SURVIVES_CLOSE) || profile.library() == ClientLibrary.NAMED;
-    if (!mayClose(profile)
+    boolean survives = profile.has(SURVIVES_CLOSE) || profile.has(Trait.SURVIVES_CLOSE_OF_READS);
+    if (!profile.mayBeClosed()
         || isAwaitingPause(client)
         || (isLagMonitor(profile) && isBadMomentForMonitor(client, overdueMs))) {
       return Action.KEEP;
@@ -288,46 +278,28 @@ public final class SheddingPolicy {
       return false;
     }
     if (profile.isMisdirected()
-        && profile.library() == ClientLibrary.KAFKAJS
+        && profile.has(Trait.REFRESHES_BEFORE_SENDING)
         && nowMs - profile.servedAtMs() < FRAGILE_PRODUCER_PATIENCE_MS) {
       return true;
     }
-    return vacantMs < (isFragile(profile) ? FRAGILE_PRODUCER_PATIENCE_MS : PATIENCE_MS);
+    return vacantMs
+        < (profile.has(Trait.FRAGILE_PRODUCER) ? FRAGILE_PRODUCER_PATIENCE_MS : PATIENCE_MS);
   }
 
   /** Why the node waits for a dependent client, and what helps. */
   static String advice(ClientProfile profile) {
-    if (!isFragile(profile)) {
+    if (!profile.has(Trait.FRAGILE_PRODUCER)) {
       if (profile.keptAtMs() != ClientProfile.NEVER) {
         return "is a consumer that follows only by rejoining its group, and may have partitions with"
             + " no commit: it is sent on at a drain or retire, and can then skip records there";
       }
-      if (profile.produceVersion() >= 0 && !mayClose(profile)) {
+      if (profile.produceVersion() >= 0 && !profile.mayBeClosed()) {
         return "is a producer that a close may make lose messages: restart it, or the node waits"
             + " up to 90 s for it to follow";
       }
       return profile.knowsSuccessor() ? "is still at work here" : "has not asked for the new nodes";
     }
-    return switch (profile.library()) {
-      case KAFKAJS ->
-          "is a kafkajs producer, which a close can make lose messages: restart it, or wait for its"
-              + " own metadata refresh, by default every 5 minutes";
-      case OLD_IDEMPOTENT_SARAMA ->
-          "is an idempotent producer of an old Sarama, which never follows, and whose sends can"
-              + " fail for good after a close: restart it, as the node waits only 6 minutes";
-      case OLD_SARAMA ->
-          "is a producer of an old Sarama, which follows only in a lull, and whose sends a close"
-              + " can reorder: pause or restart it, as the node waits only 6 minutes";
-      case FRANZ_GO_WITHOUT_ACKS ->
-          "is a franz-go producer without acknowledgements, which nothing can send on: restart it,"
-              + " or wait for its own metadata refresh, by default every 5 minutes";
-      case KAFKA_PYTHON ->
-          "is a producer of an old kafka-python, whose sends a close can fail: restart it, or wait"
-              + " for its own metadata refresh, by default every 5 minutes";
-      default ->
-          "is a producer that does not name its library, so a close may be unsafe: restart it, or"
-              + " the node waits up to 6 minutes for it to follow";
-    };
+    return profile.advice();
   }
 
   /** For how long a dismissed client's next call is awaited. See {@link LagMonitors}. */
@@ -338,15 +310,6 @@ public final class SheddingPolicy {
 
   private static boolean isAwaitingPause(Snapshot client) {
     return needsPause(client.profile()) && client.quietMs() < DORMANT_MS;
-  }
-
-  /** A producer that no answer is sure to send on, and that suffers if its node just goes. */
-  private static boolean isFragile(ClientProfile profile) {
-    return switch (profile.library()) {
-      case OLD_SARAMA, OLD_IDEMPOTENT_SARAMA, FRANZ_GO_WITHOUT_ACKS -> true;
-      case KAFKA_PYTHON -> profile.isOldProducer();
-      default -> profile.mayBeKafkajsProducer();
-    };
   }
 
   private static boolean isLagMonitor(ClientProfile profile) {

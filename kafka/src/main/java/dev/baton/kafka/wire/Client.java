@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.model.BrokenInvariant;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
-import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.memory.AnswerTurns;
 import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.socket.ClientLivenessCheck;
@@ -35,6 +36,9 @@ public final class Client {
     String user();
   }
 
+  /** How often a busy connection tells its node's roster that it has had a request. */
+  public static final long SIGHTING_MS = 500;
+
   private static final Logger LOG = LoggerFactory.getLogger(Client.class);
 
   private final Clients clients;
@@ -60,6 +64,8 @@ public final class Client {
 
   private boolean barred;
   private @Nullable Login login;
+  private Clients.@Nullable Registration registration;
+  private long nextSightingMs = Long.MIN_VALUE;
   private @Nullable GroupClient groupClient;
 
   /** No request starts while a change of it is under way. */
@@ -135,6 +141,11 @@ public final class Client {
     return clientId.substring(0, Math.min(clientId.length(), 100)).replaceAll("[^ -~]", "?");
   }
 
+  /** Null until it has logged in, and has asked for something. */
+  public @Nullable KnownClient name() {
+    return registration == null ? null : registration.name();
+  }
+
   public ClientProfile profile() {
     return profile;
   }
@@ -150,8 +161,8 @@ public final class Client {
    */
   public boolean isHarmedByRetry() {
     return profile.hasProducedWithoutIdempotence()
-        || profile.mayBeKafkajsProducer()
-        || profile.library() == ClientLibrary.OLD_IDEMPOTENT_SARAMA;
+        || profile.has(Trait.RETRIES_PARTLY)
+        || profile.has(Trait.BREAKS_AT_RETRY);
   }
 
   public RefusedBatches refusedBatches() {
@@ -266,6 +277,9 @@ public final class Client {
 
   void closed() {
     closed = true;
+    if (registration != null) {
+      registration.closed(this, clients.nowMs());
+    }
     if (resident != null) {
       resident.close();
     }
@@ -283,6 +297,7 @@ public final class Client {
     ApiKeys key = exchange.header().apiKey();
     if (key != ApiKeys.API_VERSIONS) {
       profile.sent(key, exchange.version(), exchange.header().clientId());
+      noteSighting();
     }
     if (clients.turnsAway(this, key)) {
       barred = true;
@@ -292,6 +307,19 @@ public final class Client {
       resident.hurry();
     }
     start(exchange);
+  }
+
+  private void noteSighting() {
+    long nowMs = clients.nowMs();
+    if (nowMs < nextSightingMs || phase != ConnectionPhase.OPEN || closed) {
+      return;
+    }
+    if (registration == null) {
+      String user = login == null ? "" : login.user();
+      registration = clients.register.register(KnownClient.of(clientId, user, host));
+    }
+    registration.heard(nowMs);
+    nextSightingMs = nowMs + SIGHTING_MS;
   }
 
   boolean awaits(Exchange exchange) {

@@ -3,8 +3,9 @@ package dev.baton.kafka.wire;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.request.Moment;
-import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.memory.AnswerTurns;
 import dev.baton.kafka.mirror.Mirror;
 import java.util.Collection;
@@ -16,6 +17,20 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /** The clients that are connected to one client loop. */
 public final class Clients {
+  /** Keeps track of clients across connections and loops. */
+  public interface Register {
+    Registration register(KnownClient name);
+  }
+
+  /** A connection's place in the {@link Register}. */
+  public interface Registration {
+    KnownClient name();
+
+    void heard(long nowMs);
+
+    void closed(Client client, long nowMs);
+  }
+
   private static final long RELINK_MS = 1_000;
 
   /** Of a longer time between two looks, the rest was a stall, in which no link could come up. */
@@ -30,6 +45,7 @@ public final class Clients {
   private final Scheduler scheduler;
   private final CatalogChecks catalogChecks;
   final AnswerTurns answerTurns;
+  final Register register;
   private final Set<Client> connected = new LinkedHashSet<>();
   private final ConnectionPhase firstPhase;
   private final RefusalLog log = new RefusalLog(Clients.class);
@@ -37,7 +53,8 @@ public final class Clients {
   private long isolatedMs;
   private long lookedAtMs;
 
-  public Clients(Mirror mirror, ConnectionPhase firstPhase) {
+  public Clients(Mirror mirror, ConnectionPhase firstPhase, Register register) {
+    this.register = register;
     this.firstPhase = firstPhase;
     this.mirror = mirror;
     this.scheduler = mirror.scheduler();
@@ -69,7 +86,7 @@ public final class Clients {
     }
     // kafkajs dials a node in the middle of a send, and retries the whole send if that fails. And
     // any producer's first batches on this connection may have lain through a stall.
-    return (isShort && profile.mayBeKafkajsBeforeItsFirstSend())
+    return (isShort && !profile.hasDoneWork() && profile.has(Trait.DIALS_WITHIN_SEND))
         || (isolatedMs <= RELINK_MS && client.hasBacklog());
   }
 
@@ -92,7 +109,7 @@ public final class Clients {
   private static boolean losesOnlyTime(Client client) {
     ClientProfile profile = client.profile();
     return profile.produceVersion() < 0
-        || (profile.isIdempotentProducer() && profile.has(ClientLibrary.Trait.SURVIVES_CLOSE));
+        || (profile.isIdempotentProducer() && profile.has(Trait.SURVIVES_CLOSE));
   }
 
   /** Closes every connection behind its answers. {@code done} runs once producers have theirs. */

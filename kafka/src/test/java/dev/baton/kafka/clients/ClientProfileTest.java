@@ -2,6 +2,7 @@ package dev.baton.kafka.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,8 +28,8 @@ class ClientProfileTest {
     profile.introduced("apache-kafka-java", version, "app", apiVersions, 0);
     profile.sent(ApiKeys.METADATA, metadata, "app");
 
-    assertThat(profile.obeysRebootstrap()).isEqualTo(rebootstraps);
-    assertThat(profile.neverBootstrapsAgain()).isNotEqualTo(rebootstraps);
-    assertThat(profile.awaitsRememberedLeaders()).isEqualTo(awaits);
+    assertThat(profile.has(Trait.OBEYS_REBOOTSTRAP)).isEqualTo(rebootstraps);
+    assertThat(profile.has(Trait.NEVER_BOOTSTRAPS_AGAIN)).isNotEqualTo(rebootstraps);
+    assertThat(profile.has(Trait.AWAITS_REMEMBERED_LEADERS)).isEqualTo(awaits);
   }
 }

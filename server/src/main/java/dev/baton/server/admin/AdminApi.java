@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
+import dev.baton.core.api.ClientStatus;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Maintenance;
@@ -105,6 +106,11 @@ public final class AdminApi {
       case PARTITIONS -> done -> operator.partitions(all -> done.accept(new Answer(OK, all)));
       case MOVE_STATUS -> done -> operator.moveStatus(move -> done.accept(report(move)));
       case AUDIT -> throw new IllegalStateException("the gate answers for its own record");
+      case CLIENTS -> {
+        var query = clientQuery(body);
+        yield AdminApi.<ClientStatus.Page>question(
+            (done, failed) -> operator.clients(query, done, failed));
+      }
       case INIT -> change(operator::init);
       case START_MOVE -> {
         var request = MoveRequests.move(body);
@@ -184,6 +190,15 @@ public final class AdminApi {
           PAGE_STYLE ->
           throw new IllegalStateException(route + " is not for the core");
     };
+  }
+
+  private static ClientStatus.Query clientQuery(byte[] body) {
+    var fields = new RequestFields(body, "cluster", "atRisk", "match", "from");
+    return new ClientStatus.Query(
+        fields.text("cluster"),
+        fields.flag("atRisk"),
+        fields.text("match"),
+        fields.count("from", ClientStatus.POSITIONS - 1));
   }
 
   /** A node that does not serve may not have heard of a move, so it cannot say there is none. */

@@ -19,6 +19,7 @@ public enum AdminRoute {
   INIT("POST", "/v1/init"),
   STATUS("GET", "/v1/status"),
   PARTITIONS("GET", "/v1/partitions"),
+  CLIENTS("POST", "/v1/clients"),
   AUDIT("GET", "/v1/audit"),
   MOVE_STATUS("GET", "/v1/move"),
   PLAN_MOVE("POST", "/v1/move/plan"),
@@ -71,6 +72,7 @@ public enum AdminRoute {
         && this != PLAN_MOVE
         && this != PLAN_MOVE_BACK
         && this != INSPECT
+        && this != CLIENTS
         && this != CHECK_STOP;
   }
 

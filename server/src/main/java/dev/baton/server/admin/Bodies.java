@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -45,6 +46,22 @@ public final class Bodies {
       Map<String, Object> fields = new LinkedHashMap<>(RECORDS.mapFrom(write(request)));
       fields.values().removeAll(UNSET);
       return RECORDS.asBytes(fields);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The same request, but that it does not accept harm to clients. Empty if it never did. */
+  public static Optional<byte[]> withoutClientsAccepted(byte[] request) {
+    try {
+      Map<String, Object> fields =
+          new LinkedHashMap<>(request.length == 0 ? Map.of() : RECORDS.mapFrom(request));
+      if (!(fields.get("accept") instanceof List<?> risks && risks.contains(Risk.CLIENTS.name()))) {
+        return Optional.empty();
+      }
+      fields.put("accept", risks.stream().filter(it -> !it.equals(Risk.CLIENTS.name())).toList());
+      fields.values().removeAll(UNSET);
+      return Optional.of(RECORDS.asBytes(fields));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.proto.Reply;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,7 +13,9 @@ import java.util.function.Consumer;
 public final class MaintenanceApi {
   public record Nodes(List<Integer> nodes) {}
 
-  public record Decommission(List<Integer> nodes, String step) {}
+  public record Drain(List<Integer> nodes, List<Risk> accept) {}
+
+  public record Decommission(List<Integer> nodes, String step, List<Risk> accept) {}
 
   public record Level(int level) {}
 
@@ -33,8 +36,10 @@ public final class MaintenanceApi {
       Maintenance core, AdminRoute route, byte[] body, boolean byOperator) {
     return switch (route) {
       case DRAIN -> {
-        List<Integer> nodes = nodes(body);
-        yield done -> core.drain(nodes, reply(done));
+        var fields = new RequestFields(body, "nodes", "accept");
+        List<Integer> nodes = fields.ids("nodes", MAX_NODES);
+        List<Risk> accept = MoveRequests.risks(fields);
+        yield done -> core.drain(nodes, accept, reply(done));
       }
       case UNDRAIN -> {
         List<Integer> nodes = nodes(body);
@@ -47,11 +52,12 @@ public final class MaintenanceApi {
             : done -> core.checkStopAsViewer(nodes, report(done), reply(done));
       }
       case DECOMMISSION -> {
-        var fields = new RequestFields(body, "nodes", "step");
+        var fields = new RequestFields(body, "nodes", "step", "accept");
+        List<Risk> accept = MoveRequests.risks(fields);
         List<Integer> nodes = fields.ids("nodes", MAX_NODES);
         yield switch (fields.text("step")) {
-          case "" -> done -> core.decommission(nodes, reply(done));
-          case "begin" -> done -> core.beginDecommission(nodes, reply(done));
+          case "" -> done -> core.decommission(nodes, accept, reply(done));
+          case "begin" -> done -> core.beginDecommission(nodes, accept, reply(done));
           case "finish" -> done -> core.finishDecommission(nodes, reply(done));
           default -> throw new IllegalArgumentException("step must be begin or finish");
         };
@@ -86,14 +92,16 @@ public final class MaintenanceApi {
   }
 
   private static UpgradeRequest upgradeRequest(byte[] body) {
-    var fields = new RequestFields(body, "driver", "cluster", "build", "byZone", "stepTimeoutMs");
+    var fields =
+        new RequestFields(body, "driver", "cluster", "build", "byZone", "stepTimeoutMs", "accept");
     long stepTimeoutMs = fields.count("stepTimeoutMs", Long.MAX_VALUE);
     return new UpgradeRequest(
         brief(fields.name("driver")),
         fields.name("cluster"),
         brief(fields.text("build")),
         fields.flag("byZone"),
-        stepTimeoutMs == 0 ? DEFAULT_STEP_TIMEOUT_MS : stepTimeoutMs);
+        stepTimeoutMs == 0 ? DEFAULT_STEP_TIMEOUT_MS : stepTimeoutMs,
+        MoveRequests.risks(fields));
   }
 
   private static String brief(String text) {

@@ -89,7 +89,7 @@ final class MoveRequests {
             byOperator ? Long.MAX_VALUE : Inspection.DEFAULT_BYTES_PER_SECOND));
   }
 
-  private static List<Risk> risks(RequestFields fields) {
+  static List<Risk> risks(RequestFields fields) {
     return fields.names("accept").stream()
         .map(name -> oneOf(Risk.values(), "accept", name))
         .toList();

@@ -87,7 +87,8 @@ class BusyCatalogStoriesTest extends MaintenanceStories {
     late.pause();
     realm.wires().heal();
     assertThatItEnds(
-        asked, done -> asked.process().maintenance().beginDecommission(ids(leaving), done));
+        asked,
+        done -> asked.process().maintenance().beginDecommission(ids(leaving), List.of(), done));
     scenario.runFor(30_000);
     assertThatItEnds(asked, done -> finish(asked, leaving, done));
 
@@ -99,7 +100,7 @@ class BusyCatalogStoriesTest extends MaintenanceStories {
   }
 
   private void begin(Machine leaving) {
-    order((core, done) -> core.beginDecommission(ids(leaving), done));
+    order((core, done) -> core.beginDecommission(ids(leaving), List.of(), done));
     scenario.runUntil("it has no seats", () -> seatsOf(leaving) == 0);
     scenario.runFor(10_000);
   }

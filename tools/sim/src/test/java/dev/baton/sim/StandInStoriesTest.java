@@ -78,7 +78,8 @@ class StandInStoriesTest extends MaintenanceStories {
 
   @Test
   void itBeginsAtOnceIfTheNodeIsDecommissioned() {
-    expectACopyAfter(_ -> order((core, done) -> core.beginDecommission(ids(away), done)));
+    expectACopyAfter(
+        _ -> order((core, done) -> core.beginDecommission(ids(away), List.of(), done)));
   }
 
   private void expectACopyAfter(Consumer<Machine> trouble) {

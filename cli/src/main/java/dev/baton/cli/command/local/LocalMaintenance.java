@@ -9,6 +9,7 @@ import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.Resizing;
 import dev.baton.cli.operate.Admin;
 import dev.baton.cli.operate.NodeDuties;
+import dev.baton.cli.option.MoveOptions;
 import dev.baton.cli.option.Target;
 import dev.baton.cli.option.UpgradeOptions;
 import dev.baton.cli.upgrade.Restarter;
@@ -106,11 +107,13 @@ abstract class LocalMaintenance extends LocalCommand.Step {
     @Parameters(index = "1..*", arity = "1..*", paramLabel = "NODE", description = "Node ids.")
     List<Integer> ids = new ArrayList<>();
 
+    @Mixin final MoveOptions.Accept accept = new MoveOptions.Accept();
+
     @Override
     List<LocalNode> apply(LocalRealm realm, Admin admin)
         throws IOException, InterruptedException, AdminException {
       try (ProgressDisplay progress = new ProgressDisplay(output.commentary())) {
-        new NodeDuties(admin, Deadline.after(null), progress::show).decommission(ids);
+        new NodeDuties(admin, Deadline.after(null), progress::show).decommission(ids, accept.get());
       }
       new Resizing(realm).remove(ids);
       return realm.folder().nodes();

@@ -5,6 +5,7 @@ import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.Admin;
 import dev.baton.cli.operate.NodeDuties;
+import dev.baton.cli.option.MoveOptions;
 import dev.baton.core.api.Maintenance.StopCheck;
 import dev.baton.server.AdminException;
 import dev.baton.server.MaintenanceClient;
@@ -15,6 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -50,9 +52,11 @@ public abstract class NodeDutyCommand extends RealmCommand {
         description = "Give up waiting after this long. The drain goes on. Default: 10m.")
     Duration timeout = Duration.ofMinutes(10);
 
+    @Mixin final MoveOptions.Accept accept = new MoveOptions.Accept();
+
     @Override
     void run(Admin admin) throws IOException, AdminException, InterruptedException {
-      admin.insist(client -> new MaintenanceClient(client).drain(nodes));
+      admin.insist(client -> new MaintenanceClient(client).drain(nodes, accept.get()));
       if (!noWait) {
         try (ProgressDisplay progress = new ProgressDisplay(output.commentary())) {
           new NodeDuties(admin, Deadline.after(timeout), progress::show).awaitSafeToStop(nodes);
@@ -99,10 +103,13 @@ public abstract class NodeDutyCommand extends RealmCommand {
         description = "Give up waiting after this long. The copying goes on. Default: never.")
     @Nullable Duration timeout;
 
+    @Mixin final MoveOptions.Accept accept = new MoveOptions.Accept();
+
     @Override
     void run(Admin admin) throws IOException, AdminException, InterruptedException {
       try (ProgressDisplay progress = new ProgressDisplay(output.commentary())) {
-        new NodeDuties(admin, Deadline.after(timeout), progress::show).decommission(nodes);
+        new NodeDuties(admin, Deadline.after(timeout), progress::show)
+            .decommission(nodes, accept.get());
       }
       report("removed, and may be switched off");
     }

@@ -1,0 +1,88 @@
+package dev.baton.control.clients;
+
+import dev.baton.control.inquiry.Census;
+import dev.baton.control.inquiry.Inquiries;
+import dev.baton.core.api.Operator.Risk;
+import dev.baton.core.catalog.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.ClientRecord;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Refuses to take nodes out of service while that would make a connected client lose, skip or
+ * reorder records. It only asks, so it runs before the step sends any client away.
+ */
+public record ClientGate(Host host, CatalogCopy catalog, Inquiries inquiries) {
+  /**
+   * Answers {@code OK} if the nodes may stop.
+   *
+   * @param step a verb for the refusal, such as "drain"
+   */
+  public void checkStop(String step, List<Integer> nodes, List<Risk> accept, Consumer<Reply> done) {
+    if (accept.contains(Risk.CLIENTS)) {
+      done.accept(Replies.OK);
+    } else {
+      checkStop(step, Set.copyOf(nodes), nodes, done);
+    }
+  }
+
+  /** Other nodes are asked only for the groups of fragile fetchers, so a slow one bars nothing. */
+  private void checkStop(
+      String step, Set<Integer> stopping, List<Integer> asked, Consumer<Reply> done) {
+    var poll = new ClientPoll(host, inquiries, asked, true);
+    var harmed = new Harmed();
+    var fetchers = new ArrayList<RealmClient>(1);
+    poll.forEach(
+        client -> {
+          harmed.add(client, client.harmsOfStopping(stopping));
+          if (fetchers.isEmpty() && client.records().anyMatch(ClientRecord::getFragileFetch)) {
+            fetchers.add(client);
+          }
+        },
+        () -> {
+          List<Integer> all = ClientPoll.idsOf(catalog.content().maintenance().activeNodes());
+          if (!fetchers.isEmpty() && !asked.containsAll(all)) {
+            checkStop(step, stopping, all, done);
+          } else if (harmed.isEmpty()) {
+            requireAnswers(step, stopping, poll, done);
+          } else {
+            done.accept(Replies.refused(harmed.refusal(step)));
+          }
+        });
+  }
+
+  /** A node that only others reach still has its clients. */
+  private void requireAnswers(
+      String step, Set<Integer> stopping, ClientPoll poll, Consumer<Reply> done) {
+    Consumer<List<Integer>> conclude =
+        silent ->
+            done.accept(
+                silent.isEmpty()
+                    ? Replies.OK
+                    : Replies.of(
+                        Status.NOT_YET,
+                        "nodes %s have not reported their clients; to %s anyway, add --accept clients"
+                            .formatted(silent, step)));
+    List<Integer> late = poll.late().stream().filter(stopping::contains).toList();
+    List<Integer> unreached =
+        poll.absent().stream()
+            .filter(node -> stopping.contains(node) && !host.directory().isUp(node))
+            .toList();
+    if (!late.isEmpty() || unreached.isEmpty()) {
+      conclude.accept(late);
+    } else {
+      Census.take(
+          host,
+          catalog::content,
+          inquiries,
+          List.of(),
+          census -> conclude.accept(unreached.stream().filter(census::isRunning).toList()));
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.baton.control.clients;
+
+import static dev.baton.core.proto.ClientRisk.FAILS_AT_STOP;
+import static dev.baton.core.proto.ClientRisk.LOSES_AT_STOP;
+import static dev.baton.core.proto.ClientRisk.REORDERS_AT_STOP;
+import static dev.baton.core.proto.ClientRisk.SKIPS_AT_NEW_LEADER;
+import static dev.baton.core.proto.ClientRisk.SKIPS_AT_REJOIN;
+
+import dev.baton.core.proto.ClientRisk;
+import java.util.Set;
+
+/**
+ * What each risk means, and which planned steps set it off. A risk that is in none of these sets
+ * needs a fault too, or costs only time, and so bars nothing.
+ */
+final class Risks {
+  /** The node that has the connection stops. */
+  static final Set<ClientRisk> OF_STOP =
+      Set.of(REORDERS_AT_STOP, FAILS_AT_STOP, LOSES_AT_STOP, SKIPS_AT_REJOIN);
+
+  /** A node from which the client fetches stops, wherever its group is. */
+  static final Set<ClientRisk> OF_LEADERS_STOP = Set.of(SKIPS_AT_REJOIN, SKIPS_AT_NEW_LEADER);
+
+  /** A partition that the client fetches moves. Members that would rejoin are forwarded then. */
+  static final Set<ClientRisk> OF_HANDOFF = Set.of(SKIPS_AT_NEW_LEADER);
+
+  private Risks() {}
+
+  static String describe(ClientRisk risk) {
+    return switch (risk) {
+      case NO_IDEMPOTENCE -> "no idempotence: a retry may store a message twice or out of order";
+      case NO_ACKS -> "no acknowledgements: a fault loses the writes that are on their way";
+      case UNSAFE_RETRY ->
+          "unsafe retry: after a crash or a cut, kafkajs can drop a message and report success";
+      case SLOW_TO_FOLLOW ->
+          "slow to follow: a drain or retire waits up to 6 minutes for its own metadata refresh";
+      case NEEDS_BOOTSTRAP ->
+          "needs its bootstrap addresses: they must keep answering for as long as it runs";
+      case REORDERS_AT_STOP ->
+          "reorders when its node stops: Sarama before 1.50 cannot be sent on safely, so upgrade"
+              + " it, or stop it meanwhile";
+      case FAILS_AT_STOP ->
+          "fails when its node stops: one retry can fail all later sends of an idempotent Sarama"
+              + " before 1.50, so upgrade it, or stop it meanwhile";
+      case LOSES_AT_STOP ->
+          "loses writes when its node stops: nothing can send it on, so have it ask for"
+              + " acknowledgements, or stop it meanwhile";
+      case SKIPS_AT_REJOIN ->
+          "skips when its node stops: it must rejoin its group, and forgets its position where it"
+              + " has no commit, so have it commit on every partition";
+      case SKIPS_AT_NEW_LEADER ->
+          "skips at a new leader: a KIP-848 consumer of Java before 4.0 can throw from poll(), so"
+              + " upgrade it, or use the classic protocol";
+      case UNRECOGNIZED -> "unknown: ask a node of the newest release";
+    };
+  }
+}

@@ -1,0 +1,114 @@
+package dev.baton.kafka.clients;
+
+import static dev.baton.kafka.clients.ClientProfile.NEVER;
+
+import dev.baton.core.proto.ClientRecord;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** Which topics and group a connection uses, and how much. */
+public final class ClientUsage {
+  private static final int MAX_TOPICS = 256;
+  private static final int NO_TOPIC = -1;
+
+  /** Longer than a stock member's session, within which it must send a heartbeat. */
+  private static final long MEMBERSHIP_MS = 60_000;
+
+  /** A count over the last one or two windows. */
+  private static final class Rate {
+    private static final long WINDOW_MS = 10_000;
+
+    private long sinceMs = NEVER;
+    private long windowAtMs = NEVER;
+    private long earlier;
+    private long count;
+
+    void add(long amount, long nowMs) {
+      if (nowMs - windowAtMs >= WINDOW_MS) {
+        boolean wasIdle = nowMs - windowAtMs >= 2 * WINDOW_MS;
+        sinceMs = windowAtMs == NEVER ? nowMs : wasIdle ? nowMs - WINDOW_MS : windowAtMs;
+        earlier = wasIdle ? 0 : count;
+        windowAtMs = nowMs;
+        count = 0;
+      }
+      count += amount;
+    }
+
+    float perSecond(long nowMs) {
+      if (count + earlier > 0) {
+        add(0, nowMs);
+      }
+      return (earlier + count) * 1000f / Math.max(nowMs - sinceMs, 1_000);
+    }
+  }
+
+  private final Rate written = new Rate();
+  private final Rate read = new Rate();
+  private int lastTopic = NO_TOPIC;
+
+  /** Null while it has used only one. */
+  private @Nullable IntHashSet topics;
+
+  private String group = "";
+  private String memberId = "";
+  private long heartbeatAtMs = NEVER;
+
+  public void uses(int topic) {
+    if (topic == lastTopic) {
+      return;
+    }
+    if (topics == null && lastTopic != NO_TOPIC) {
+      topics = new IntHashSet();
+      topics.add(lastTopic);
+    }
+    if (topics != null && topics.size() < MAX_TOPICS) {
+      topics.add(topic);
+    }
+    lastTopic = topic;
+  }
+
+  public void wrote(int topic, int records, long nowMs) {
+    uses(topic);
+    written.add(records, nowMs);
+  }
+
+  public void read(int bytes, long nowMs) {
+    read.add(bytes, nowMs);
+  }
+
+  /** It has sent a request that only a member of the group sends. */
+  public void isMember(String group, String memberId, long nowMs) {
+    this.group = group;
+    this.memberId = memberId;
+    heartbeatAtMs = nowMs;
+  }
+
+  /** It has left its group, or has been sent to another coordinator. */
+  public void left() {
+    heartbeatAtMs = NEVER;
+  }
+
+  boolean runsMember(long nowMs) {
+    return nowMs - heartbeatAtMs < MEMBERSHIP_MS;
+  }
+
+  public String group() {
+    return group;
+  }
+
+  public String memberId() {
+    return memberId;
+  }
+
+  public void describe(ClientRecord.Builder record, long nowMs) {
+    if (topics != null) {
+      record.addAllTopics(topics).setMoreTopics(topics.size() == MAX_TOPICS);
+    } else if (lastTopic != NO_TOPIC) {
+      record.addTopics(lastTopic);
+    }
+    record
+        .setGroup(KnownClient.printable(group))
+        .setWrittenPerSecond(written.perSecond(nowMs))
+        .setReadBytesPerSecond(read.perSecond(nowMs));
+  }
+}
