@@ -5,8 +5,10 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.api.Reassignments;
 import dev.baton.core.api.Sender;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
@@ -23,6 +25,7 @@ import dev.baton.core.state.AccessTable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -152,6 +155,16 @@ final class FakeNode implements Broker {
   }
 
   @Override
+  public Reassignments reassignments(Sender sender) {
+    throw unused();
+  }
+
+  @Override
+  public Optional<List<ProducerPosition>> producers(PartitionId partition) {
+    throw unused();
+  }
+
+  @Override
   public Topics topics() {
     return new Topics() {
       @Override
@@ -191,6 +204,27 @@ final class FakeNode implements Broker {
       @Override
       public void configure(
           Topic topic, Map<String, String> set, List<String> unset, Consumer<Reply> done) {
+        throw unused();
+      }
+
+      @Override
+      public void configureRealm(
+          Map<String, String> set, List<String> unset, Consumer<Reply> done) {
+        throw unused();
+      }
+
+      @Override
+      public void createOn(
+          List<List<Integer>> nodes,
+          String name,
+          int replicas,
+          Map<String, String> configs,
+          Consumer<Reply> done) {
+        throw unused();
+      }
+
+      @Override
+      public void growOn(List<List<Integer>> nodes, Topic topic, Consumer<Reply> done) {
         throw unused();
       }
 

@@ -4,11 +4,6 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
-import dev.baton.kafka.admin.ConfigsApi;
-import dev.baton.kafka.admin.DeleteRecordsApi;
-import dev.baton.kafka.admin.LogDirsApi;
-import dev.baton.kafka.admin.ReassignmentsApi;
-import dev.baton.kafka.admin.TopicsApi;
 import dev.baton.kafka.fetch.EpochEndApi;
 import dev.baton.kafka.fetch.FetchApi;
 import dev.baton.kafka.fetch.FetchMessage;
@@ -45,20 +40,10 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import org.apache.kafka.common.message.AlterConfigsRequestData;
-import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.message.CreatePartitionsRequestData;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.message.DeleteRecordsRequestData;
-import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
-import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import org.apache.kafka.common.message.DescribeLogDirsRequestData;
-import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -126,7 +111,7 @@ final class ClientServices implements AutoCloseable {
             shared.shedding().loops());
     addMetadataApis();
     addDataApis();
-    addAdminApis();
+    AdminApis.addTo(apis, mirror, metadataCache, leaders);
     addGroupApis();
     // This comes last, because it guards the APIs that the table has by now.
     this.access = new AccessServices(mirror, apis, clients, metadataCache, shared.sasl(), loop);
@@ -201,35 +186,6 @@ final class ClientServices implements AutoCloseable {
             4,
             OffsetForLeaderEpochRequestData.class,
             new EpochEndApi(mirror, metadataCache)::serve));
-  }
-
-  private void addAdminApis() {
-    var topics = new TopicsApi(mirror, metadataCache);
-    var records =
-        new DeleteRecordsApi(mirror, metadataCache, new Redirects(mirror, metadataCache, leaders));
-    var configs = new ConfigsApi(mirror, metadataCache);
-    apis.put(ApiKeys.CREATE_TOPICS, Api.of(2, 7, CreateTopicsRequestData.class, topics::create));
-    apis.put(
-        ApiKeys.CREATE_PARTITIONS, Api.of(0, 3, CreatePartitionsRequestData.class, topics::grow));
-    apis.put(ApiKeys.DELETE_TOPICS, Api.of(1, 6, DeleteTopicsRequestData.class, topics::delete));
-    apis.put(ApiKeys.DELETE_RECORDS, Api.of(0, 2, DeleteRecordsRequestData.class, records::serve));
-    apis.put(
-        ApiKeys.DESCRIBE_CONFIGS,
-        Api.of(1, 4, DescribeConfigsRequestData.class, configs::describe));
-    apis.put(
-        ApiKeys.INCREMENTAL_ALTER_CONFIGS,
-        Api.of(0, 1, IncrementalAlterConfigsRequestData.class, configs::alter));
-    apis.put(
-        ApiKeys.DESCRIBE_LOG_DIRS,
-        Api.of(1, 5, DescribeLogDirsRequestData.class, new LogDirsApi(mirror)::serve));
-    apis.put(ApiKeys.ALTER_CONFIGS, Api.of(0, 2, AlterConfigsRequestData.class, configs::replace));
-    var reassignments = new ReassignmentsApi(metadataCache);
-    apis.put(
-        ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
-        Api.of(0, 1, AlterPartitionReassignmentsRequestData.class, reassignments::alter));
-    apis.put(
-        ApiKeys.LIST_PARTITION_REASSIGNMENTS,
-        Api.of(0, 0, ListPartitionReassignmentsRequestData.class, reassignments::list));
   }
 
   private void addGroupApis() {

@@ -116,10 +116,13 @@ class AdminTest extends OnFakeRealm {
   @ParameterizedTest
   @CsvSource({
     "cleanup.policy, compact",
-    "compression.type, gzip",
-    "message.timestamp.type, LogAppendTime",
+    "compression.type, none",
+    "compression.gzip.level, 0",
+    "remote.storage.enable, true",
+    "unclean.leader.election.enable, true",
+    "message.timestamp.type, logappendtime",
     "min.insync.replicas, 4",
-    "message.timestamp.after.max.ms, 1000",
+    "message.timestamp.after.max.ms, -1",
     "segment.ms, 0",
     "preallocate, perhaps",
     "retention.ms, soon",
@@ -168,13 +171,13 @@ class AdminTest extends OnFakeRealm {
   @ParameterizedTest
   @CsvSource({
     "BROKER, '', NONE",
-    "BROKER, 1, NONE",
+    "BROKER, 9, INVALID_REQUEST",
     "BROKER, one, INVALID_REQUEST",
     "GROUP, any, NONE",
     "GROUP, '', INVALID_REQUEST",
     "BROKER_LOGGER, 1, INVALID_REQUEST"
   })
-  void describesNoConfigsButATopics(ConfigResource.Type type, String name, Errors error)
+  void describesNoConfigsWhereThereAreNone(ConfigResource.Type type, String name, Errors error)
       throws Exception {
     var resource = new DescribeConfigsResource().setResourceType(type.id()).setResourceName(name);
     var request = new DescribeConfigsRequestData().setResources(List.of(resource));

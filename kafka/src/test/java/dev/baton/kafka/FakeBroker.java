@@ -3,10 +3,12 @@ package dev.baton.kafka;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.DiskUsage;
+import dev.baton.core.api.Reassignments;
 import dev.baton.core.api.Sender;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
@@ -25,10 +27,12 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One node of a {@link FakeRealm}. Tests steer it through its fields, on the protocol loop. */
@@ -458,6 +462,55 @@ final class FakeBroker implements Broker, Broker.Topics {
     unset.forEach(changed::removeConfigs);
     realm.publish(changed.build());
     done.accept(Replies.OK);
+  }
+
+  @Override
+  public void configureRealm(Map<String, String> set, List<String> unset, Consumer<Reply> done) {
+    realm.realmConfigs().putAll(set);
+    unset.forEach(realm.realmConfigs()::remove);
+    List.copyOf(realm.topics()).forEach(realm::publish);
+    done.accept(Replies.OK);
+  }
+
+  @Override
+  public void createOn(
+      List<List<Integer>> nodes,
+      String name,
+      int replicas,
+      Map<String, String> configs,
+      Consumer<Reply> done) {
+    throw new UnsupportedOperationException("only a real realm places partitions");
+  }
+
+  @Override
+  public void growOn(List<List<Integer>> nodes, Topic topic, Consumer<Reply> done) {
+    throw new UnsupportedOperationException("only a real realm places partitions");
+  }
+
+  @Override
+  public Reassignments reassignments(Sender sender) {
+    Reply refusal = Replies.refused("one node").toBuilder().setUnfitNodes(true).build();
+    return new Reassignments() {
+      @Override
+      public void reassign(
+          Topic topic, Map<Integer, List<Integer>> asked, Consumer<Map<Integer, Reply>> done) {
+        done.accept(asked.keySet().stream().collect(Collectors.toMap(it -> it, _ -> refusal)));
+      }
+
+      @Override
+      public void complete(
+          List<List<Integer>> asked, Consumer<List<List<Integer>>> done, Consumer<Reply> refused) {
+        refused.accept(refusal);
+      }
+    };
+  }
+
+  @Override
+  public Optional<List<ProducerPosition>> producers(PartitionId partition) {
+    return Optional.of(
+        realm.logs.get(partition).nextSequences.entrySet().stream()
+            .map(it -> new ProducerPosition(it.getKey(), 0, it.getValue() - 1))
+            .toList());
   }
 
   @Override

@@ -77,6 +77,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   final FakeBroker fresh = new FakeBroker(this, 2, "new");
   final AccessTable access = new AccessTable(AccessState.getDefaultInstance());
   final Set<Consumer<PartitionId>> routeWatchers = new LinkedHashSet<>();
+  private final Map<String, String> realmConfigs = new HashMap<>();
   Route shardRoute;
   long catalogVersion;
   int featureLevel = FeatureLevel.LATEST;
@@ -246,7 +247,9 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   }
 
   void publish(Topic topic) {
-    topics.put(topic.getName(), topic);
+    topics.put(
+        topic.getName(),
+        topic.toBuilder().clearRealmConfigs().putAllRealmConfigs(realmConfigs).build());
     catalogVersion++;
     tellOfChange();
   }
@@ -386,6 +389,11 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   @Override
   public Topic topic(int number) {
     return topics().stream().filter(topic -> topic.getNumber() == number).findAny().orElse(null);
+  }
+
+  @Override
+  public Map<String, String> realmConfigs() {
+    return realmConfigs;
   }
 
   @Override

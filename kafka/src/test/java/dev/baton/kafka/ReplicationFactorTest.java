@@ -68,7 +68,7 @@ class ReplicationFactorTest extends OnFakeRealm {
   }
 
   @Test
-  void aChangeOfTheFactorIsRefusedByTheApiThatTerraformLooksFor() throws Exception {
+  void eachReassignmentThatIsRefusedGetsKafkasErrorAndTheCause() throws Exception {
     var changed = new TopicPartition(TOPIC, 0);
     var cancelled = new TopicPartition(TOPIC, 1);
     var missing = new TopicPartition(TOPIC, 2);
@@ -82,7 +82,7 @@ class ReplicationFactorTest extends OnFakeRealm {
 
     assertThatThrownBy(() -> results.get(changed).get())
         .hasCauseInstanceOf(InvalidReplicaAssignmentException.class)
-        .hasMessageContaining("replication factor");
+        .hasMessageContaining("one node");
     assertThatThrownBy(() -> results.get(cancelled).get())
         .hasCauseInstanceOf(NoReassignmentInProgressException.class);
     assertThatThrownBy(() -> results.get(missing).get())

@@ -35,13 +35,18 @@ import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequestCollection;
+import org.apache.kafka.common.message.DescribeQuorumRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListConfigResourcesRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -137,7 +142,17 @@ final class RuleCases {
             new AlterConfigsRequestData.AlterConfigsResource()
                 .setResourceType(type)
                 .setResourceName(ORDERS));
+    var produced =
+        new DescribeProducersRequestData.TopicRequest()
+            .setName(ORDERS)
+            .setPartitionIndexes(List.of(0));
     return Stream.of(
+        of(
+            new DescribeProducersRequestData()
+                .setTopics(new TopicRequestCollection(List.of(produced))),
+            READ,
+            TOPIC,
+            0),
         of(replace, ALTER_CONFIGS, TOPIC, 0, 2),
         of(create, CREATE, TOPIC, 2, 7),
         of(grow, ALTER, TOPIC, 0, 3),
@@ -195,6 +210,9 @@ final class RuleCases {
             0),
         of(new AlterPartitionReassignmentsRequestData(), ALTER, CLUSTER, 0, 1),
         of(new ListPartitionReassignmentsRequestData(), DESCRIBE, CLUSTER, 0),
+        of(new ElectLeadersRequestData(), ALTER, CLUSTER, 1, 2),
+        of(new DescribeQuorumRequestData(), DESCRIBE, CLUSTER, 0, 2),
+        of(new ListConfigResourcesRequestData(), DESCRIBE_CONFIGS, CLUSTER, 0, 1),
         of(new DescribeLogDirsRequestData(), DESCRIBE, CLUSTER, 3, 5),
         of(new DescribeClientQuotasRequestData(), DESCRIBE_CONFIGS, CLUSTER, 0, 1));
   }

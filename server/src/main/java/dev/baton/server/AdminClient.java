@@ -107,6 +107,11 @@ public final class AdminClient {
     call(AdminRoute.INIT, NO_BODY);
   }
 
+  /** The same for a realm that is to create topics automatically. Earlier builds ignore that. */
+  public void initWithAutomaticTopics() throws AdminException {
+    call(AdminRoute.INIT, Bodies.write(new Bodies.Init(true)));
+  }
+
   public RealmStatus status() throws AdminException {
     return ask(AdminRoute.STATUS, NO_BODY, RealmStatus.class);
   }

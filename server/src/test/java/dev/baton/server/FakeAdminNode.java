@@ -93,7 +93,7 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   }
 
   @Override
-  public void init(Consumer<Reply> done) {
+  public void init(boolean autoCreateTopics, Consumer<Reply> done) {
     answer("init", done);
   }
 

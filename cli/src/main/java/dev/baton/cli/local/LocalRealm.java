@@ -45,11 +45,17 @@ public final class LocalRealm implements AutoCloseable {
   /** Creates the cluster if it is new, starts what is stopped, and waits until all is served. */
   public List<LocalNode> up(ClusterSpec spec, Deadline deadline)
       throws IOException, InterruptedException {
+    return up(spec, /* autoCreateTopics= */ true, deadline);
+  }
+
+  /** {@code autoCreateTopics} counts only for a realm's first cluster, at its first start. */
+  public List<LocalNode> up(ClusterSpec spec, boolean autoCreateTopics, Deadline deadline)
+      throws IOException, InterruptedException {
     List<LocalNode> nodes = create(spec);
     launch(nodes);
     Readiness readiness = new Readiness(folder, nodes, deadline);
     readiness.awaitConnected();
-    readiness.initialize();
+    readiness.initialize(autoCreateTopics);
     readiness.awaitAvailable();
     new RealmUsers(folder, nodes).createOnce();
     return nodes;

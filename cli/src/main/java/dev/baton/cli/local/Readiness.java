@@ -35,11 +35,15 @@ final class Readiness {
     await(nodes.getFirst(), client -> firstUnseen(client.status()));
   }
 
-  void initialize() throws IOException, InterruptedException {
+  void initialize(boolean autoCreateTopics) throws IOException, InterruptedException {
     await(
         nodes.getFirst(),
         client -> {
-          client.init();
+          if (autoCreateTopics) {
+            client.initWithAutomaticTopics();
+          } else {
+            client.init();
+          }
           return Optional.empty();
         });
   }

@@ -2,18 +2,23 @@ package dev.baton.cli.comparison;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.ListConfigResourcesRequestData;
+import org.apache.kafka.common.message.ListConfigResourcesResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.DescribeQuorumRequest;
 
 /** What clients ask in order to find their way. */
 record ClusterRequests(Session session, Topics topics) {
@@ -85,6 +90,27 @@ record ClusterRequests(Session session, Topics topics) {
     var request = new DescribeLogDirsRequestData();
     request.topics().add(topic);
     session.compare(request, version, DescribeLogDirsResponseData.class);
+  }
+
+  void describeQuorum() {
+    var log = new TopicPartition(session.oneIn(3) ? "other" : "__cluster_metadata", 0);
+    session.compare(
+        DescribeQuorumRequest.singletonRequest(log),
+        session.nextVersion(ApiKeys.DESCRIBE_QUORUM),
+        DescribeQuorumResponseData.class);
+  }
+
+  void listConfigResources() {
+    short version = session.nextVersion(ApiKeys.LIST_CONFIG_RESOURCES);
+    var request = new ListConfigResourcesRequestData();
+    if (version >= 1) {
+      request.resourceTypes().add(session.oneIn(4) ? (byte) 77 : Topics.CONFIG_TYPE);
+    }
+    session.compare(
+        request,
+        version,
+        ListConfigResourcesResponseData.class,
+        answer -> answer.configResources().removeIf(it -> !session.owns(it.resourceName())));
   }
 
   void findCoordinator() {

@@ -26,8 +26,7 @@ record ConfigRequests(Session session, Topics topics) {
       return session.pick(
           List.of(
               new Config("cleanup.policy", "compact", true),
-              new Config("compression.type", "gzip", true),
-              new Config("message.timestamp.type", "LogAppendTime", true),
+              new Config("unclean.leader.election.enable", "true", true),
               new Config("min.insync.replicas", "4", true)));
     }
     if (session.oneIn(4)) {
@@ -42,6 +41,14 @@ record ConfigRequests(Session session, Topics topics) {
               both("segment.bytes", "1000"),
               both("min.cleanable.dirty.ratio", "2"),
               both("message.timestamp.type", "createtime"),
+              both("compression.type", "none"),
+              both("compression.gzip.level", "0"),
+              both("compression.zstd.level", "23"),
+              both("max.decompressed.message.bytes", "0"),
+              both("message.timestamp.before.max.ms", "-1"),
+              both("leader.replication.throttled.replicas", "0:1,*"),
+              both("local.retention.ms", "-3"),
+              both("remote.storage.enable", "true"),
               both("cleanup.policy", "never")));
     }
     return session.pick(
@@ -54,6 +61,13 @@ record ConfigRequests(Session session, Topics topics) {
             both("min.insync.replicas", "1"),
             both("segment.bytes", "10000000"),
             both("min.cleanable.dirty.ratio", "0.25"),
+            both("retention.bytes", "-5"),
+            both("max.message.bytes", "134217728"),
+            both("compression.type", "producer"),
+            both("compression.lz4.level", " 17"),
+            both("follower.replication.throttled.replicas", "0:1, 1:2"),
+            both("local.retention.ms", "9999999999"),
+            both("remote.log.copy.disable", "TRUE"),
             both("cleanup.policy", "delete"),
             both("unclean.leader.election.enable", "false")));
   }

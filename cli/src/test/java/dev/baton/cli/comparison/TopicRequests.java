@@ -17,6 +17,11 @@ import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequestCollection;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
+import org.apache.kafka.common.message.ElectLeadersResponseData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -84,6 +89,27 @@ record TopicRequests(Session session, Topics topics) {
         .topics()
         .add(new ReassignableTopic().setName(topics.any()).setPartitions(List.of(partition)));
     session.compare(request, version, AlterPartitionReassignmentsResponseData.class);
+  }
+
+  void elect() {
+    short version = session.nextVersion(ApiKeys.ELECT_LEADERS);
+    var request =
+        new ElectLeadersRequestData().setElectionType((byte) (version >= 1 ? session.below(2) : 0));
+    var asked = new ElectLeadersRequestData.TopicPartitions().setTopic(topics.any());
+    request.topicPartitions().add(asked.setPartitions(List.of(topics.anyPartition())));
+    session.compare(request, version, ElectLeadersResponseData.class);
+  }
+
+  /** Each broker hands out its own ids, so it asks about topics that have no producers. */
+  void describeProducers() {
+    var asked =
+        new DescribeProducersRequestData.TopicRequest()
+            .setName(session.oneIn(8) ? "a b" : topics.passing())
+            .setPartitionIndexes(List.of(topics.anyPartition()));
+    session.compare(
+        new DescribeProducersRequestData().setTopics(new TopicRequestCollection(List.of(asked))),
+        session.nextVersion(ApiKeys.DESCRIBE_PRODUCERS),
+        DescribeProducersResponseData.class);
   }
 
   void listReassignments() {

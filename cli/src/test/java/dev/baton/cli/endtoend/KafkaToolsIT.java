@@ -76,8 +76,7 @@ class KafkaToolsIT {
     assertThat(tools.run("configs --describe --topic orders"))
         .containsExactly(
             "Dynamic configs for topic orders are:",
-            "retention.ms=60000 sensitive=false synonyms={DYNAMIC_TOPIC_CONFIG:retention.ms=60000,"
-                + " DEFAULT_CONFIG:retention.ms=604800000}");
+            "retention.ms=60000 sensitive=false synonyms={DYNAMIC_TOPIC_CONFIG:retention.ms=60000}");
     assertThat(tools.refusal("configs --alter --topic orders --add-config cleanup.policy=compact"))
         .contains("Baton supports only cleanup.policy=delete, not compact");
 

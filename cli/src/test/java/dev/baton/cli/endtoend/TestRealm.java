@@ -51,11 +51,23 @@ final class TestRealm implements BeforeEachCallback, AfterEachCallback {
     return dir;
   }
 
-  /** Runs {@code baton local up}, as in {@code up("new", 5, "--link", "old")}. */
+  /**
+   * Runs {@code baton local up}, as in {@code up("new", 5, "--link", "old")}. As in production, a
+   * missing topic stays missing.
+   */
   void up(String cluster, int nodes, Object... options) throws IOException, InterruptedException {
     local(
         "up",
-        join(List.of("--cluster", cluster, "--nodes", nodes, "--base-port", basePort), options));
+        join(
+            List.of(
+                "--cluster",
+                cluster,
+                "--nodes",
+                nodes,
+                "--base-port",
+                basePort,
+                "--no-auto-create"),
+            options));
   }
 
   /** Runs {@code baton local VERB DIR ...}, which must succeed. */

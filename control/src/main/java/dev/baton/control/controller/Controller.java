@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.move.Mover;
 import dev.baton.control.move.Standbys;
+import dev.baton.control.placement.AssignmentKeeper;
 import dev.baton.control.placement.Balancer;
 import dev.baton.control.placement.DiskPoller;
 import dev.baton.control.placement.LeaderOffload;
@@ -66,6 +67,7 @@ public final class Controller {
   private final LeaderOffload offload;
   private final Balancer balancer;
   private final Reassigner reassigner;
+  private final AssignmentKeeper assignments;
   private final TemporaryMembers temporaryMembers;
   private final SeatLoans loans;
   private final UpgradeWatch upgrade;
@@ -97,6 +99,8 @@ public final class Controller {
     this.offload = new LeaderOffload(host);
     this.balancer = new Balancer(host, placementClient, offload);
     this.reassigner = new Reassigner(host, placementClient);
+    this.assignments =
+        new AssignmentKeeper(host, catalog, placementClient, balancer, this::lookAgain);
     this.temporaryMembers = new TemporaryMembers(host, placementClient);
     this.loans = new SeatLoans(host, placementClient);
     this.upgrade = new UpgradeWatch(host, catalog);
@@ -228,6 +232,7 @@ public final class Controller {
 
     private void tendAll() {
       repairer.begin(intervalMs());
+      assignments.begin(copies);
       temporaryMembers.begin(intervalMs());
       loans.begin(catalog.content().maintenance(), intervalMs());
       forOurs(item -> tend(item, scope, placer, standbys), this::reassignAll);
@@ -235,6 +240,7 @@ public final class Controller {
 
     private void reassignAll() {
       purger.advance(requireNonNull(replicas.control()).floors());
+      assignments.end();
       reassigner.begin(copies);
       forOurs(item -> reassigner.consider(item, placer), this::moveOrBalance);
     }
@@ -322,7 +328,9 @@ public final class Controller {
       placementClient.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
     } else if (plannedHere && host.directory().slowNodes().wouldLead(route.getPlanned())) {
       placementClient.plan(item, route.getMoveId(), placer.seat(route.getPlanned().getNodesList()));
-    } else if (!loans.consider(item, placer) && !temporaryMembers.consider(item, placer)) {
+    } else if (!loans.consider(item, placer)
+        && !temporaryMembers.consider(item, placer)
+        && !assignments.consider(item, placer)) {
       repairer.repair(item, placer);
       standbys.tend(item);
     }

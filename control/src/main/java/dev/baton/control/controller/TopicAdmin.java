@@ -10,8 +10,10 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Slices;
+import dev.baton.core.proto.Assignment;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
@@ -19,8 +21,10 @@ import dev.baton.core.state.TopicTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,34 +73,31 @@ public final class TopicAdmin implements Broker.Topics {
       int replicas,
       Map<String, String> configs,
       Consumer<Reply> done) {
+    Topic.Builder topic = newTopic(name, replicas, configs);
+    place(partitions, replicas, List.of(), legs -> creation(topic, legs), done);
+  }
+
+  @Override
+  public void createOn(
+      List<List<Integer>> nodes,
+      String name,
+      int replicas,
+      Map<String, String> configs,
+      Consumer<Reply> done) {
     Topic.Builder topic =
-        Topic.newBuilder()
-            .setName(name)
-            .setReplicas(replicas)
-            .putAllConfigs(configs)
-            .setCreatedAtMs(host.scheduler().wallClockMs())
-            .setNonce(host.random().nextLong());
-    place(
-        partitions,
-        replicas,
-        legs ->
-            CatalogChange.newBuilder().setCreateTopic(topic.addAllFirstLegs(leapt(legs, false))),
-        done);
+        newTopic(name, replicas, configs).putAllAssignments(assignments(0, nodes));
+    place(nodes.size(), replicas, nodes, legs -> creation(topic, legs), done);
   }
 
   @Override
   public void grow(Topic topic, int partitions, Consumer<Reply> done) {
-    boolean mustLeap = RecoveryJumps.predatesLeap(topic, catalog.content());
-    var grow =
-        CatalogChange.Grow.newBuilder()
-            .setTopic(topic.getNumber())
-            .setFromPartitions(topic.getFirstLegsCount());
-    place(
-        partitions - topic.getFirstLegsCount(),
-        topic.getReplicas(),
-        legs ->
-            CatalogChange.newBuilder().setGrowTopic(grow.addAllFirstLegs(leapt(legs, mustLeap))),
-        done);
+    int more = partitions - topic.getFirstLegsCount();
+    place(more, topic.getReplicas(), List.of(), growth(topic, List.of()), done);
+  }
+
+  @Override
+  public void growOn(List<List<Integer>> nodes, Topic topic, Consumer<Reply> done) {
+    place(nodes.size(), topic.getReplicas(), nodes, growth(topic, nodes), done);
   }
 
   @Override
@@ -111,6 +112,12 @@ public final class TopicAdmin implements Broker.Topics {
   }
 
   @Override
+  public void configureRealm(Map<String, String> set, List<String> unset, Consumer<Reply> done) {
+    var configure = CatalogChange.Configure.newBuilder().putAllSet(set).addAllUnset(unset);
+    catalog.change(CatalogChange.newBuilder().setConfigureRealm(configure), done);
+  }
+
+  @Override
   public void delete(Topic topic, Consumer<Reply> done) {
     long deadlineMs = host.scheduler().nowMs() + DELETE_TIMEOUT_MS;
     catalog.change(
@@ -121,6 +128,46 @@ public final class TopicAdmin implements Broker.Topics {
   @Override
   public void confirm(Consumer<Reply> done) {
     catalog.confirm(done);
+  }
+
+  private Topic.Builder newTopic(String name, int replicas, Map<String, String> configs) {
+    return Topic.newBuilder()
+        .setName(name)
+        .setReplicas(replicas)
+        .putAllConfigs(configs)
+        .setCreatedAtMs(host.scheduler().wallClockMs())
+        .setNonce(host.random().nextLong());
+  }
+
+  private CatalogChange.Builder creation(Topic.Builder topic, List<Leg> legs) {
+    return CatalogChange.newBuilder().setCreateTopic(topic.addAllFirstLegs(leapt(legs, false)));
+  }
+
+  private Function<List<Leg>, CatalogChange.Builder> growth(
+      Topic topic, List<List<Integer>> named) {
+    boolean mustLeap = RecoveryJumps.predatesLeap(topic, catalog.content());
+    var grow =
+        CatalogChange.Grow.newBuilder()
+            .setTopic(topic.getNumber())
+            .setFromPartitions(topic.getFirstLegsCount())
+            .putAllAssignments(assignments(topic.getFirstLegsCount(), named));
+    return legs ->
+        CatalogChange.newBuilder().setGrowTopic(grow.addAllFirstLegs(leapt(legs, mustLeap)));
+  }
+
+  /** They keep the balancer off partitions that begin on the nodes which an operator has named. */
+  private Map<Integer, Assignment> assignments(int firstIndex, List<List<Integer>> named) {
+    var assignments = new TreeMap<Integer, Assignment>();
+    for (List<Integer> nodes : named) {
+      assignments.put(
+          firstIndex + assignments.size(),
+          Assignment.newBuilder()
+              .addAllNodes(nodes)
+              .setState(Assignment.State.DONE)
+              .setSinceMs(host.scheduler().wallClockMs())
+              .build());
+    }
+    return assignments;
   }
 
   private List<Leg> leapt(List<Leg> legs, boolean must) {
@@ -143,9 +190,11 @@ public final class TopicAdmin implements Broker.Topics {
     }
   }
 
+  /** {@code named} is empty, or else has the nodes of each partition. */
   private void place(
       int partitions,
       int replicas,
+      List<List<Integer>> named,
       Function<List<Leg>, CatalogChange.Builder> change,
       Consumer<Reply> done) {
     if (partitions < 1 || partitions > TopicTable.MAX_PARTITIONS) {
@@ -161,6 +210,7 @@ public final class TopicAdmin implements Broker.Topics {
                 counted,
                 partitions,
                 replicas,
+                named,
                 change,
                 reply -> {
                   placing.placer = --placing.creating == 0 ? null : placing.placer;
@@ -197,6 +247,7 @@ public final class TopicAdmin implements Broker.Topics {
       Placer counted,
       int partitions,
       int replicas,
+      List<List<Integer>> named,
       Function<List<Leg>, CatalogChange.Builder> change,
       Consumer<Reply> done) {
     String home = counted.cluster();
@@ -211,8 +262,13 @@ public final class TopicAdmin implements Broker.Topics {
     Slices.run(
         host.scheduler(),
         IntStream.range(0, partitions).iterator(),
-        _ -> {
-          Leg leg = counted.firstLeg(count, node -> host.directory().participant(node, ANY_DATA));
+        index -> {
+          IntFunction<@Nullable Member> incarnation =
+              node -> host.directory().participant(node, ANY_DATA);
+          Leg leg =
+              named.isEmpty()
+                  ? counted.firstLeg(count, incarnation)
+                  : counted.firstLegOn(named.get(index), incarnation);
           if (leg != null) {
             legs.add(leg.toBuilder().setWave(wave).build());
           }

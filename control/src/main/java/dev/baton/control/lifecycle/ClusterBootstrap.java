@@ -7,7 +7,9 @@ import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
@@ -29,6 +31,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CatalogContent;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -58,7 +61,7 @@ public final class ClusterBootstrap {
     this.link = link;
   }
 
-  public void init(Consumer<Reply> done) {
+  public void init(boolean autoCreateTopics, Consumer<Reply> done) {
     if (link.objection().isPresent()) {
       done.accept(Replies.refused(link.objection().orElseThrow()));
       return;
@@ -96,7 +99,9 @@ public final class ClusterBootstrap {
     if (link.hasLink()) {
       joinRealm(finish);
     } else {
-      foundRealmAfterSilence(BEATS_TO_LISTEN, finish);
+      Map<String, String> configs =
+          autoCreateTopics ? Map.of(RealmSettings.AUTO_CREATE_TOPICS, "true") : Map.of();
+      foundRealmAfterSilence(BEATS_TO_LISTEN, configs, finish);
     }
   }
 
@@ -104,7 +109,8 @@ public final class ClusterBootstrap {
    * The seeds may all have new disks, while the realm lives on in nodes that they do not know. It
    * counts beats, not time, so that a pause is not taken for silence.
    */
-  private void foundRealmAfterSilence(int beats, Consumer<Reply> done) {
+  private void foundRealmAfterSilence(
+      int beats, Map<String, String> configs, Consumer<Reply> done) {
     NodeInfo witness =
         host.directory().nodes().stream().filter(it -> realmOf(it) != 0).findFirst().orElse(null);
     if (isStarted()) {
@@ -115,9 +121,10 @@ public final class ClusterBootstrap {
               "node %d of cluster %s takes this cluster for a part of its running realm"
                   .formatted(witness.getId(), witness.getCluster())));
     } else if (beats > 0) {
-      host.scheduler().after(Peers.HEARTBEAT_MS, () -> foundRealmAfterSilence(beats - 1, done));
+      host.scheduler()
+          .after(Peers.HEARTBEAT_MS, () -> foundRealmAfterSilence(beats - 1, configs, done));
     } else {
-      foundRealm(done);
+      foundRealm(configs, done);
     }
   }
 
@@ -126,7 +133,7 @@ public final class ClusterBootstrap {
   }
 
   /** The catalog must be durable first: once control exists anywhere, this never runs again. */
-  private void foundRealm(Consumer<Reply> done) {
+  private void foundRealm(Map<String, String> configs, Consumer<Reply> done) {
     if (replicas.get(PartitionId.CATALOG) == null) {
       var placer = new Placer(host.cluster(), host.directory());
       var groups = Topic.newBuilder().setNumber(PartitionId.GROUPS_TOPIC).setName("(groups)");
@@ -142,6 +149,8 @@ public final class ClusterBootstrap {
                       .setRealmId(host.random().nextLong(2, Long.MAX_VALUE))
                       .setNextTopic(PartitionId.FIRST_USER_TOPIC)
                       .addTopics(groups)
+                      .putAllRealmConfigs(
+                          commonLevel() >= FeatureLevel.TOPIC_CONFIGS ? configs : Map.of())
                       .addClusters(cluster())
                       .setMaintenance(MaintenanceState.newBuilder().setFeatureLevel(commonLevel()))
                       .setHome(host.cluster()))

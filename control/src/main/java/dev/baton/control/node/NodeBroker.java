@@ -1,5 +1,6 @@
 package dev.baton.control.node;
 
+import dev.baton.control.controller.ReassignmentAdmin;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.NodeCounter;
 import dev.baton.control.lifecycle.Lifecycle;
@@ -8,6 +9,7 @@ import dev.baton.control.operator.NodeAudit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.api.Reassignments;
 import dev.baton.core.api.Sender;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.HedgedCommits;
@@ -19,6 +21,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
@@ -35,6 +38,7 @@ import dev.baton.core.route.StaleRoutes;
 import dev.baton.core.service.ShardService;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -176,6 +180,18 @@ record NodeBroker(
   @Override
   public void audit(OperatorAction action, Consumer<Reply> done) {
     new NodeAudit(host, calls, catalog).saveForClient(action, done);
+  }
+
+  @Override
+  public Reassignments reassignments(Sender sender) {
+    return new ReassignmentAdmin(host, catalog.onBehalfOf(sender), inquiries::disks);
+  }
+
+  @Override
+  public Optional<List<ProducerPosition>> producers(PartitionId partition) {
+    return Optional.ofNullable(replicas.get(partition))
+        .filter(replica -> Routes.member(replica.route().getLeg(), host.node()) != null)
+        .map(replica -> replica.state().data().producers().positions());
   }
 
   @Override

@@ -82,8 +82,8 @@ public final class NodeOperator implements Operator {
   }
 
   @Override
-  public void init(Consumer<Reply> done) {
-    bootstrap.init(done);
+  public void init(boolean autoCreateTopics, Consumer<Reply> done) {
+    bootstrap.init(autoCreateTopics, done);
   }
 
   @Override

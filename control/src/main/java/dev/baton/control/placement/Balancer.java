@@ -1,6 +1,7 @@
 package dev.baton.control.placement;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Assignments;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
@@ -139,6 +140,8 @@ public final class Balancer {
       stepsLeft -= relieve(item, members, placer) ? 1 : 0;
     } else if (freeADisk(item, members, allUp, placer)) {
       stepsLeft--;
+    } else if (Assignments.inForce(item.topic(), item.id().index(), route.getLeg()) != null) {
+      return;
     } else if (allUp && route.getUnreleased()) {
       stepsLeft -= returnSeat(item, members, placer) ? 1 : 0;
     } else if (onlyOffload) {
@@ -149,6 +152,14 @@ public final class Balancer {
     } else if (allUp && swapLeader(item, members, placer)) {
       stepsLeft--;
     }
+  }
+
+  /** Whether the lead could go to the node now, and nothing would take it away again. */
+  boolean mayLead(int node, List<Integer> members, Placer placer) {
+    return isFit(node)
+        && mayLeadMore(node, placer)
+        && members.stream().allMatch(this::isUp)
+        && !spansACut(members);
   }
 
   private boolean isUrgent(Survey.Item item, List<Integer> members, Placer placer) {

@@ -357,6 +357,20 @@ public final class Placer {
     return firstLeg(seat(chosen), incarnation);
   }
 
+  /** The same on given nodes, or null unless each is of this cluster and takes seats. */
+  public @Nullable Leg firstLegOn(List<Integer> chosen, IntFunction<@Nullable Member> incarnation) {
+    long fit =
+        nodes.stream()
+            .map(NodeInfo::getId)
+            .filter(
+                it ->
+                    chosen.contains(it)
+                        && incarnation.apply(it) != null
+                        && !directory.isDraining(it))
+            .count();
+    return fit < chosen.size() ? null : firstLeg(seat(chosen, chosen.getFirst()), incarnation);
+  }
+
   public static Leg firstLeg(Seats seats, IntFunction<@Nullable Member> incarnation) {
     Leg.Builder leg = Leg.newBuilder().setNumber(1).setCluster(seats.getCluster());
     for (int node : seats.getNodesList()) {

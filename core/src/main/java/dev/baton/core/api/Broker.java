@@ -1,6 +1,7 @@
 package dev.baton.core.api;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
@@ -16,6 +17,7 @@ import dev.baton.core.proto.Topic;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +71,21 @@ public interface Broker extends RealmView {
 
     void grow(Topic topic, int partitions, Consumer<Reply> done);
 
+    /** As {@link #create}, with a partition for each list from {@link Reassignments#complete}. */
+    void createOn(
+        List<List<Integer>> nodes,
+        String name,
+        int replicas,
+        Map<String, String> configs,
+        Consumer<Reply> done);
+
+    /** Adds partitions in the same way. */
+    void growOn(List<List<Integer>> nodes, Topic topic, Consumer<Reply> done);
+
     void configure(Topic topic, Map<String, String> set, List<String> unset, Consumer<Reply> done);
+
+    /** See {@link Catalog#realmConfigs}. */
+    void configureRealm(Map<String, String> set, List<String> unset, Consumer<Reply> done);
 
     /** Answered once every partition has its final seal, and the name is free again. */
     void delete(Topic topic, Consumer<Reply> done);
@@ -79,6 +95,12 @@ public interface Broker extends RealmView {
   }
 
   Topics topics();
+
+  /** For one request, whose changes are made only while the sender waits for them. */
+  Reassignments reassignments(Sender sender);
+
+  /** As this node's replica knows them, if the node is a member. */
+  Optional<List<ProducerPosition>> producers(PartitionId partition);
 
   /**
    * Adds what a client asks for to the {@link Audit}, or else its outcome. Answered once durable.

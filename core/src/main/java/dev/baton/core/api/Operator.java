@@ -97,7 +97,12 @@ public interface Operator {
    * Starts this node's cluster, once, on the nodes that are connected now. Only the cluster's first
    * seed accepts it. With a link, the cluster joins that realm. Repeating it is harmless.
    */
-  void init(Consumer<Reply> done);
+  default void init(Consumer<Reply> done) {
+    init(/* autoCreateTopics= */ false, done);
+  }
+
+  /** The same, with the first value of {@code auto.create.topics.enable} if it founds a realm. */
+  void init(boolean autoCreateTopics, Consumer<Reply> done);
 
   /** This node's present view. It asks nobody, so it answers even when much is down. */
   void status(Consumer<RealmStatus> done);

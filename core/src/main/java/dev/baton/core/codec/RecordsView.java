@@ -25,6 +25,8 @@ public final class RecordsView {
   public int predecessor;
   public boolean anyQuorum;
   public long sentAfterIndex;
+  public boolean hasSentTimestamp;
+  public long sentTimestamp;
 
   final ProtoReader in = new ProtoReader();
 
@@ -67,6 +69,10 @@ public final class RecordsView {
         case Records.PREDECESSOR_FIELD_NUMBER -> predecessor = (int) in.number();
         case Records.ANY_QUORUM_FIELD_NUMBER -> anyQuorum = in.flag();
         case Records.SENT_AFTER_INDEX_FIELD_NUMBER -> sentAfterIndex = in.number();
+        case Records.SENT_TIMESTAMP_FIELD_NUMBER -> {
+          hasSentTimestamp = true;
+          sentTimestamp = in.number();
+        }
         default -> {}
       }
     }
@@ -92,5 +98,7 @@ public final class RecordsView {
     predecessor = 0;
     anyQuorum = false;
     sentAfterIndex = 0;
+    hasSentTimestamp = false;
+    sentTimestamp = 0;
   }
 }

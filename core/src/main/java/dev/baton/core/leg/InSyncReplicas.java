@@ -53,6 +53,11 @@ public final class InSyncReplicas {
     return replica.host().directory().lacksMinInSyncRaise();
   }
 
+  /** How far the member has confirmed the log in this term. */
+  public long syncedIndex(int node) {
+    return matchIndex.applyAsLong(node);
+  }
+
   public int membersInSync() {
     int count = 0;
     for (Member member : replica.persistent().leg().getMembersList()) {

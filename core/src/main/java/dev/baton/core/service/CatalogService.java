@@ -6,6 +6,7 @@ import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Duty;
@@ -15,6 +16,7 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.CatalogContent;
 import dev.baton.core.state.RecentChanges;
@@ -71,6 +73,10 @@ final class CatalogService implements Service {
 
   @Override
   public void handle(Request request, Consumer<Reply> done) {
+    if (request.getBarrier().getWithQuorum()) {
+      log.handle(request, Replies.then(reply -> done.accept(withQuorum(reply)), done));
+      return;
+    }
     if (!request.getWrite().hasCatalogChange()) {
       log.handle(request, done);
       return;
@@ -113,6 +119,16 @@ final class CatalogService implements Service {
               : withCheckRenewed(catalog, request, effect);
       propose(amended, subjects, effect, growth, done);
     }
+  }
+
+  private Reply withQuorum(Reply confirmed) {
+    Route route = replica.route();
+    var quorum =
+        Reply.Quorum.newBuilder().setLeader(host.node()).setLeaderEpoch(route.getLeaderEpoch());
+    for (int node : Routes.nodes(route.getLeg())) {
+      quorum.putSyncedIndexes(node, term.copies().syncedIndex(node));
+    }
+    return confirmed.toBuilder().setQuorum(quorum).build();
   }
 
   /** Of the nodes that are up, since each holds the catalog and every route. */

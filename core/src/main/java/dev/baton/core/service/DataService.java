@@ -8,6 +8,7 @@ import dev.baton.core.leg.FullDisks;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.AppendTimes;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
@@ -68,6 +69,7 @@ final class DataService implements Service {
   private long maxMessageBytes = Long.MAX_VALUE;
 
   private long lastUnparkedIndex;
+  private long lastAppendTimeMs;
 
   DataService(
       Host host,
@@ -292,7 +294,7 @@ final class DataService implements Service {
     }
     writes.take(records.getSerializedSize());
     term.propose(
-        records,
+        records.hasSentTimestamp() ? withAppendTime(records) : records,
         stamp(records),
         reply -> {
           writes.giveBack(records.getSerializedSize());
@@ -339,6 +341,12 @@ final class DataService implements Service {
         .setNewAfterMs(Math.max(aheadUntilMs, clocks.appendMs() - StampedAhead.SURELY_NEW_MS))
         .setRetainedSinceMs(oldest == null || aheadUntilMs > 0 ? 0 : oldest.getLastAppendMs())
         .build();
+  }
+
+  /** Within a term these times never fall, though the members' clocks may. */
+  private Records withAppendTime(Records records) {
+    lastAppendTimeMs = Math.max(lastAppendTimeMs, clocks.appendMs());
+    return AppendTimes.stamp(records, lastAppendTimeMs);
   }
 
   private Stamp stamp(Records records) {

@@ -226,7 +226,8 @@ public final class DataContent implements Content {
             ? verdict.toBuilder().setStartOffset(startOffset).build()
             : verdict;
       }
-      stampedAhead.note(sent.producerId, sent.maxTimestamp, sent.appendTimeMs);
+      long producersMs = sent.hasSentTimestamp ? sent.sentTimestamp : sent.maxTimestamp;
+      stampedAhead.note(sent.producerId, producersMs, sent.appendTimeMs);
       for (int i = 0; i < sent.scheduled.size(); i++) {
         stampedAhead.note(sent.producerId, sent.scheduled.get(i).getTimestamp(), sent.appendTimeMs);
       }
@@ -250,9 +251,11 @@ public final class DataContent implements Content {
     for (int i = 0; i < sent.scheduled.size(); i++) {
       schedule.add(sent.scheduled.get(i), sent.appendTimeMs, store);
     }
-    return answered
-        ? Reply.newBuilder().setOffset(offset).setStartOffset(startOffset).build()
-        : Replies.OK;
+    if (!answered) {
+      return Replies.OK;
+    }
+    Reply.Builder reply = Reply.newBuilder().setOffset(offset).setStartOffset(startOffset);
+    return (sent.hasSentTimestamp ? reply.setLogAppendTimeMs(sent.maxTimestamp) : reply).build();
   }
 
   Reply refuse(Refuse batch, long index) {

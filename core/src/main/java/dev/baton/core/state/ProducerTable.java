@@ -3,8 +3,10 @@ package dev.baton.core.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.SplitBatches;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.ForgetProducers;
 import dev.baton.core.proto.Producer;
@@ -256,6 +258,19 @@ public final class ProducerTable {
     long idleBefore = idleBefore(nowMs, order.getIdleMs());
     int gone = forgetOnlyRefused(idleBefore) + forgetIdlest(order.getAtMost(), idleBefore);
     return gone > 0 ? Replies.OK : Replies.of(Status.NOT_YET, "no producer is idle");
+  }
+
+  /** By id, and without the stand-ins of {@link SplitBatches}. */
+  public List<ProducerPosition> positions() {
+    var positions = new ArrayList<ProducerPosition>();
+    for (long id : ids()) {
+      if (!SplitBatches.isName(SplitBatches.standIn(id))) {
+        Sequences known = Sequences.of(row(id));
+        positions.add(
+            new ProducerPosition(id, known.epoch(), (known.next() - 1) & Integer.MAX_VALUE));
+      }
+    }
+    return positions;
   }
 
   /** A few ranges that cover all who have written here, in any epoch. */

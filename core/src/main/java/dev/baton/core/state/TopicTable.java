@@ -2,6 +2,7 @@ package dev.baton.core.state;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerRanges;
+import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.CatalogState;
@@ -40,13 +41,14 @@ public final class TopicTable {
   private final SequencedMap<String, Topic> purged = new LinkedHashMap<>();
 
   private final Map<String, String> realmConfigs = new TreeMap<>();
+  private final Map<String, String> inherited = new TreeMap<>();
   private int nextNumber;
   private int partitions;
   private int growths;
   private long bytes;
 
   TopicTable(CatalogState state) {
-    realmConfigs.putAll(state.getRealmConfigsMap());
+    setRealmConfigs(state.getRealmConfigsMap(), List.of());
     state.getTopicsList().forEach(this::put);
     state.getPurgedTopicsList().forEach(topic -> purged.put(topic.getName(), topic));
     nextNumber = state.getNextTopic();
@@ -145,8 +147,7 @@ public final class TopicTable {
   }
 
   Reply configureRealm(CatalogChange.Configure configure) {
-    realmConfigs.putAll(configure.getSetMap());
-    configure.getUnsetList().forEach(realmConfigs::remove);
+    setRealmConfigs(configure.getSetMap(), configure.getUnsetList());
     List.copyOf(byNumber.values()).forEach(this::put);
     return Replies.OK;
   }
@@ -225,6 +226,14 @@ public final class TopicTable {
         : put(topic.build());
   }
 
+  private void setRealmConfigs(Map<String, String> set, List<String> unset) {
+    realmConfigs.putAll(set);
+    unset.forEach(realmConfigs::remove);
+    inherited.clear();
+    inherited.putAll(realmConfigs);
+    inherited.keySet().removeIf(name -> !RealmSettings.isRealmWide(name));
+  }
+
   private static Topic inheriting(Topic topic, Map<String, String> configs) {
     return topic.getNumber() < PartitionId.FIRST_USER_TOPIC
             || topic.getRealmConfigsMap().equals(configs)
@@ -233,7 +242,7 @@ public final class TopicTable {
   }
 
   private Reply put(Topic given) {
-    Topic topic = inheriting(given, realmConfigs);
+    Topic topic = inheriting(given, inherited);
     Topic old = byNumber.put(topic.getNumber(), topic);
     hashedByNumber.put(topic.getNumber(), topic);
     byName.put(topic.getName(), topic);

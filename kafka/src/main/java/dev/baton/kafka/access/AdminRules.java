@@ -6,6 +6,7 @@ import static dev.baton.core.proto.Acl.Operation.CREATE;
 import static dev.baton.core.proto.Acl.Operation.DELETE;
 import static dev.baton.core.proto.Acl.Operation.DESCRIBE;
 import static dev.baton.core.proto.Acl.Operation.DESCRIBE_CONFIGS;
+import static dev.baton.core.proto.Acl.Operation.READ;
 import static dev.baton.core.proto.Acl.Resource.CLUSTER;
 import static dev.baton.core.proto.Acl.Resource.TOPIC;
 
@@ -35,6 +36,8 @@ import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
@@ -65,8 +68,7 @@ final class AdminRules {
         response -> response.topics().forEach(result -> hideConfigs(auth, result)));
     auth.strip(
         request.topics(),
-        topic ->
-            mayOnCluster(auth, CREATE) ? auth.cluster(CREATE) : auth.topic(CREATE, topic.name()),
+        topic -> onCreation(auth, topic.name()),
         CreateTopicsResponseData.class,
         (response, topic, code) ->
             response
@@ -76,6 +78,10 @@ final class AdminRules {
                         .setName(topic.name())
                         .setErrorCode(code)
                         .setErrorMessage(messageOf(code))));
+  }
+
+  static Errors onCreation(Authorization auth, String topic) {
+    return mayOnCluster(auth, CREATE) ? auth.cluster(CREATE) : auth.topic(CREATE, topic);
   }
 
   private static void hideConfigs(Authorization auth, CreatableTopicResult result) {
@@ -147,6 +153,21 @@ final class AdminRules {
                         .setPartitionIndex(asked.partitionIndex())
                         .setLowWatermark(-1)
                         .setErrorCode(code));
+          }
+          response.topics().add(refusal);
+        });
+  }
+
+  static void describeProducers(Authorization auth, DescribeProducersRequestData request) {
+    auth.strip(
+        request.topics(),
+        topic -> auth.topic(READ, topic.name()),
+        DescribeProducersResponseData.class,
+        (response, topic, code) -> {
+          var refusal = new DescribeProducersResponseData.TopicResponse().setName(topic.name());
+          for (int index : topic.partitionIndexes()) {
+            var partition = new DescribeProducersResponseData.PartitionResponse();
+            refusal.partitions().add(partition.setPartitionIndex(index).setErrorCode(code));
           }
           response.topics().add(refusal);
         });

@@ -55,6 +55,7 @@ final class Authorization {
   private @Nullable ApiMessage ownAnswer;
   private @Nullable String denial;
   private boolean refusesAnything;
+  private boolean needsCurrentCatalog;
 
   Authorization(
       Session session,
@@ -71,6 +72,19 @@ final class Authorization {
 
   Session session() {
     return session;
+  }
+
+  MetadataCache metadataCache() {
+    return metadataCache;
+  }
+
+  /** Has the request screened again once the catalog is current, if it has not been yet. */
+  void requireCurrentCatalog() {
+    needsCurrentCatalog = true;
+  }
+
+  boolean needsCurrentCatalog() {
+    return needsCurrentCatalog || refusesAnything;
   }
 
   short version() {

@@ -6,6 +6,7 @@ import static dev.baton.core.proto.Acl.Operation.WRITE;
 import static dev.baton.core.proto.Acl.Resource.TOPIC;
 import static dev.baton.core.proto.Acl.Resource.TRANSACTIONAL_ID;
 
+import dev.baton.kafka.metadata.AutomaticTopics;
 import dev.baton.kafka.metadata.MetadataApi;
 import dev.baton.kafka.wire.KeyedTables;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
@@ -100,10 +102,27 @@ final class DataRules {
           });
       auth.strip(
           request.topics(),
-          topic -> auth.topic(DESCRIBE, topic.name(), topic.topicId(), Errors.LEADER_NOT_AVAILABLE),
+          topic -> onNamedTopic(auth, request, topic),
           MetadataResponseData.class,
           (response, topic, code) -> response.topics().add(MetadataApi.refusal(topic, code)));
     }
+  }
+
+  private static Errors onNamedTopic(
+      Authorization auth, MetadataRequestData request, MetadataRequestTopic topic) {
+    Errors verdict =
+        auth.topic(DESCRIBE, topic.name(), topic.topicId(), Errors.LEADER_NOT_AVAILABLE);
+    if (verdict != Errors.NONE
+        || !request.allowAutoTopicCreation()
+        || auth.metadataCache().topic(topic.name(), topic.topicId()) != null) {
+      return verdict;
+    }
+    // The handler would await the catalog, and then create whatever is missing by that time.
+    auth.requireCurrentCatalog();
+    return auth.metadataCache().createsTopics()
+            && AutomaticTopics.isMissing(auth.metadataCache(), topic)
+        ? AdminRules.onCreation(auth, topic.name())
+        : Errors.NONE;
   }
 
   private static void addOperations(

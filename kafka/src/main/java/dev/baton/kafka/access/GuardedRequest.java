@@ -43,7 +43,7 @@ final class GuardedRequest implements Runnable, Exchange.ResponseFilter {
     var found = new Authorization(session, gate.metadataCache(), exchange, request, handler);
     rule.screen(found, request);
     // Clients give up on a refusal, so it must not come from missing an ACL that was just added.
-    if (found.refusesAnything() && exchange.awaitCatalog()) {
+    if (found.needsCurrentCatalog() && exchange.awaitCatalog()) {
       return false;
     }
     if (found.denial() != null && !exchange.isCatalogConfirmed()) {

@@ -22,6 +22,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -75,6 +76,10 @@ public final class Rules {
     onCluster(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, ALTER);
     onCluster(ApiKeys.ALTER_PARTITION_REASSIGNMENTS, ALTER);
     onCluster(ApiKeys.LIST_PARTITION_REASSIGNMENTS, DESCRIBE);
+    add(new DescribeProducersRequestData(), AdminRules::describeProducers);
+    onCluster(ApiKeys.ELECT_LEADERS, ALTER);
+    onCluster(ApiKeys.DESCRIBE_QUORUM, DESCRIBE);
+    onCluster(ApiKeys.LIST_CONFIG_RESOURCES, DESCRIBE_CONFIGS);
     onCluster(ApiKeys.DESCRIBE_LOG_DIRS, DESCRIBE);
     onCluster(ApiKeys.DESCRIBE_ACLS, DESCRIBE);
     onCluster(ApiKeys.CREATE_ACLS, ALTER);

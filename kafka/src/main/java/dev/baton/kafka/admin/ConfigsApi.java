@@ -3,11 +3,13 @@ package dev.baton.kafka.admin;
 import dev.baton.core.api.Sender;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.routing.ReplicationFactor;
 import dev.baton.kafka.wire.Exchange;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +38,10 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData.Alter
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
 import org.jspecify.annotations.Nullable;
 
-/** DescribeConfigs, IncrementalAlterConfigs and AlterConfigs. Only topics have configs. */
+/**
+ * DescribeConfigs, IncrementalAlterConfigs and AlterConfigs. Topics, nodes and the realm have
+ * configs.
+ */
 public final class ConfigsApi {
   /** A group may have a topic's name, and is another resource all the same. */
   private record Resource(byte type, String name) {}
@@ -55,6 +60,10 @@ public final class ConfigsApi {
     if (exchange.awaitCatalog()) {
       return;
     }
+    // The answer must be built in this turn. Defaults differ only below three nodes, and then the
+    // catalog is on all of them.
+    Route ofCatalog = mirror.route(PartitionId.CATALOG);
+    int nodes = ofCatalog == null ? mirror.brokers().size() : ofCatalog.getLeg().getMembersCount();
     var response = new DescribeConfigsResponseData();
     var outcomes = new Outcomes(exchange, metadataCache, response, List.of());
     // An answer is a hundred times the size of its question, so a repeat gets none of its own.
@@ -67,15 +76,13 @@ public final class ConfigsApi {
       outcomes.attempt(
           asked,
           done -> {
-            String name = asked.resourceName();
-            // Tools ask for the first two in passing, and cope better with none than with an error.
-            switch (ConfigResource.Type.forId(asked.resourceType())) {
-              case BROKER -> require(name.matches("[0-9]*"), "A broker's id must be a number");
-              case GROUP -> require(!name.isEmpty(), "A group's name must not be empty");
-              default -> {
-                Topic topic = topic(outcomes, asked.resourceType(), name);
-                result.setConfigs(describe(topic, asked, request.includeSynonyms()));
-              }
+            // Tools ask for a group's in passing, and cope better with none than with an error.
+            if (asked.resourceType() == ConfigResource.Type.GROUP.id()) {
+              require(!asked.resourceName().isEmpty(), "A group's name must not be empty");
+            } else {
+              Configs configs =
+                  configsOf(outcomes, asked.resourceType(), asked.resourceName(), nodes);
+              result.setConfigs(entries(configs, asked, request.includeSynonyms()));
             }
             done.accept(Replies.OK);
           },
@@ -85,9 +92,12 @@ public final class ConfigsApi {
   }
 
   public void alter(Exchange exchange, IncrementalAlterConfigsRequestData request) {
-    if (exchange.awaitCatalogToChange()) {
-      return;
+    if (!exchange.awaitCatalogToChange()) {
+      TopicsApi.withNodeCount(mirror, exchange, nodes -> alter(exchange, request, nodes));
     }
+  }
+
+  private void alter(Exchange exchange, IncrementalAlterConfigsRequestData request, int nodes) {
     var response = new IncrementalAlterConfigsResponseData();
     var subjects =
         request.resources().stream()
@@ -103,9 +113,9 @@ public final class ConfigsApi {
       outcomes.attempt(
           new Resource(asked.resourceType(), asked.resourceName()),
           done -> {
-            Topic topic = topicToAlter(outcomes, asked.resourceType(), asked.resourceName());
+            Configs configs = toAlter(outcomes, asked.resourceType(), asked.resourceName(), nodes);
             var changes = asked.configs().stream().map(ConfigsApi::change).toList();
-            alter(exchange, topic, changes, request.validateOnly(), done);
+            apply(exchange, configs, changes, request.validateOnly(), done);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
@@ -114,9 +124,12 @@ public final class ConfigsApi {
 
   /** The older request, which kafkajs and kafka-python use. What it leaves out is reset. */
   public void replace(Exchange exchange, AlterConfigsRequestData request) {
-    if (exchange.awaitCatalogToChange()) {
-      return;
+    if (!exchange.awaitCatalogToChange()) {
+      TopicsApi.withNodeCount(mirror, exchange, nodes -> replace(exchange, request, nodes));
     }
+  }
+
+  private void replace(Exchange exchange, AlterConfigsRequestData request, int nodes) {
     var response = new AlterConfigsResponseData();
     var subjects =
         request.resources().stream()
@@ -132,24 +145,23 @@ public final class ConfigsApi {
       outcomes.attempt(
           new Resource(asked.resourceType(), asked.resourceName()),
           done -> {
-            Topic topic = topicToAlter(outcomes, asked.resourceType(), asked.resourceName());
+            Configs configs = toAlter(outcomes, asked.resourceType(), asked.resourceName(), nodes);
             var changes = new ArrayList<Change>();
             asked.configs().forEach(c -> changes.add(new Change(c.name(), OpType.SET, c.value())));
-            configsOf(topic).names().stream()
+            configs.names().stream()
                 .filter(name -> asked.configs().find(name) == null)
                 .forEach(name -> changes.add(new Change(name, OpType.DELETE, null)));
-            alter(exchange, topic, changes, request.validateOnly(), done);
+            apply(exchange, configs, changes, request.validateOnly(), done);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
     outcomes.answerWhenDone();
   }
 
-  private List<DescribeConfigsResourceResult> describe(
-      Topic topic, DescribeConfigsResource asked, boolean withSynonyms) {
+  private static List<DescribeConfigsResourceResult> entries(
+      Configs configs, DescribeConfigsResource asked, boolean withSynonyms) {
     List<String> keys = asked.configurationKeys();
-    TopicConfigs configs = configsOf(topic);
-    return configs.describe(topic.getConfigsMap()).stream()
+    return configs.describe().stream()
         .filter(config -> keys == null || keys.isEmpty() || keys.contains(config.name()))
         .map(
             config ->
@@ -158,17 +170,14 @@ public final class ConfigsApi {
                     .setValue(config.value())
                     .setConfigSource(config.source().id())
                     .setConfigType(config.type().id())
+                    .setReadOnly(config.readOnly())
                     .setDocumentation(null)
-                    .setSynonyms(
-                        withSynonyms ? synonyms(config, configs.known(config.name())) : List.of()))
+                    .setSynonyms(withSynonyms ? synonyms(config) : List.of()))
         .toList();
   }
 
-  /** The value in force, and then the one that it overrides. */
-  private static List<DescribeConfigsSynonym> synonyms(
-      TopicConfigs.Config inForce, TopicConfigs.Config byDefault) {
-    return Stream.of(inForce, byDefault)
-        .distinct()
+  private static List<DescribeConfigsSynonym> synonyms(Config described) {
+    return described.synonyms().stream()
         .map(
             config ->
                 new DescribeConfigsSynonym()
@@ -186,58 +195,85 @@ public final class ConfigsApi {
     return new Change(asked.name(), operation, asked.value());
   }
 
-  private void alter(
-      Sender sender, Topic topic, List<Change> changes, boolean dry, Consumer<Reply> done) {
-    TopicConfigs configs = configsOf(topic);
-    Map<String, String> set = new HashMap<>();
+  private void apply(
+      Sender sender, Configs configs, List<Change> changes, boolean dry, Consumer<Reply> done) {
+    Map<String, String> asked = new HashMap<>();
     List<String> unset = new ArrayList<>();
     if (changes.stream().map(Change::name).distinct().count() < changes.size()) {
       throw new InvalidRequestException("The request changes a config more than once");
     }
-    List<String> names = configs.names();
     for (Change change : changes) {
       String name = change.name();
-      OpType operation = change.operation();
-      if (operation == OpType.DELETE) {
+      if (change.operation() == OpType.DELETE) {
         // As in Kafka, resetting a config that does not exist does nothing.
-        if (names.contains(name)) {
+        if (configs.names().contains(name)) {
           unset.add(name);
         }
       } else if (change.value() == null) {
         throw new InvalidRequestException(name + " needs a value");
-      } else if (operation == OpType.SET
-          || (operation == OpType.APPEND && configs.known(name).type() == ConfigType.LIST)) {
-        // The only list has only one allowed element, so appending is the same as setting.
-        set.put(name, configs.check(name, change.value()));
+      } else if (change.operation() == OpType.SET) {
+        asked.put(name, change.value());
       } else {
-        throw new InvalidConfigurationException("Baton cannot " + operation + " " + name);
+        asked.put(name, changedList(configs, name, change.operation(), change.value()));
       }
     }
+    Map<String, String> set = configs.check(asked, unset);
     if (dry) {
       done.accept(Replies.OK);
     } else {
       mirror.ask(
-          (core, answer) -> core.topics().onBehalfOf(sender).configure(topic, set, unset, answer),
+          (core, answer) -> configs.store(core.topics().onBehalfOf(sender), set, unset, answer),
           done);
     }
   }
 
-  private TopicConfigs configsOf(Topic topic) {
-    Route route = mirror.route(new PartitionId(topic.getNumber(), 0));
-    return new TopicConfigs(
-        topic.getReplicas(),
-        (route == null ? topic.getFirstLegs(0) : route.getLeg()).getMembersCount());
+  private static String changedList(Configs configs, String name, OpType operation, String items) {
+    if (configs.key(name).wireType() != ConfigType.LIST) {
+      throw new InvalidConfigurationException(
+          "Cannot " + operation + " " + name + ", which is no list");
+    }
+    var list = new LinkedHashSet<String>();
+    configs.describe().stream()
+        .filter(config -> config.name().equals(name))
+        .forEach(config -> list.addAll(itemsOf(config.value())));
+    if (operation == OpType.APPEND) {
+      list.addAll(itemsOf(items));
+    } else {
+      itemsOf(items).forEach(list::remove);
+    }
+    return String.join(",", list);
   }
 
-  private static Topic topicToAlter(Outcomes outcomes, byte resourceType, String name) {
-    require(!name.isEmpty(), "In Baton default configs cannot be changed");
-    return topic(outcomes, resourceType, name);
+  private static List<String> itemsOf(String list) {
+    return Stream.of(list.split(",", -1)).map(String::strip).filter(it -> !it.isEmpty()).toList();
   }
 
-  private static Topic topic(Outcomes outcomes, byte resourceType, String name) {
-    require(resourceType == ConfigResource.Type.TOPIC.id(), "In Baton only topics have configs");
+  private Configs toAlter(Outcomes outcomes, byte type, String name, int nodes) {
+    require(
+        !name.isEmpty() || type == ConfigResource.Type.BROKER.id(),
+        "Only brokers have default configs");
+    return configsOf(outcomes, type, name, nodes);
+  }
+
+  private Configs configsOf(Outcomes outcomes, byte type, String name, int nodes) {
+    if (type == ConfigResource.Type.BROKER.id()) {
+      var realm = new RealmConfigs(mirror.catalog(), nodes);
+      return name.isEmpty() ? realm : new NodeConfigs(mirror.catalog(), realm, node(name));
+    }
+    require(
+        type == ConfigResource.Type.TOPIC.id(), "In Baton only topics and brokers have configs");
     org.apache.kafka.common.internals.Topic.validate(name);
-    return outcomes.existing(name, Uuid.ZERO_UUID);
+    Topic topic = outcomes.existing(name, Uuid.ZERO_UUID);
+    return new TopicConfigs(mirror.catalog(), topic, ReplicationFactor.members(topic, mirror));
+  }
+
+  private NodeInfo node(String id) {
+    require(id.matches("[0-9]{1,9}"), "A broker's id must be a number");
+    NodeInfo node = mirror.node(Integer.parseInt(id));
+    if (node == null) {
+      throw new InvalidRequestException("The realm has no node " + id);
+    }
+    return node;
   }
 
   private static void require(boolean holds, String otherwise) {

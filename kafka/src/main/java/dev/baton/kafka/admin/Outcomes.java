@@ -91,14 +91,15 @@ final class Outcomes {
     throw MetadataCache.missing(true, null, id).exception("No topic " + (name == null ? id : name));
   }
 
-  private static ApiError errorOf(Reply reply) {
+  static ApiError errorOf(Reply reply) {
     Errors error =
         switch (reply.getStatus()) {
           case OK -> Errors.NONE;
           case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
           case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
           case OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;
-          case REFUSED -> Errors.INVALID_REQUEST;
+          case REFUSED ->
+              reply.getUnfitNodes() ? Errors.INVALID_REPLICA_ASSIGNMENT : Errors.INVALID_REQUEST;
           // Admin clients try again after this code, and give up after a timeout.
           case NO_LEADER -> Errors.NOT_CONTROLLER;
           default -> Errors.REQUEST_TIMED_OUT;

@@ -1,8 +1,20 @@
 package dev.baton.kafka.admin;
 
+import dev.baton.core.model.Assignments;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Assignment;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.routing.ReplicationFactor;
 import dev.baton.kafka.wire.Exchange;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
@@ -10,57 +22,134 @@ import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData.R
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData.ReassignableTopicResponse;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData.OngoingPartitionReassignment;
+import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData.OngoingTopicReassignment;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
 import org.jspecify.annotations.Nullable;
 
 /**
- * AlterPartitionReassignments and ListPartitionReassignments. Baton places replicas itself, so it
- * refuses every reassignment. It still offers both APIs: on a broker without them, Terraform's
- * provider changes a replication factor by deleting the topic and creating it again.
+ * AlterPartitionReassignments and ListPartitionReassignments. Only those that a client has asked
+ * for are listed, as tools start none while any is. Baton's own show in {@code baton status}.
  */
 public final class ReassignmentsApi {
+  private final Mirror mirror;
   private final MetadataCache metadataCache;
 
-  public ReassignmentsApi(MetadataCache metadataCache) {
+  public ReassignmentsApi(Mirror mirror, MetadataCache metadataCache) {
+    this.mirror = mirror;
     this.metadataCache = metadataCache;
   }
 
   public void alter(Exchange exchange, AlterPartitionReassignmentsRequestData request) {
+    if (exchange.awaitCatalogToChange()) {
+      return;
+    }
+    ApiError obstacle = Outcomes.obstacleTo(exchange);
+    var response =
+        new AlterPartitionReassignmentsResponseData()
+            .setErrorCode(obstacle.error().code())
+            .setErrorMessage(obstacle.message())
+            .setAllowReplicationFactorChange(request.allowReplicationFactorChange());
+    if (obstacle.isFailure()) {
+      exchange.answer(response);
+      return;
+    }
+    var wishes = new NamedReplicas(mirror, exchange);
+    for (var asked : request.topics()) {
+      Topic topic = metadataCache.topic(asked.name());
+      var results = new ReassignableTopicResponse().setName(asked.name());
+      response.responses().add(results);
+      for (ReassignablePartition partition : asked.partitions()) {
+        var result =
+            new ReassignablePartitionResponse().setPartitionIndex(partition.partitionIndex());
+        results.partitions().add(result);
+        try {
+          if (topic == null || !MetadataCache.has(topic, partition.partitionIndex())) {
+            throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
+          }
+          wishes.add(
+              topic,
+              partition.partitionIndex(),
+              checked(wishes, topic, partition, request.allowReplicationFactorChange()),
+              error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+        } catch (ApiException e) {
+          result.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
+        }
+      }
+    }
+    wishes.reassign(() -> exchange.answer(response));
+  }
+
+  public void list(Exchange exchange, ListPartitionReassignmentsRequestData request) {
     if (exchange.awaitCatalog()) {
       return;
     }
+    ApiError obstacle = Outcomes.obstacleTo(exchange);
     var response =
-        new AlterPartitionReassignmentsResponseData()
-            .setErrorMessage(null)
-            .setAllowReplicationFactorChange(request.allowReplicationFactorChange());
-    for (var asked : request.topics()) {
-      Topic topic = metadataCache.topic(asked.name());
-      var refusals = new ReassignableTopicResponse().setName(asked.name());
-      asked.partitions().forEach(it -> refusals.partitions().add(refusal(topic, it)));
-      response.responses().add(refusals);
+        new ListPartitionReassignmentsResponseData()
+            .setErrorCode(obstacle.error().code())
+            .setErrorMessage(obstacle.message());
+    if (obstacle.isSuccess() && request.topics() == null) {
+      mirror.catalog().topics().forEach(it -> add(response, it, it.getAssignmentsMap().keySet()));
+    } else if (obstacle.isSuccess()) {
+      for (var asked : request.topics()) {
+        Topic topic = metadataCache.topic(asked.name());
+        if (topic != null) {
+          add(response, topic, asked.partitionIndexes());
+        }
+      }
     }
     exchange.answer(response);
   }
 
-  /** No client has ever started one. Baton's own handoffs show in {@code baton status}. */
-  public void list(Exchange exchange, ListPartitionReassignmentsRequestData unused) {
-    exchange.answer(new ListPartitionReassignmentsResponseData().setErrorMessage(null));
+  /** No nodes stand for a cancel. */
+  private List<Integer> checked(
+      NamedReplicas wishes, Topic topic, ReassignablePartition asked, boolean mayChangeFactor) {
+    if (asked.replicas() == null) {
+      if (underWay(topic, asked.partitionIndex()) == null) {
+        throw Errors.NO_REASSIGNMENT_IN_PROGRESS.exception();
+      }
+      return List.of();
+    }
+    wishes.check(asked.replicas());
+    if (!mayChangeFactor && asked.replicas().size() != ReplicationFactor.of(topic, mirror)) {
+      throw new InvalidReplicationFactorException(
+          "The request would change the replication factor, and does not allow that");
+    }
+    return asked.replicas();
   }
 
-  private static ReassignablePartitionResponse refusal(
-      @Nullable Topic topic, ReassignablePartition asked) {
-    var refusal =
-        new ReassignablePartitionResponse()
-            .setPartitionIndex(asked.partitionIndex())
-            .setErrorMessage(null);
-    if (MetadataCache.partition(topic, asked.partitionIndex()) == null) {
-      return refusal.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+  private @Nullable Assignment underWay(Topic topic, int index) {
+    Assignment asked = Assignments.of(topic, index);
+    Route route = asked == null ? null : mirror.route(new PartitionId(topic.getNumber(), index));
+    return asked != null && route != null && Assignments.isUnderWay(asked, topic, route)
+        ? asked
+        : null;
+  }
+
+  private void add(
+      ListPartitionReassignmentsResponseData response, Topic topic, Collection<Integer> indexes) {
+    var ofTopic = new OngoingTopicReassignment().setName(topic.getName());
+    for (int index : new TreeSet<>(indexes)) {
+      Assignment asked = underWay(topic, index);
+      if (asked != null) {
+        List<Integer> to = Assignments.named(asked.getNodesList(), topic.getReplicas());
+        List<Integer> from =
+            Assignments.named(asked.getFormerNodesList(), asked.getFormerReplicas());
+        List<Integer> removing = from.stream().filter(node -> !to.contains(node)).toList();
+        ofTopic
+            .partitions()
+            .add(
+                new OngoingPartitionReassignment()
+                    .setPartitionIndex(index)
+                    .setReplicas(Stream.concat(to.stream(), removing.stream()).toList())
+                    .setAddingReplicas(to.stream().filter(node -> !from.contains(node)).toList())
+                    .setRemovingReplicas(removing));
+      }
     }
-    if (asked.replicas() == null) {
-      return refusal.setErrorCode(Errors.NO_REASSIGNMENT_IN_PROGRESS.code());
+    if (!ofTopic.partitions().isEmpty()) {
+      response.topics().add(ofTopic);
     }
-    return refusal
-        .setErrorCode(Errors.INVALID_REPLICA_ASSIGNMENT.code())
-        .setErrorMessage("Baton places replicas itself, and a replication factor never changes");
   }
 }

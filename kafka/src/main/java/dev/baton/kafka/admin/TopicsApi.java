@@ -1,6 +1,7 @@
 package dev.baton.kafka.admin;
 
 import dev.baton.core.api.Sender;
+import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
@@ -8,13 +9,16 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.ReplicationFactor;
 import dev.baton.kafka.wire.Exchange;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
@@ -22,6 +26,7 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsAssignment;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
@@ -39,8 +44,7 @@ import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicRe
 /** CreateTopics, CreatePartitions and DeleteTopics. Each first brings the catalog up to date. */
 public final class TopicsApi {
   private static final int UNSPECIFIED = -1;
-  private static final int DEFAULT_PARTITIONS = 1;
-  private static final int MAX_PARTITIONS = 10_000;
+  static final int MAX_PARTITIONS = 10_000;
 
   /** Placing is done on the protocol loop, before the catalog can refuse anything. */
   private static final int MAX_REQUEST_PARTITIONS = 100_000;
@@ -54,19 +58,23 @@ public final class TopicsApi {
   }
 
   public void create(Exchange exchange, CreateTopicsRequestData request) {
-    if (exchange.awaitCatalogToChange()) {
-      return;
+    if (!exchange.awaitCatalogToChange()) {
+      withNodeCount(mirror, exchange, nodes -> create(exchange, request, nodes));
     }
+  }
+
+  /** Goes on with the number of nodes that a new topic can be placed on. */
+  static void withNodeCount(Mirror mirror, Exchange exchange, IntConsumer next) {
     mirror.<Integer>ask(
         (core, answer) -> answer.accept(core.topics().nodesForNewTopics()),
-        nodes -> exchange.guard(() -> create(exchange, request, nodes)));
+        nodes -> exchange.guard(() -> next.accept(nodes)));
   }
 
   private void create(Exchange exchange, CreateTopicsRequestData request, int nodes) {
     var response = new CreateTopicsResponseData();
     var names = request.topics().stream().map(CreatableTopic::name).toList();
     var outcomes = new Outcomes(exchange, metadataCache, response, names);
-    long total = total(request.topics().stream().mapToInt(CreatableTopic::numPartitions));
+    long total = total(request.topics().stream().mapToInt(this::partitionsOf));
     for (CreatableTopic asked : request.topics()) {
       var result = new CreatableTopicResult().setName(asked.name());
       response.topics().add(result);
@@ -103,9 +111,10 @@ public final class TopicsApi {
           done -> {
             Topic topic = outcomes.existing(asked.name(), Uuid.ZERO_UUID);
             checkTotal(total);
-            checkPartitions(
-                asked.count(), topic.getFirstLegsCount() + 1, asked.assignments() != null);
-            if (request.validateOnly()) {
+            checkPartitions(asked.count(), topic.getFirstLegsCount() + 1);
+            if (asked.assignments() != null) {
+              growOnNamedNodes(exchange, topic, asked, request.validateOnly(), done);
+            } else if (request.validateOnly()) {
               done.accept(Replies.OK);
             } else {
               mirror.ask(
@@ -117,6 +126,22 @@ public final class TopicsApi {
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
     outcomes.answerWhenDone();
+  }
+
+  private void growOnNamedNodes(
+      Sender sender, Topic topic, CreatePartitionsTopic asked, boolean dry, Consumer<Reply> done) {
+    int more = asked.count() - topic.getFirstLegsCount();
+    if (asked.assignments().size() != more) {
+      throw new InvalidReplicaAssignmentException(
+          "Name the replicas of all " + more + " new partitions");
+    }
+    new NamedReplicas(mirror, sender)
+        .create(
+            asked.assignments().stream().map(CreatePartitionsAssignment::brokerIds).toList(),
+            ReplicationFactor.of(topic, mirror),
+            dry,
+            (topics, nodes, answer) -> topics.growOn(nodes, topic, answer),
+            done);
   }
 
   public void delete(Exchange exchange, DeleteTopicsRequestData request) {
@@ -172,17 +197,18 @@ public final class TopicsApi {
     if (metadataCache.topic(asked.name()) != null) {
       throw new TopicExistsException("Topic '" + asked.name() + "' already exists.");
     }
-    int partitions =
-        asked.numPartitions() == UNSPECIFIED ? DEFAULT_PARTITIONS : asked.numPartitions();
-    checkPartitions(partitions, 1, !asked.assignments().isEmpty());
-    checkReplicas(asked.replicationFactor(), nodes);
-    int replicas = ReplicationFactor.shown(asked.replicationFactor(), nodes);
-    var configs = new TopicConfigs(asked.replicationFactor(), nodes);
-    Map<String, String> own = new HashMap<>();
-    asked.configs().forEach(c -> own.put(c.name(), configs.check(c.name(), c.value())));
+    int partitions = partitionsOf(asked);
+    List<List<Integer>> named = namedReplicas(asked);
+    checkPartitions(partitions, 1);
+    int factor = named.isEmpty() ? checkedFactor(asked, nodes) : named.getFirst().size();
+    Topic.Builder topic = Topic.newBuilder().setReplicas(factor);
+    Map<String, String> own =
+        new TopicConfigs(mirror.catalog(), topic.build(), nodes).check(configsOf(asked), List.of());
+    var configs = new TopicConfigs(mirror.catalog(), topic.putAllConfigs(own).build(), nodes);
 
-    result.setNumPartitions(partitions).setReplicationFactor((short) replicas);
-    for (TopicConfigs.Config config : configs.describe(own)) {
+    result.setNumPartitions(partitions);
+    result.setReplicationFactor((short) ReplicationFactor.shown(factor, nodes));
+    for (Config config : configs.describe()) {
       result
           .configs()
           .add(
@@ -191,24 +217,71 @@ public final class TopicsApi {
                   .setValue(config.value())
                   .setConfigSource(config.source().id()));
     }
-    if (dry) {
+    if (!named.isEmpty()) {
+      NamedReplicas.Creation creation =
+          (topics, all, answer) -> topics.createOn(all, asked.name(), factor, own, answer);
+      new NamedReplicas(mirror, sender).create(named, factor, dry, creation, done);
+    } else if (dry) {
       done.accept(Replies.OK);
     } else {
       mirror.ask(
           (core, answer) ->
               core.topics()
                   .onBehalfOf(sender)
-                  .create(asked.name(), partitions, asked.replicationFactor(), own, answer),
+                  .create(asked.name(), partitions, factor, own, answer),
           done);
     }
   }
 
-  private static void checkReplicas(int asked, int nodes) {
+  /** In the order of their partitions. It is empty if the request leaves them to Baton. */
+  private static List<List<Integer>> namedReplicas(CreatableTopic asked) {
+    if (!asked.assignments().isEmpty()
+        && (asked.numPartitions() != UNSPECIFIED || asked.replicationFactor() != UNSPECIFIED)) {
+      throw new InvalidRequestException(
+          "With named replicas, the number of partitions and the replication factor must be -1");
+    }
+    var named = new ArrayList<List<Integer>>();
+    for (int index = 0; index < asked.assignments().size(); index++) {
+      var assignment = asked.assignments().find(index);
+      if (assignment == null) {
+        throw new InvalidReplicaAssignmentException("No replicas are named for partition " + index);
+      }
+      named.add(assignment.brokerIds());
+    }
+    return named;
+  }
+
+  private int partitionsOf(CreatableTopic asked) {
+    if (!asked.assignments().isEmpty()) {
+      return asked.assignments().size();
+    }
+    return asked.numPartitions() == UNSPECIFIED
+        ? RealmSettings.partitions(mirror.catalog().realmConfigs())
+        : asked.numPartitions();
+  }
+
+  private static Map<String, String> configsOf(CreatableTopic asked) {
+    Map<String, String> configs = new HashMap<>();
+    for (var config : asked.configs()) {
+      if (config.value() == null) {
+        throw new InvalidConfigurationException(config.name() + " needs a value");
+      }
+      configs.put(config.name(), config.value());
+    }
+    return configs;
+  }
+
+  private int checkedFactor(CreatableTopic topic, int nodes) {
+    int asked =
+        topic.replicationFactor() == UNSPECIFIED
+            ? RealmSettings.replicationFactor(mirror.catalog().realmConfigs())
+            : topic.replicationFactor();
     if (asked != UNSPECIFIED && (asked < 1 || asked > nodes)) {
       throw new InvalidReplicationFactorException(
           "The cluster has %d nodes, so the replication factor must be from 1 to %d, or -1, not %d"
               .formatted(nodes, nodes, asked));
     }
+    return asked;
   }
 
   private static long total(IntStream partitions) {
@@ -223,14 +296,11 @@ public final class TopicsApi {
     }
   }
 
-  private static void checkPartitions(int partitions, int min, boolean assigned) {
+  private static void checkPartitions(int partitions, int min) {
     if (partitions < min || partitions > MAX_PARTITIONS) {
       throw new InvalidPartitionsException(
           "The number of partitions must be from %d to %d, not %d"
               .formatted(min, MAX_PARTITIONS, partitions));
-    }
-    if (assigned) {
-      throw new InvalidReplicaAssignmentException("Baton places replicas itself");
     }
   }
 }

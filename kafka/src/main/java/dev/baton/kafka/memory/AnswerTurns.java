@@ -15,7 +15,11 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class AnswerTurns {
   public static final Set<ApiKeys> APIS =
       Set.of(
-          ApiKeys.DESCRIBE_ACLS, ApiKeys.DESCRIBE_CONFIGS, ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS);
+          ApiKeys.DESCRIBE_ACLS,
+          ApiKeys.DESCRIBE_CONFIGS,
+          ApiKeys.LIST_CONFIG_RESOURCES,
+          ApiKeys.LIST_PARTITION_REASSIGNMENTS,
+          ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS);
 
   private record Waiter(Executor withRoom, Runnable build) {}
 

@@ -14,6 +14,8 @@ import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.ApiVersionsResponseData.FinalizedFeatureKey;
+import org.apache.kafka.common.message.ApiVersionsResponseData.SupportedFeatureKey;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
@@ -30,6 +32,12 @@ public final class ApiVersionsApi {
    * connections by node id, so only a close makes it use the right address.
    */
   private static final long MISADDRESSED_STAY_MS = 1_000;
+
+  /** Kafka's 4.4-IV2. Tools take it for the broker's version, which decides what they offer. */
+  private static final short METADATA_VERSION = 33;
+
+  /** The consumer protocol of KIP-848. */
+  private static final short GROUP_VERSION = 1;
 
   private final Mirror mirror;
   private final MetadataCache metadataCache;
@@ -96,9 +104,24 @@ public final class ApiVersionsApi {
     if (offer == null) {
       var all = new ApiVersionsResponseData();
       apis.forEach((key, api) -> all.apiKeys().add(advertise(key, api)));
-      offer = all;
+      addFeature(all, "metadata.version", METADATA_VERSION);
+      addFeature(all, "group.version", GROUP_VERSION);
+      offer = all.setFinalizedFeaturesEpoch(0);
     }
     return offer;
+  }
+
+  private static void addFeature(ApiVersionsResponseData offer, String name, short level) {
+    offer
+        .supportedFeatures()
+        .add(new SupportedFeatureKey().setName(name).setMinVersion(level).setMaxVersion(level));
+    offer
+        .finalizedFeatures()
+        .add(
+            new FinalizedFeatureKey()
+                .setName(name)
+                .setMinVersionLevel(level)
+                .setMaxVersionLevel(level));
   }
 
   private ApiVersionsResponseData offerToSarama() {

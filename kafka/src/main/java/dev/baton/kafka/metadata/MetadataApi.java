@@ -57,6 +57,7 @@ public final class MetadataApi {
   private final TopicViews views;
   private final NewLeads newLeads;
   private final AnswerTurns turns;
+  private final AutomaticTopics automaticTopics;
   private final BrokerLists brokerLists = new BrokerLists();
 
   public MetadataApi(
@@ -72,6 +73,7 @@ public final class MetadataApi {
     this.metadataCache = metadataCache;
     this.views = new TopicViews(mirror, metadataCache, leaders);
     this.newLeads = new NewLeads(mirror, leaders);
+    this.automaticTopics = new AutomaticTopics(mirror, metadataCache);
     this.turns = new AnswerTurns(mirror.scheduler());
   }
 
@@ -107,9 +109,25 @@ public final class MetadataApi {
               .setTopics(refused));
       return;
     }
-    if (named.stream().anyMatch(asked -> find(asked) == null) && exchange.awaitCatalog()) {
+    boolean lacksAny = named.stream().anyMatch(asked -> find(asked) == null);
+    if (lacksAny && exchange.awaitCatalog()) {
       return;
     }
+    if (lacksAny && exchange.isCatalogConfirmed()) {
+      Runnable next = () -> answerInTime(exchange, request, named, wantsAll);
+      Runnable inTurn =
+          () -> turns.join(exchange.client()::whenRoomForAnswers, () -> exchange.guard(next));
+      automaticTopics.createMissing(exchange, request, named, next, inTurn);
+    } else {
+      answerInTime(exchange, request, named, wantsAll);
+    }
+  }
+
+  private void answerInTime(
+      Exchange exchange,
+      MetadataRequestData request,
+      List<MetadataRequestTopic> named,
+      boolean wantsAll) {
     ClientProfile profile = exchange.client().profile();
     if (mayBePlainProducer(profile)) {
       Supplier<Stream<Topic>> topics =
@@ -315,7 +333,7 @@ public final class MetadataApi {
     }
   }
 
-  private static boolean isById(MetadataRequestTopic asked) {
+  static boolean isById(MetadataRequestTopic asked) {
     return asked.name() == null || !asked.topicId().equals(Uuid.ZERO_UUID);
   }
 

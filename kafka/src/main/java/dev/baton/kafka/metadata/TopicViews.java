@@ -1,5 +1,6 @@
 package dev.baton.kafka.metadata;
 
+import dev.baton.core.model.Assignments;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Leg;
@@ -21,8 +22,8 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Each topic's partitions as Metadata shows them, kept until a route or the brokers change. So an
- * answer costs a step for each topic, not for each partition.
+ * Each topic's partitions as Metadata shows them, kept until it, a route or the brokers change. So
+ * an answer costs a step for each topic, not for each partition.
  */
 final class TopicViews {
   /**
@@ -31,7 +32,10 @@ final class TopicViews {
    * @param absentLeaders leaders that are not among the serving brokers
    */
   record View(
-      long routesVersion, List<MetadataResponsePartition> partitions, Set<Integer> absentLeaders) {}
+      Topic topic,
+      long routesVersion,
+      List<MetadataResponsePartition> partitions,
+      Set<Integer> absentLeaders) {}
 
   /** A view's partitions for a client from which {@link PositionChecks} hides leader epochs. */
   private record WithoutEpochs(
@@ -60,7 +64,7 @@ final class TopicViews {
     long routesVersion = leaders.routesVersion(topic);
     View view = views.get(topic.getNumber());
     if (view == null || view.routesVersion() != routesVersion) {
-      view = new View(routesVersion, new ArrayList<>(), new HashSet<>());
+      view = new View(topic, routesVersion, new ArrayList<>(), new HashSet<>());
       boolean lasting = true;
       for (int index = 0; index < topic.getFirstLegsCount(); index++) {
         lasting &= add(view, topic, index, serving);
@@ -103,7 +107,9 @@ final class TopicViews {
     }
     if (catalogVersion != mirror.catalog().version()) {
       catalogVersion = mirror.catalog().version();
-      views.keySet().removeIf(number -> mirror.catalog().topic(number) == null);
+      views
+          .values()
+          .removeIf(it -> !it.topic().equals(mirror.catalog().topic(it.topic().getNumber())));
       epochless.keySet().retainAll(views.keySet());
     }
   }
@@ -134,8 +140,10 @@ final class TopicViews {
   private static void addReplicas(
       MetadataResponsePartition partition, Topic topic, Leg leg, Map<Integer, Endpoint> serving) {
     int leader = partition.leaderId();
+    List<Integer> members = Assignments.ordered(topic, partition.partitionIndex(), leg);
     for (Integer node :
-        ReplicationFactor.shownReplicas(topic.getReplicas(), leg, leader, serving::containsKey)) {
+        ReplicationFactor.shownReplicas(
+            topic.getReplicas(), members, leader, serving::containsKey)) {
       boolean up = node == leader || serving.containsKey(node);
       partition.replicaNodes().add(node);
       (up ? partition.isrNodes() : partition.offlineReplicas()).add(node);

@@ -89,6 +89,11 @@ public final class Mirror implements RealmView {
         () -> question.ask(broker, answer -> subscriber.post(() -> then.accept(answer))));
   }
 
+  /** Runs the action on this mirror's loop. */
+  public void fromAnyThread(Runnable action) {
+    scheduler.fromAnyThread(action);
+  }
+
   /** Runs the action once the protocol loop has taken up all that was asked of it before. */
   public void afterRoundTrip(Runnable action) {
     toProtocol.execute(() -> subscriber.post(action));
@@ -129,6 +134,22 @@ public final class Mirror implements RealmView {
         maxBytes,
         true,
         loan -> (core, answer) -> core.read(partition, offset, maxBytes, loan, answer),
+        done);
+  }
+
+  /** The same for one batch, which this node's replica may have yet to get. */
+  public void readHereOrAtLeader(PartitionId partition, long offset, Consumer<Reading> done) {
+    search(
+        ReadRoom.USUAL_READ_BYTES,
+        true,
+        loan ->
+            (core, answer) -> {
+              if (core.endOffset(partition) > offset) {
+                core.read(partition, offset, 1, loan, answer);
+              } else {
+                core.readAtLeader(partition, offset, 1, loan, answer);
+              }
+            },
         done);
   }
 

@@ -67,6 +67,7 @@ final class BatchChecker {
   private short version;
   private short acks;
   private long decompressedBytes;
+  private CompressionType lastCodec = CompressionType.NONE;
 
   private BatchChecker() {}
 
@@ -82,11 +83,6 @@ final class BatchChecker {
 
   long decompressedBytes() {
     return decompressedBytes;
-  }
-
-  /** Whether a record of the batch that has just passed has no key. */
-  boolean sawKeyless() {
-    return scanner.hasKeyless();
   }
 
   /** What taking scheduled records out of their batches has added to the request. */
@@ -118,6 +114,15 @@ final class BatchChecker {
       entry.clear();
       request.clear();
     }
+  }
+
+  /** Notes what {@link TopicRules} must know of the batch that has just passed. */
+  void describeLast(PartitionWrite write) {
+    write.codec = lastCodec;
+    write.hasKeyless = scanner.hasKeyless();
+    write.minTimestamp = scanner.minTimestamp();
+    write.maxTimestamp = scanner.maxTimestamp();
+    write.largestRecordBytes = scanner.largestRecordBytes();
   }
 
   /**
@@ -157,6 +162,7 @@ final class BatchChecker {
       throw new UnsupportedCompressionTypeException("Produce v" + version + " may not use zstd");
     }
     records.clear().setCount(batch.count()).setAnyQuorum(acks >= 0);
+    lastCodec = batch.codec();
     scanner.startBatch(batch.baseTimestamp());
     if (batch.codec() != CompressionType.NONE) {
       scanCompressed(bytes, batch.codec(), records.getCount());

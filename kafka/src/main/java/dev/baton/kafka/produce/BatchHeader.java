@@ -86,6 +86,10 @@ public record BatchHeader(ByteBuffer bytes) {
     return CompressionType.forId(bytes.getShort(ATTRIBUTES) & CODEC_BITS);
   }
 
+  public void setCodec(CompressionType codec) {
+    bytes.putShort(ATTRIBUTES, (short) ((bytes.getShort(ATTRIBUTES) & ~CODEC_BITS) | codec.id));
+  }
+
   long baseTimestamp() {
     return bytes.getLong(BASE_TIMESTAMP);
   }

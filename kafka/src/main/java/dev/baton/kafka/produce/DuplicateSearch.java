@@ -149,8 +149,18 @@ final class DuplicateSearch {
             bytesLeft = MAX_SEARCHED_BYTES;
             goBack();
           };
-      mirror.readByTime(
-          partition, 0, retry.getMaxTimestamp(), first -> scan(first, until, otherwise));
+      mirror.readByTime(partition, 0, firstTimeMs(), first -> scan(first, until, otherwise));
+    }
+
+    /**
+     * With LogAppendTime the first copy has its leader's time, which may be any. So a search whose
+     * miss would be taken as proof must begin at the log's start.
+     */
+    long firstTimeMs() {
+      boolean missProves =
+          !Replies.isOk(verdict)
+              && !OldRetries.seemsNew(verdict, retry, mirror.scheduler().wallClockMs());
+      return retry.hasSentTimestamp() && missProves ? -1 : retry.getMaxTimestamp();
     }
 
     void goBack() {

@@ -9,6 +9,7 @@ import dev.baton.kafka.shedding.Redirects.Redirect;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's part of a Produce request, and then of its answer. */
@@ -22,6 +23,18 @@ final class PartitionWrite {
 
   /** Set once the batch has passed its checks. With {@link #overLimit}, it has no records. */
   @Nullable Request request;
+
+  // Of the batch as it was sent.
+  CompressionType codec = CompressionType.NONE;
+  long minTimestamp = Long.MAX_VALUE;
+  long maxTimestamp = -1;
+  int largestRecordBytes;
+
+  /** Those of its topic as it was when the write began. Null if there was no such partition. */
+  @Nullable TopicRules rules;
+
+  /** Why its topic's configs refuse the batch, unless it is stored already. */
+  @Nullable ApiException againstRules;
 
   /** Why the checks refuse the batch, unless it is stored already. */
   @Nullable ApiException overLimit;
@@ -39,6 +52,7 @@ final class PartitionWrite {
   @Nullable String errorMessage;
   long baseOffset = -1;
   long logStartOffset = -1;
+  long logAppendTimeMs = -1;
   @Nullable Redirect redirect;
 
   PartitionWrite(String topicName, Uuid topicId, int index, @Nullable ProtoWriter sent) {

@@ -2,14 +2,11 @@ package dev.baton.kafka.produce;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.core.model.BatchLimit;
-import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
-import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Records.Predecessor;
@@ -21,7 +18,6 @@ import dev.baton.core.proto.Topic;
 import dev.baton.kafka.clients.ClientLibrary;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
-import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.ordering.ProducerTraffic;
 import dev.baton.kafka.routing.MetadataCache;
@@ -37,6 +33,7 @@ import org.apache.kafka.common.errors.InvalidRequiredAcksException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
 /** Produce. Every batch waits for its quorum, whatever its {@code acks}, on whichever node. */
@@ -47,6 +44,8 @@ public final class ProduceApi {
   private final ProducerTraffic traffic;
   private final ForcedRefresh refresh;
   private final DuplicateSearch firstOffsets;
+  private final TopicRulesCache topicRules;
+  private final StoredAppendTimes appendTimes;
 
   public ProduceApi(
       Mirror mirror,
@@ -60,6 +59,8 @@ public final class ProduceApi {
     this.redirects = redirects;
     this.traffic = traffic;
     this.firstOffsets = new DuplicateSearch(mirror);
+    this.appendTimes = new StoredAppendTimes(mirror);
+    this.topicRules = new TopicRulesCache(mirror);
   }
 
   /** Checks the batches, and gives the step that writes them. */
@@ -70,12 +71,14 @@ public final class ProduceApi {
             && exchange.client().profile().software().equals("sarama");
     short version = (short) (exchange.version() + (heldBack ? 1 : 0));
     BatchChecker checker = BatchChecker.forRequest(version, message.acks);
+    boolean mayGrow = false;
     for (int i = 0; i < message.writes.size(); i++) {
       PartitionWrite write = message.writes.get(i);
       try {
         checkOptions(message);
         write.request = checker.check(write.sent);
-        write.hasKeyless = checker.sawKeyless();
+        checker.describeLast(write);
+        mayGrow |= write.codec != CompressionType.NONE && isToBeRecompressed(write);
       } catch (ApiException e) {
         write.request = checker.asPossibleRetry(write.sent, e);
         if (write.request == null) {
@@ -86,6 +89,9 @@ public final class ProduceApi {
       }
     }
     exchange.addBytes(checker.splitBytes());
+    if (mayGrow) {
+      exchange.addBytes((int) Math.min(checker.decompressedBytes(), Recompression.GROWTH_BYTES));
+    }
     exchange.setExpandedBytes(checker.decompressedBytes());
     return new Production(exchange, message);
   }
@@ -99,13 +105,9 @@ public final class ProduceApi {
     }
   }
 
-  private static boolean isTooLarge(PartitionWrite write, Topic topic) {
-    return requireNonNull(write.sent).size()
-        > Math.min(TopicSetting.MAX_MESSAGE_BYTES.of(topic), Limits.BATCH_BYTES);
-  }
-
-  private static boolean lacksKey(PartitionWrite write, Topic topic) {
-    return write.hasKeyless && CleanupPolicy.compacts(topic);
+  private boolean isToBeRecompressed(PartitionWrite write) {
+    Topic topic = metadataCache.topic(write.topicName, write.topicId);
+    return topic != null && topicRules.of(topic).recompresses(write);
   }
 
   /** Only facts get a code that makes a client give up, or change its epoch. */
@@ -133,6 +135,9 @@ public final class ProduceApi {
     /** The writes that await their outcome, and one more until all have started. */
     int unfinished = 1;
 
+    /** The topics' rules have been applied, and must not be again. */
+    boolean ruled;
+
     Production(Exchange exchange, ProduceMessage message) {
       this.exchange = exchange;
       this.message = message;
@@ -141,17 +146,8 @@ public final class ProduceApi {
     @Override
     public void run() {
       List<PartitionWrite> writes = message.writes;
-      for (int i = 0; i < writes.size(); i++) {
-        PartitionWrite write = writes.get(i);
-        Topic topic = topicOf(write);
-        if (!write.hasFailed()
-            && (topic == null
-                || !MetadataCache.has(topic, write.index)
-                || isTooLarge(write, topic)
-                || lacksKey(write, topic))
-            && exchange.awaitCatalog()) {
-          return;
-        }
+      if (ruled ? awaitCatalogToRefuse() : awaitRules()) {
+        return;
       }
       traffic.received(exchange.client());
       for (int i = 0; i < writes.size(); i++) {
@@ -160,6 +156,41 @@ public final class ProduceApi {
         }
       }
       partDone();
+    }
+
+    /** A batch may have outgrown its limit when it was recompressed. */
+    private boolean awaitCatalogToRefuse() {
+      return message.writes.stream().anyMatch(it -> it.againstRules != null)
+          && exchange.awaitCatalog();
+    }
+
+    /** Applies each topic's rules. On true this step will run again. */
+    private boolean awaitRules() {
+      Recompression recompression = null;
+      for (int i = 0; i < message.writes.size(); i++) {
+        PartitionWrite write = message.writes.get(i);
+        if (write.hasFailed()) {
+          continue;
+        }
+        Topic topic = topicOf(write);
+        TopicRules rules =
+            topic != null && MetadataCache.has(topic, write.index) ? topicRules.of(topic) : null;
+        write.againstRules = rules == null ? null : rules.objectionTo(write, mirror.scheduler());
+        if (rules == null || write.againstRules != null) {
+          if (exchange.awaitCatalog()) {
+            return true;
+          }
+        } else if (write.overLimit == null && rules.recompresses(write)) {
+          recompression = recompression == null ? new Recompression() : recompression;
+          recompression.add(write, rules);
+        }
+        write.rules = rules;
+      }
+      ruled = true;
+      if (recompression != null) {
+        recompression.start(mirror, exchange);
+      }
+      return recompression != null;
     }
 
     @Override
@@ -190,15 +221,20 @@ public final class ProduceApi {
     }
 
     private void start(PartitionWrite write) {
-      Topic topic = topicOf(write);
-      PartitionId partition = MetadataCache.partition(topic, write.index);
-      if (topic == null || partition == null) {
+      TopicRules rules = write.rules;
+      if (rules == null) {
         boolean confirmed = exchange.isCatalogConfirmed();
-        write.fail(MetadataCache.missing(confirmed, topic, write.topicId), null);
+        write.fail(MetadataCache.missing(confirmed, topicOf(write), write.topicId), null);
         if (!confirmed) {
           exchange.client().refusedBatches().onRefusedUnnoted();
         }
         return;
+      }
+      Topic topic = rules.topic;
+      var partition = new PartitionId(topic.getNumber(), write.index);
+      if (rules.hasAppendTimes) {
+        Records.Builder batch = write.records().toBuilder().setSentTimestamp(write.maxTimestamp);
+        write.request = Requests.write(Entry.newBuilder().setRecords(batch));
       }
       ClientProfile profile = exchange.client().profile();
       profile.produced(partition, exchange.version(), write.records().hasProducerId());
@@ -207,11 +243,8 @@ public final class ProduceApi {
       if (write.overLimit != null) {
         ApiException cause = write.overLimit;
         refuseUnlessStored(write, partition, Errors.forException(cause), cause.getMessage());
-      } else if (isTooLarge(write, topic)) {
-        refuseAsTooLarge(write, topic, partition);
-      } else if (lacksKey(write, topic)) {
-        String cause = "A record has no key, and topic " + topic.getName() + " is compacted";
-        refuseByConfig(write, partition, Errors.INVALID_RECORD, cause);
+      } else if (write.againstRules != null) {
+        refuseByConfig(write, partition, write.againstRules);
       } else if (refresh.refusesBatch(exchange.client())) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
         write.fail(Errors.NOT_LEADER_OR_FOLLOWER, null);
@@ -233,23 +266,15 @@ public final class ProduceApi {
       }
     }
 
-    private void refuseAsTooLarge(PartitionWrite write, Topic topic, PartitionId partition) {
-      int bytes = requireNonNull(write.sent).size();
-      long allowed = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
-      String cause =
-          bytes > allowed
-              ? "The batch has %d bytes, and max.message.bytes is %d".formatted(bytes, allowed)
-              : BatchLimit.refusal(bytes, Limits.BATCH_BYTES);
-      refuseByConfig(write, partition, Errors.MESSAGE_TOO_LARGE, cause);
-    }
-
     /**
      * A producer that hears the error gives the records up, or sends them again in other batches.
      * So the topic's config must be the present one, and must not have let the batch in before.
      */
-    private void refuseByConfig(
-        PartitionWrite write, PartitionId partition, Errors error, String cause) {
-      if (!exchange.isCatalogConfirmed()) {
+    private void refuseByConfig(PartitionWrite write, PartitionId partition, ApiException refusal) {
+      Errors error = Errors.forException(refusal);
+      String cause = refusal.getMessage();
+      if (!exchange.isCatalogConfirmed()
+          || !requireNonNull(write.rules).topic.equals(topicOf(write))) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
         write.fail(Errors.NOT_LEADER_OR_FOLLOWER, cause + " as far as this node can tell");
       } else if (!write.records().hasProducerId()) {
@@ -443,6 +468,9 @@ public final class ProduceApi {
         boolean hasOffset = write.records().getScheduledCount() == 0 && reply.getOffset() >= 0;
         write.baseOffset = hasOffset ? reply.getOffset() : noOffset(write.records());
         write.logStartOffset = reply.getStartOffset();
+        if (hasOffset && write.records().hasSentTimestamp()) {
+          tellAppendTime(write, partition, reply);
+        }
       } else if (reply.getStatus() == Status.SEQUENCE_TAKEN) {
         refused.onStored(partition, write.records());
         write.baseOffset = noOffset(write.records());
@@ -468,6 +496,22 @@ public final class ProduceApi {
         }
       }
       partDone();
+    }
+
+    /** A retry gets the time of its first copy, which only the log has. */
+    private void tellAppendTime(PartitionWrite write, PartitionId partition, Reply reply) {
+      if (reply.hasLogAppendTimeMs()) {
+        write.logAppendTimeMs = reply.getLogAppendTimeMs();
+        return;
+      }
+      unfinished++;
+      appendTimes.find(
+          partition,
+          reply.getOffset(),
+          timeMs -> {
+            write.logAppendTimeMs = timeMs;
+            partDone();
+          });
     }
 
     /**

@@ -126,7 +126,7 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Response {
     out.writeInt(write.index);
     out.writeShort(write.error.code());
     out.writeLong(write.baseOffset);
-    out.writeLong(-1); // No log append time.
+    out.writeLong(write.logAppendTimeMs);
     if (version >= FIRST_VERSION_WITH_LOG_START) {
       out.writeLong(write.logStartOffset);
     }

@@ -18,7 +18,9 @@ final class RecordScanner {
   private final Fingerprint fingerprint = new Fingerprint();
   private long baseTimestamp;
   private int scanned;
+  private long minTimestamp;
   private long maxTimestamp;
+  private int largestRecordBytes;
   private boolean hasScheduled;
   private boolean hasKeyless;
   private int mostHeaders;
@@ -26,7 +28,9 @@ final class RecordScanner {
   void startBatch(long timestampOfBase) {
     baseTimestamp = timestampOfBase;
     scanned = 0;
+    minTimestamp = Long.MAX_VALUE;
     maxTimestamp = -1;
+    largestRecordBytes = 0;
     hasScheduled = false;
     hasKeyless = false;
     mostHeaders = 0;
@@ -36,6 +40,15 @@ final class RecordScanner {
   /** Some clients leave the highest timestamp in the batch's header unset. */
   long maxTimestamp() {
     return maxTimestamp;
+  }
+
+  /** Of the records that have a timestamp. */
+  long minTimestamp() {
+    return minTimestamp;
+  }
+
+  int largestRecordBytes() {
+    return largestRecordBytes;
   }
 
   boolean hasScheduled() {
@@ -67,12 +80,15 @@ final class RecordScanner {
       throw new InvalidRecordException(
           "Record %d has %d bytes, not %d".formatted(scanned, in.position() - start, bodyBytes));
     }
+    largestRecordBytes = Math.max(largestRecordBytes, bodyBytes);
     scanned++;
   }
 
   private void scanFields(ByteBuffer in) {
     in.get(); // Attributes, which are unused.
-    maxTimestamp = Math.max(maxTimestamp, baseTimestamp + ByteUtils.readVarlong(in));
+    long timestamp = baseTimestamp + ByteUtils.readVarlong(in);
+    minTimestamp = timestamp == -1 ? minTimestamp : Math.min(minTimestamp, timestamp);
+    maxTimestamp = Math.max(maxTimestamp, timestamp);
     int offset = ByteUtils.readVarint(in);
     if (offset != scanned) {
       throw new InvalidRecordException("Record " + scanned + " has offset " + offset);

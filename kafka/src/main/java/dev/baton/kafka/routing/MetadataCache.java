@@ -1,6 +1,7 @@
 package dev.baton.kafka.routing;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.RealmSettings;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
@@ -35,6 +36,12 @@ public final class MetadataCache {
 
   public String clusterId() {
     return new Uuid(mirror.catalog().realmId(), CLUSTER_ID_SUFFIX).toString();
+  }
+
+  /** Whether the realm creates a topic when a client first names it. */
+  public boolean createsTopics() {
+    return Boolean.parseBoolean(
+        mirror.catalog().realmConfigs().get(RealmSettings.AUTO_CREATE_TOPICS));
   }
 
   public Uuid idOf(Topic topic) {

@@ -2,8 +2,10 @@ package dev.baton.kafka.routing;
 
 import static java.util.Comparator.comparing;
 
-import dev.baton.core.model.Routes;
-import dev.baton.core.proto.Leg;
+import dev.baton.core.api.RealmView;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -24,14 +26,24 @@ public final class ReplicationFactor {
     return Math.min(asked < 1 ? DEFAULT : asked, nodes);
   }
 
+  public static int of(Topic topic, RealmView realm) {
+    return shown(topic.getReplicas(), members(topic, realm));
+  }
+
+  /** How many its first partition has. */
+  public static int members(Topic topic, RealmView realm) {
+    Route route = realm.route(new PartitionId(topic.getNumber(), 0));
+    return (route == null ? topic.getFirstLegs(0) : route.getLeg()).getMembersCount();
+  }
+
   /** How many copies there are, without stand-ins. */
   public static int kept(int asked, int nodes) {
     return Math.min(Math.max(asked, DEFAULT), nodes);
   }
 
-  /** In the leg's order. The leader is the last to be left out, after the members that serve. */
-  public static List<Integer> shownReplicas(int asked, Leg leg, int leader, IntPredicate serves) {
-    List<Integer> members = Routes.nodes(leg);
+  /** In the members' order. The leader is the last to be left out, after the members that serve. */
+  public static List<Integer> shownReplicas(
+      int asked, List<Integer> members, int leader, IntPredicate serves) {
     int count = shown(asked, members.size());
     if (count == members.size()) {
       return members;

@@ -352,6 +352,11 @@ public final class Client {
         });
   }
 
+  Runnable hold(Exchange exchange) {
+    held = new ArrayList<>(List.of(exchange));
+    return this::startHeld;
+  }
+
   void holdForProbe(Exchange exchange) {
     held = new ArrayList<>(List.of(exchange));
     exchange.probe(this::startHeld);

@@ -182,6 +182,14 @@ public final class Exchange implements Sender {
     return false;
   }
 
+  /**
+   * The handler must return at once. It runs again when the returned action does, and the client's
+   * later requests wait until then.
+   */
+  public Runnable suspend() {
+    return client.hold(this);
+  }
+
   public boolean isChange() {
     return change;
   }

@@ -33,6 +33,8 @@ final class RepeatedKeys {
           ApiKeys.DELETE_RECORDS,
           ApiKeys.ALTER_CONFIGS,
           ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+          ApiKeys.ELECT_LEADERS,
+          ApiKeys.DESCRIBE_PRODUCERS,
           ApiKeys.DESCRIBE_LOG_DIRS);
 
   private final ApiKeys api;

@@ -111,7 +111,11 @@ public final class AdminApi {
         yield AdminApi.<ClientStatus.Page>question(
             (done, failed) -> operator.clients(query, done, failed));
       }
-      case INIT -> change(operator::init);
+      case INIT -> {
+        String field = "autoCreateTopics";
+        boolean autoCreateTopics = body.length > 0 && new RequestFields(body, field).flag(field);
+        yield change(done -> operator.init(autoCreateTopics, done));
+      }
       case START_MOVE -> {
         var request = MoveRequests.move(body);
         yield change(done -> operator.startMove(request, done));

@@ -21,6 +21,9 @@ public final class Bodies {
   /** A request to retire a cluster. */
   public record Retire(String cluster, List<Risk> accept) {}
 
+  /** Whether a realm that this founds creates topics when clients first name them. */
+  public record Init(boolean autoCreateTopics) {}
+
   /** A request that has no terms but the checks that it overrides. */
   public record Acceptance(List<Risk> accept) {}
 

@@ -91,6 +91,11 @@ public final class LocalCommand {
     boolean secure;
 
     @Option(
+        names = "--no-auto-create",
+        description = "Have a new realm create no topic when a client first names it.")
+    boolean noAutoCreate;
+
+    @Option(
         names = "--base-port",
         paramLabel = "PORT",
         description = "The first Kafka port to try. Default: ${DEFAULT-VALUE}.")
@@ -119,6 +124,7 @@ public final class LocalCommand {
               ownAddresses,
               basePort,
               JvmOptions.sharing(nodes, cluster.heapBytes())),
+          !noAutoCreate,
           Deadline.after(timeout));
     }
   }

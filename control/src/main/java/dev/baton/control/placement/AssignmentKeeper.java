@@ -1,0 +1,177 @@
+package dev.baton.control.placement;
+
+import dev.baton.core.catalog.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Assignments;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Assignment;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Carries out the assignments that operators have asked for, as handoffs, and then forgets them.
+ *
+ * <pre>
+ * PENDING, REVERTING -> DONE     its nodes have the seats and all the history
+ * DONE               -> (none)   a day has passed, in which the balancer has left it alone
+ * any                -> (none)   the partition has left the cluster, or one of the nodes is leaving
+ * </pre>
+ *
+ * Repairs, drains, full disks and overload all come first.
+ */
+public final class AssignmentKeeper {
+  /** Not for ever, as one run of a tool over all topics would keep later nodes empty. */
+  private static final long HOLD_MS = 24 * 3_600_000;
+
+  private static final int LEADS_PER_ROUND = 16;
+
+  /** Each note is a change of the catalog, which every node must take in. */
+  private static final int TOPICS_PER_ROUND = 8;
+
+  private record Notes(Topic basis, Map<Integer, Assignment> byPartition) {}
+
+  private final Host host;
+  private final CatalogCopy catalog;
+  private final PlacementClient placementClient;
+  private final Balancer balancer;
+  private final Runnable lookAgain;
+  private final Map<Integer, Notes> notes = new TreeMap<>();
+  private int notesInFlight;
+  private int copies;
+  private int leadsLeft;
+
+  public AssignmentKeeper(
+      Host host,
+      CatalogCopy catalog,
+      PlacementClient placementClient,
+      Balancer balancer,
+      Runnable lookAgain) {
+    this.host = host;
+    this.catalog = catalog;
+    this.placementClient = placementClient;
+    this.balancer = balancer;
+    this.lookAgain = lookAgain;
+  }
+
+  /** Begins a round, in which that many partitions are being copied already. */
+  public void begin(int copiesUnderWay) {
+    copies = copiesUnderWay;
+    leadsLeft = LEADS_PER_ROUND;
+  }
+
+  /** Returns whether the partition's next seats are settled, so that no repair should pick any. */
+  public boolean consider(Survey.Item item, Placer placer) {
+    Assignment asked = Assignments.of(item.topic(), item.id().index());
+    Route route = item.route();
+    if (asked == null) {
+      return false;
+    }
+    if (hasLapsed(asked)) {
+      note(item, Assignment.getDefaultInstance());
+      return false;
+    }
+    if (route.hasPlanned() || Routes.isLent(route)) {
+      return false;
+    }
+    boolean done = asked.getState() == Assignment.State.DONE;
+    if (!Assignments.areSame(asked.getNodesList(), Routes.nodes(route.getLeg()))) {
+      return !done && reseat(item, asked.getNodesList(), placer);
+    }
+    if (!done && Assignments.isMet(asked, item.topic(), route)) {
+      long nowMs = host.scheduler().wallClockMs();
+      note(item, asked.toBuilder().setState(Assignment.State.DONE).setSinceMs(nowMs).build());
+    }
+    if (route.getLeader() == asked.getNodes(0)
+        || leadsLeft == 0
+        || !balancer.mayLead(asked.getNodes(0), asked.getNodesList(), placer)) {
+      return false;
+    }
+    leadsLeft--;
+    plan(item, asked.getNodesList(), placer);
+    return true;
+  }
+
+  /** Writes the round's notes, unless an operator has asked for something else since. */
+  public void end() {
+    List<Notes> ofRound = List.copyOf(notes.values());
+    notes.clear();
+    for (Notes each : ofRound) {
+      var assign =
+          CatalogChange.Assign.newBuilder()
+              .setTopic(each.basis.getNumber())
+              .putAllAssignments(each.byPartition);
+      notesInFlight++;
+      catalog.changeWhile(
+          () -> stillApply(each),
+          CatalogChange.newBuilder().setAssign(assign),
+          _ -> {
+            notesInFlight--;
+            lookAgain.run();
+          });
+    }
+  }
+
+  private boolean stillApply(Notes some) {
+    Topic now = catalog.topic(some.basis.getNumber());
+    return now != null
+        && some.byPartition.keySet().stream()
+            .allMatch(
+                it -> Objects.equals(Assignments.of(now, it), Assignments.of(some.basis, it)));
+  }
+
+  private boolean reseat(Survey.Item item, List<Integer> nodes, Placer placer) {
+    List<Integer> members = Routes.nodes(item.route().getLeg());
+    boolean possible =
+        balancer.mayLead(nodes.getFirst(), nodes, placer)
+            && members.stream().noneMatch(host.directory()::isStopping)
+            && nodes.stream()
+                .allMatch(
+                    node ->
+                        AssignmentTrial.takesSeats(host.directory(), node)
+                            && placer.hasRoom(node, item));
+    // One that is still being copied is counted already, and a cancel must not wait for that copy.
+    if (possible && (copies < Balancer.MAX_COPIES || item.route().getUnreleased())) {
+      copies++;
+      plan(item, nodes, placer);
+      return true;
+    }
+    // A raised factor looks like a want of copies, but one that is whole can wait for its turn.
+    return possible && members.stream().allMatch(host.directory()::isUp);
+  }
+
+  private void plan(Survey.Item item, List<Integer> nodes, Placer placer) {
+    host.observer().on(Observer.Event.RESEATED, item.id());
+    placementClient.plan(
+        item, item.route().getMoveId(), placer.reassign(item.route(), nodes, nodes.getFirst()));
+  }
+
+  private boolean hasLapsed(Assignment asked) {
+    return (asked.getState() == Assignment.State.DONE
+            && Math.abs(host.scheduler().wallClockMs() - asked.getSinceMs()) > HOLD_MS)
+        || asked.getNodesList().stream().anyMatch(this::isGone);
+  }
+
+  private boolean isGone(int node) {
+    NodeInfo info = host.directory().info(node);
+    return info == null
+        || !info.getCluster().equals(host.cluster())
+        || host.directory().duties().isLeaving(node);
+  }
+
+  private void note(Survey.Item item, Assignment next) {
+    int topic = item.id().topic();
+    if (notesInFlight == 0 && (notes.size() < TOPICS_PER_ROUND || notes.containsKey(topic))) {
+      notes
+          .computeIfAbsent(topic, _ -> new Notes(item.topic(), new TreeMap<>()))
+          .byPartition
+          .put(item.id().index(), next);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.baton.kafka;
+
+import dev.baton.kafka.admin.ConfigResourcesApi;
+import dev.baton.kafka.admin.ConfigsApi;
+import dev.baton.kafka.admin.DeleteRecordsApi;
+import dev.baton.kafka.admin.ElectionsApi;
+import dev.baton.kafka.admin.LogDirsApi;
+import dev.baton.kafka.admin.ProducersApi;
+import dev.baton.kafka.admin.QuorumApi;
+import dev.baton.kafka.admin.ReassignmentsApi;
+import dev.baton.kafka.admin.TopicsApi;
+import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.wire.Api;
+import java.util.Map;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeQuorumRequestData;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.ListConfigResourcesRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** The part of a client loop's table of APIs that administers topics and the cluster. */
+final class AdminApis {
+  private AdminApis() {}
+
+  static void addTo(
+      Map<ApiKeys, Api> apis, Mirror mirror, MetadataCache metadataCache, Leaders leaders) {
+    var topics = new TopicsApi(mirror, metadataCache);
+    var records =
+        new DeleteRecordsApi(mirror, metadataCache, new Redirects(mirror, metadataCache, leaders));
+    var configs = new ConfigsApi(mirror, metadataCache);
+    apis.put(ApiKeys.CREATE_TOPICS, Api.of(2, 7, CreateTopicsRequestData.class, topics::create));
+    apis.put(
+        ApiKeys.CREATE_PARTITIONS, Api.of(0, 3, CreatePartitionsRequestData.class, topics::grow));
+    apis.put(ApiKeys.DELETE_TOPICS, Api.of(1, 6, DeleteTopicsRequestData.class, topics::delete));
+    apis.put(ApiKeys.DELETE_RECORDS, Api.of(0, 2, DeleteRecordsRequestData.class, records::serve));
+    apis.put(
+        ApiKeys.DESCRIBE_CONFIGS,
+        Api.of(1, 4, DescribeConfigsRequestData.class, configs::describe));
+    apis.put(
+        ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+        Api.of(0, 1, IncrementalAlterConfigsRequestData.class, configs::alter));
+    apis.put(
+        ApiKeys.DESCRIBE_LOG_DIRS,
+        Api.of(1, 5, DescribeLogDirsRequestData.class, new LogDirsApi(mirror)::serve));
+    apis.put(ApiKeys.ALTER_CONFIGS, Api.of(0, 2, AlterConfigsRequestData.class, configs::replace));
+    var reassignments = new ReassignmentsApi(mirror, metadataCache);
+    apis.put(
+        ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
+        Api.of(0, 1, AlterPartitionReassignmentsRequestData.class, reassignments::alter));
+    apis.put(
+        ApiKeys.LIST_PARTITION_REASSIGNMENTS,
+        Api.of(0, 0, ListPartitionReassignmentsRequestData.class, reassignments::list));
+    apis.put(
+        ApiKeys.ELECT_LEADERS,
+        Api.of(
+            0, 2, ElectLeadersRequestData.class, new ElectionsApi(mirror, metadataCache)::serve));
+    apis.put(
+        ApiKeys.DESCRIBE_PRODUCERS,
+        Api.of(
+            0,
+            0,
+            DescribeProducersRequestData.class,
+            new ProducersApi(mirror, metadataCache)::serve));
+    apis.put(
+        ApiKeys.DESCRIBE_QUORUM,
+        Api.of(0, 2, DescribeQuorumRequestData.class, new QuorumApi(mirror)::serve));
+    apis.put(
+        ApiKeys.LIST_CONFIG_RESOURCES,
+        Api.of(0, 1, ListConfigResourcesRequestData.class, new ConfigResourcesApi(mirror)::serve));
+  }
+}
