@@ -1,11 +1,10 @@
 package dev.baton.kafka.wire;
 
 import dev.baton.kafka.memory.Limits;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,27 +12,77 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The protocol loop is given only a few milliseconds of work at a time, so it is soon back with
  * its peers. What it cannot take yet stays as bytes, mostly in the sockets, where it costs nothing
- * and where it can still be put in a fair order. That order is start-time fair queueing: whoever
- * has had least goes first, so a quiet client or a new one passes those that flood the node.
+ * and where it can still be put in order. Each {@link Kind} of request has its own {@link
+ * TurnQueue}, and the kinds that wait get equal work. So neither a flood of records nor a stalled
+ * disk holds up a heartbeat or Metadata, and no flood holds up a commit.
  *
- * <p>Writes also wait while the stores are behind ({@link WritePace}). Nothing is refused or
- * closed.
+ * <p>Writes and commits also wait while the stores are behind ({@link WritePace}). Nothing is
+ * refused or closed.
  *
  * <p>Work is counted in small requests. See {@link #workOf}.
  */
 final class Admission {
-  /** A connection's place in the order. */
+  enum Kind {
+    OTHER,
+    COMMIT,
+    PRODUCE;
+
+    static Kind of(short apiKey) {
+      if (apiKey == ApiKeys.PRODUCE.id) {
+        return PRODUCE;
+      }
+      return apiKey == ApiKeys.OFFSET_COMMIT.id ? COMMIT : OTHER;
+    }
+  }
+
+  /** A connection, which waits for one request at a time. */
   static final class Flow {
     private final Runnable resume;
-
-    /** The virtual time at which its next turn is due. */
-    private double due;
-
-    private long arrival;
+    private final LongSupplier quietMs;
+    private TurnQueue.@Nullable Place @Nullable [] places;
+    private long requests;
     private boolean queued;
 
-    Flow(Runnable resume) {
+    /** {@code quietMs} gives the time since the connection's last answer. */
+    Flow(Runnable resume, LongSupplier quietMs) {
       this.resume = resume;
+      this.quietMs = quietMs;
+    }
+
+    /**
+     * A producer that has reconnected retries its batches one by one. Were each to join the end of
+     * the queue, the last would wait five times as long as anyone else.
+     */
+    private boolean isCatchingUp() {
+      return requests < RECONNECT_REQUESTS && quietMs.getAsLong() < PROMPT_MS;
+    }
+
+    private TurnQueue.Place placeFor(int lane) {
+      if (places == null) {
+        places = new TurnQueue.Place[Kind.values().length];
+      }
+      TurnQueue.Place place = places[lane];
+      if (place == null) {
+        place = new TurnQueue.Place(this);
+        places[lane] = place;
+      }
+      return place;
+    }
+  }
+
+  /** The requests of one kind. */
+  private static final class Lane {
+    final int index;
+    final TurnQueue queue = new TurnQueue();
+
+    /** Has started, and has not been answered. */
+    long unansweredWork;
+
+    /** What it has been given in turns. A lane that was empty is level with the last one served. */
+    long servedWork;
+
+    Lane(int index) {
+      this.index = index;
     }
   }
 
@@ -43,11 +92,10 @@ final class Admission {
   /** A producer's five pipelined requests share one turn, and so one write of their answers. */
   private static final int TURN_WORK = 5;
 
-  /** What a connection can save up by being quiet, and so how far ahead of the others it starts. */
-  private static final int CREDIT_WORK = 2 * TURN_WORK;
+  /** ApiVersions, a login, Metadata, five retries, and the five batches that waited behind them. */
+  private static final int RECONNECT_REQUESTS = 16;
 
-  private static final Comparator<Flow> ORDER =
-      Comparator.<Flow>comparingDouble(flow -> flow.due).thenComparingLong(flow -> flow.arrival);
+  private static final int PROMPT_MS = 100;
 
   private final Executor afterProtocol;
   private final Executor loop;
@@ -56,32 +104,25 @@ final class Admission {
   private final WritePace pace;
   private final Runnable onPaceAllows = this::giveTurnsSoon;
   private final Runnable onReceipt = this::onReceipt;
-
-  /** Writes wait apart, so that a stalled disk holds up no heartbeat, fetch or Metadata. */
-  private final Queue<Flow> writers = new PriorityQueue<>(ORDER);
-
-  private final Queue<Flow> others = new PriorityQueue<>(ORDER);
+  private final Lane others = new Lane(0);
+  private final Lane commits = new Lane(1);
+  private final Lane writes = new Lane(2);
+  private final Lane[] lanes = {others, commits, writes};
+  private final AtomicLong deferrals = new AtomicLong();
 
   /** Handed to the protocol loop, with no receipt yet. */
   private long queuedWork;
 
   private long workSinceReceiptAsked;
-
-  /** Writes that have started, and have not been answered. */
-  private long writingWork;
-
-  /** The work that a connection would have been given by now, had it always been waiting. */
-  private double virtualTime;
-
-  private final AtomicLong deferrals = new AtomicLong();
   private boolean turnsDue;
-  private @Nullable Flow turn;
-  private boolean turnMayWrite;
+  private TurnQueue.@Nullable Place turn;
+  private Lane turnLane = others;
   private int turnWorkLeft;
 
   /**
    * @param loop runs a task on the client loop, later
    * @param afterProtocol does so once the protocol loop has taken up the requests started so far
+   * @param maxWritingWork limits the unanswered writes, and apart from them the unanswered commits
    */
   Admission(
       Executor loop,
@@ -106,27 +147,36 @@ final class Admission {
   }
 
   /** Whether the flow's next request may start now. If not, the flow is resumed in its turn. */
-  boolean admits(Flow flow, boolean write) {
-    if (turn == null && isOpen(write)) {
+  boolean admits(Flow flow, Kind kind) {
+    Lane lane = laneOf(kind);
+    boolean hasTurn = turn != null && turn.flow == flow;
+    if (hasTurn
+        ? turnWorkLeft > 0 && (lane == turnLane || hasRoom(lane))
+        : turn == null && queuedWork < maxQueuedWork && hasRoom(lane) && lane.queue.isEmpty()) {
+      flow.requests++;
       return true;
     }
-    if (flow == turn && turnWorkLeft > 0 && (!write || turnMayWrite)) {
-      return true;
+    if (hasTurn) {
+      // Its place is about to be in a queue, where it must not be charged.
+      turnWorkLeft = 0;
     }
     if (!flow.queued) {
       flow.queued = true;
-      flow.due = Math.max(flow.due, virtualTime - CREDIT_WORK);
-      flow.arrival = deferrals.getAndIncrement();
-      (write ? writers : others).add(flow);
+      deferrals.incrementAndGet();
+      if (lane.queue.isEmpty()) {
+        lane.servedWork = Math.max(lane.servedWork, turnLane.servedWork);
+      }
+      lane.queue.add(
+          flow.placeFor(lane.index), (hasTurn && lane == turnLane) || flow.isCatchingUp());
     }
     return false;
   }
 
   /** The request that was last admitted has been handed to the protocol loop. */
-  void started(int work, boolean write) {
+  void started(int work, Kind kind) {
     queuedWork += work;
-    if (write) {
-      writingWork += work;
+    if (kind != Kind.OTHER) {
+      laneOf(kind).unansweredWork += work;
       pace.spend(work);
     }
     workSinceReceiptAsked += work;
@@ -135,31 +185,35 @@ final class Admission {
       afterProtocol.execute(onReceipt);
     }
     if (turn != null) {
-      turn.due += work;
       turnWorkLeft -= work;
-      // Time must pass even if every turn goes to a newcomer, but not outrun those that wait.
-      virtualTime += 0.5 * work / (1 + writers.size() + others.size());
+      turnLane.servedWork += work;
+      turnLane.queue.charge(turn, work);
     }
   }
 
-  void writeAnswered(int work) {
-    writingWork -= work;
+  /** For what was started as a write or a commit. */
+  void answered(int work, Kind kind) {
+    laneOf(kind).unansweredWork -= work;
     giveTurnsSoon();
   }
 
+  private Lane laneOf(Kind kind) {
+    return switch (kind) {
+      case OTHER -> others;
+      case COMMIT -> commits;
+      case PRODUCE -> writes;
+    };
+  }
+
   private void giveTurnsSoon() {
-    if (!turnsDue && !writers.isEmpty()) {
+    if (!turnsDue && !(writes.queue.isEmpty() && commits.queue.isEmpty())) {
       turnsDue = true;
       loop.execute(this::giveDueTurns);
     }
   }
 
-  private boolean isOpen(boolean write) {
-    return queuedWork < maxQueuedWork && (!write || (hasRoomToWrite() && writers.isEmpty()));
-  }
-
-  private boolean hasRoomToWrite() {
-    return writingWork < maxWritingWork && pace.allows(onPaceAllows);
+  private boolean hasRoom(Lane lane) {
+    return lane == others || (lane.unansweredWork < maxWritingWork && pace.allows(onPaceAllows));
   }
 
   private void onReceipt() {
@@ -173,27 +227,29 @@ final class Admission {
   }
 
   private void giveTurns() {
-    while (queuedWork < maxQueuedWork) {
-      turnMayWrite = hasRoomToWrite();
-      Flow next = nextQueue().poll();
-      if (next == null) {
-        return;
-      }
-      next.queued = false;
-      virtualTime = Math.max(virtualTime, next.due);
+    for (Lane lane; queuedWork < maxQueuedWork && (lane = nextLane()) != null; ) {
+      TurnQueue.Place next = lane.queue.take();
+      next.flow.queued = false;
       turn = next;
+      turnLane = lane;
       turnWorkLeft = TURN_WORK;
       try {
-        next.resume.run();
+        next.flow.resume.run();
       } finally {
         turn = null;
       }
     }
   }
 
-  private Queue<Flow> nextQueue() {
-    Flow writer = hasRoomToWrite() ? writers.peek() : null;
-    Flow other = others.peek();
-    return writer != null && (other == null || ORDER.compare(writer, other) < 0) ? writers : others;
+  private @Nullable Lane nextLane() {
+    Lane next = null;
+    for (Lane lane : lanes) {
+      if (!lane.queue.isEmpty()
+          && hasRoom(lane)
+          && (next == null || lane.servedWork < next.servedWork)) {
+        next = lane;
+      }
+    }
+    return next;
   }
 }

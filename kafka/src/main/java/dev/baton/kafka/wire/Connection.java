@@ -11,6 +11,7 @@ import dev.baton.kafka.socket.ClientLivenessCheck;
 import dev.baton.kafka.socket.ClientSocket;
 import dev.baton.kafka.socket.TcpInfo;
 import dev.baton.kafka.socket.TlsPort;
+import dev.baton.kafka.wire.Admission.Kind;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.net.InetAddress;
@@ -67,7 +68,7 @@ final class Connection implements ClientSocket.Owner {
   private final Admission admission;
   private final Runnable resume = this::startRequests;
   private final Runnable resumeAnswers = this::writeAnswers;
-  private final Admission.Flow flow = new Admission.Flow(resume);
+  private final Admission.Flow flow;
   private final Client client;
   private final Arrivals arrivals;
   private State state = State.OPEN;
@@ -107,6 +108,7 @@ final class Connection implements ClientSocket.Owner {
     this.toHandlers = loop.toHandlers();
     this.admission = loop.admission();
     this.client = new Client(clients, this, loop.toSockets(), address);
+    this.flow = new Admission.Flow(resume, client::quietMs);
   }
 
   void open(Moment accepted, @Nullable TlsPort tls) {
@@ -176,7 +178,7 @@ final class Connection implements ClientSocket.Owner {
       budget.answered(exchange);
       budget.release(exchange.requestBytes);
       if (exchange.writingWork > 0) {
-        admission.writeAnswered(exchange.writingWork);
+        admission.answered(exchange.writingWork, Kind.of(exchange.header().apiKey().id));
       }
       if (exchange.response() instanceof Response own) {
         own.release();
@@ -334,7 +336,7 @@ final class Connection implements ClientSocket.Owner {
       } else if (bytes.remaining() < RequestCodec.PREFIX_BYTES + size) {
         break;
       } else if (!budget.hasRoomForAnswer(apiKey)
-          || (takesTurns(apiKey) && !admission.admits(flow, isWrite(apiKey)))) {
+          || (takesTurns(apiKey) && !admission.admits(flow, Kind.of(apiKey)))) {
         endArrival();
         wantsBytes = socket.isOpen() && bytes.remaining() < READ_AHEAD_BYTES;
         break;
@@ -387,10 +389,6 @@ final class Connection implements ClientSocket.Owner {
   private static boolean asksForAllTopics(RequestCodec.Parsed request) {
     return request.body() instanceof MetadataRequestData asked
         && new MetadataRequest(asked, request.header().version()).isAllTopics();
-  }
-
-  private static boolean isWrite(short apiKey) {
-    return apiKey == ApiKeys.PRODUCE.id || apiKey == ApiKeys.OFFSET_COMMIT.id;
   }
 
   /** Whether the connection waits for its own client or requests, which may take any time. */
@@ -491,10 +489,11 @@ final class Connection implements ClientSocket.Owner {
     requestsStarted++;
     toHandlers.execute(() -> client.received(exchange));
     // A commit that queues behind a join would hold the writes' room without writing.
-    boolean write = isWrite(exchange.header().apiKey().id) && !budget.awaitsOtherMembers();
-    exchange.writingWork = write ? work : 0;
-    if (takesTurns(exchange.header().apiKey().id)) {
-      admission.started(work, write);
+    short apiKey = exchange.header().apiKey().id;
+    Kind kind = budget.awaitsOtherMembers() ? Kind.OTHER : Kind.of(apiKey);
+    exchange.writingWork = kind == Kind.OTHER ? 0 : work;
+    if (takesTurns(apiKey)) {
+      admission.started(work, kind);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.baton.kafka.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.Scheduler;
+import dev.baton.kafka.wire.Admission.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,10 +16,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdmissionTest {
   private static final int QUEUED = 64;
   private static final int WRITING = 1_000;
+  private static final int CROWD = 2_000;
   private static final int ENDLESS = 1_000_000;
 
   private final Queue<Runnable> clientLoop = new ArrayDeque<>();
   private final Queue<Runnable> protocolLoop = new ArrayDeque<>();
+  private final List<Sender> crowd = new ArrayList<>();
   private final Clock clock = new Clock();
   private double backlog;
   private final Admission admission =
@@ -28,11 +31,12 @@ class AdmissionTest {
           QUEUED,
           WRITING,
           new WritePace(clock, () -> backlog, 1));
+  private long quietMs = 1_000;
   private int started;
 
   @Test
   void nobodyWaitsWhileTheProtocolLoopKeepsUp() {
-    var sender = new Sender(false, 1);
+    var sender = new Sender(Kind.OTHER, 1);
     for (int round = 1; round <= 100; round++) {
       sender.send(QUEUED / 2);
       assertThat(sender.served).isEqualTo(round * QUEUED / 2);
@@ -56,20 +60,23 @@ class AdmissionTest {
   void floodingConnectionsGetEqualWorkWhateverTheirRequestsCost() {
     List<Sender> light = flood(50, 1);
     List<Sender> heavy = flood(50, 20);
-    while (started < 100 * 1_000) {
+    while (started < 100 * 10_000) {
       turn();
     }
 
-    assertThat(light).allSatisfy(each -> assertThat(each.served).isBetween(920, 1_080));
-    assertThat(heavy).allSatisfy(each -> assertThat(each.served).isBetween(46, 54));
+    assertThat(light).allSatisfy(each -> assertThat(each.served).isBetween(9_800, 10_200));
+    assertThat(heavy).allSatisfy(each -> assertThat(each.served).isBetween(490, 510));
   }
 
   @Test
   void aQuietConnectionPassesThoseThatFlood() {
     flood(3_000, 1);
-    var quiet = new Sender(false, 1);
+    // Until a connection has had one round, nothing shows that it floods.
+    while (started < 3_000 * 64) {
+      turn();
+    }
+    var quiet = new Sender(Kind.OTHER, 1);
     for (int sent = 1; sent <= 10; sent++) {
-      // Each of the others gets two turns meanwhile.
       for (int until = started + 30_000; started < until; ) {
         turn();
       }
@@ -88,7 +95,7 @@ class AdmissionTest {
     int newcomers = 0;
     while (started < 40_000) {
       for (; newcomers - (started - old.served) < 200; newcomers++) {
-        new Sender(false, 1).send(1);
+        new Sender(Kind.OTHER, 1).send(1);
       }
       turn();
     }
@@ -98,9 +105,41 @@ class AdmissionTest {
   }
 
   @Test
+  void aHeavierConnectionWaitsNoLongerThanTheLightOnesThatFillTheNode() {
+    var heavy = new Sender(Kind.OTHER, 8);
+    for (int sent = 5; sent <= 50; sent += 5) {
+      assertThat(workUntilServedInACrowd(heavy, 5)).isLessThan(2 * CROWD);
+    }
+  }
+
+  @Test
+  void retriesAfterAReconnectWaitForOneRoundTogether() {
+    quietMs = 1;
+    var producer = new Sender(Kind.OTHER, 1);
+    int waited = 0;
+    for (int request = 0; request < 16; request++) {
+      waited += workUntilServedInACrowd(producer, 1);
+    }
+    assertThat(waited).isLessThan(2 * CROWD);
+
+    assertThat(workUntilServedInACrowd(producer, 1)).as("then it queues").isGreaterThan(CROWD / 2);
+  }
+
+  @Test
+  void commitsPassWritesThatQueueAndWritesThatAreUnanswered() {
+    Stream.generate(() -> new Sender(Kind.PRODUCE, 1)).limit(5_000).forEach(each -> each.send(1));
+    var consumer = new Sender(Kind.COMMIT, 1);
+    for (int sent = 1; sent <= 100; sent++) {
+      consumer.send(1);
+      turn();
+      assertThat(consumer.served).isEqualTo(sent);
+    }
+  }
+
+  @Test
   void unansweredWritesHoldBackWritesAndNothingElse() {
-    var writer = new Sender(true, 1);
-    var reader = new Sender(false, 1);
+    var writer = new Sender(Kind.PRODUCE, 1);
+    var reader = new Sender(Kind.OTHER, 1);
     writer.send(ENDLESS);
     for (int i = 0; i < 100; i++) {
       reader.send(1);
@@ -109,7 +148,7 @@ class AdmissionTest {
     assertThat(writer.served).isBetween(WRITING, WRITING + 5);
     assertThat(reader.served).isEqualTo(100);
 
-    admission.writeAnswered(20);
+    admission.answered(20, Kind.PRODUCE);
     turn();
 
     assertThat(writer.served).isBetween(WRITING + 20, WRITING + 25);
@@ -118,8 +157,8 @@ class AdmissionTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 10, 30})
   void writesSettleAtWhatTheStoreTakesBeforeItStopsThemAll(int storedPerMs) {
-    var writers = Stream.generate(() -> new Sender(true, 1)).limit(50).toList();
-    var reader = new Sender(false, 1);
+    var writers = Stream.generate(() -> new Sender(Kind.PRODUCE, 1)).limit(50).toList();
+    var reader = new Sender(Kind.OTHER, 1);
     double limit = 20_000;
     long unstored = 0;
     int answered = 0;
@@ -129,7 +168,7 @@ class AdmissionTest {
       clock.tick();
       turn();
       int written = writers.stream().mapToInt(each -> each.served).sum() - answered;
-      admission.writeAnswered(written);
+      admission.answered(written, Kind.PRODUCE);
       answered += written;
       unstored = Math.max(unstored + written - storedPerMs, 0);
       backlog = unstored / limit;
@@ -140,8 +179,25 @@ class AdmissionTest {
     assertThat(reader.served).as("other requests pass").isGreaterThan(9_900);
   }
 
+  /** Meanwhile {@link #CROWD} light connections always wait, each with one request. */
+  private int workUntilServedInACrowd(Sender sender, int requests) {
+    fillCrowd();
+    int before = started;
+    for (sender.send(requests); sender.unstarted > 0; fillCrowd()) {
+      turn();
+    }
+    return started - before;
+  }
+
+  private void fillCrowd() {
+    while (crowd.removeIf(each -> each.served > 0) || crowd.size() < CROWD) {
+      crowd.add(new Sender(Kind.OTHER, 1));
+      crowd.getLast().send(1);
+    }
+  }
+
   private List<Sender> flood(int connections, int work) {
-    var senders = Stream.generate(() -> new Sender(false, work)).limit(connections).toList();
+    var senders = Stream.generate(() -> new Sender(Kind.OTHER, work)).limit(connections).toList();
     senders.forEach(each -> each.send(ENDLESS));
     return senders;
   }
@@ -189,20 +245,20 @@ class AdmissionTest {
   }
 
   private final class Sender {
-    final Admission.Flow flow = new Admission.Flow(() -> send(0));
-    final boolean writes;
+    final Admission.Flow flow = new Admission.Flow(() -> send(0), () -> quietMs);
+    final Kind kind;
     final int work;
     int unstarted;
     int served;
 
-    Sender(boolean writes, int work) {
-      this.writes = writes;
+    Sender(Kind kind, int work) {
+      this.kind = kind;
       this.work = work;
     }
 
     void send(int requests) {
-      for (unstarted += requests; unstarted > 0 && admission.admits(flow, writes); unstarted--) {
-        admission.started(work, writes);
+      for (unstarted += requests; unstarted > 0 && admission.admits(flow, kind); unstarted--) {
+        admission.started(work, kind);
         served++;
         started += work;
       }
