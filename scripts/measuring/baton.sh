@@ -11,7 +11,7 @@ baton_local() {
 
 # servers_up [spare]: starts the old nodes, and with `spare` the new ones too. Sets `bootstrap`.
 servers_up() {
-  baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster old --nodes "$OLD_NODES" --store segments "${up_options[@]}" ${SECURE:+--secure}
+  baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster old --nodes "$OLD_NODES" --store "$OLD_STORE" "${up_options[@]}" ${SECURE:+--secure}
   bootstrap=$(sed -n 's/^kafka.listen=//p' "$work"/realm/old/*/node.properties | paste -sd,)
   [[ ${1:-} == spare ]] || return 0
   baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster new --nodes "$NEW_NODES" --store packs "${up_options[@]}" --link old

@@ -112,8 +112,14 @@ report_waits() {
 
 # User and system time of the running servers. A killed one takes its time with it.
 server_cpu_s() {
+  local pids
+  mapfile -t pids < <(server_pids)
+  cpu_s_of "${pids[@]}"
+}
+
+cpu_s_of() {
   local pid
-  for pid in $(server_pids); do cut -d')' -f2 "/proc/$pid/stat"; done |
+  for pid; do cut -d')' -f2 "/proc/$pid/stat"; done |
     awk -v hz="$(getconf CLK_TCK)" '{ticks += $12 + $13} END {print ticks / hz}'
 }
 

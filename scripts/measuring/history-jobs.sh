@@ -1,0 +1,106 @@
+# Jobs that copy or read a stored topic from a cold cache. Each ends by checking all its records.
+
+stored_topic() {
+  taskset -c "$CLIENT_CORES" "$jdk/bin/java" -Xms1g -Xmx2g -XX:+UseParallelGC \
+    -cp "$(dirname "$(readlink -f "$load_baton")")/../lib/*" scripts/measuring/StoredTopic.java \
+    "$bootstrap" "$BACKLOG_MB" "$STORED_PARTITIONS" "$@" 2>"$work/stored.log" ||
+    fail "the stored topic's $1 failed: $(grep -m 2 Exception "$work/stored.log")"
+}
+
+# Takes the servers' files out of the page cache, and nobody else's.
+# shellcheck disable=SC2016
+evict=(sh -c 'find "$0" -type f -size +16k ! -path "*/journal/*" -print0 |
+  xargs -0 -P 8 -I{} dd of={} oflag=nocache conv=notrunc,nocreat,fdatasync count=0 status=none 2>/dev/null || true')
+
+fill_stored_topic() {
+  [[ $RECORDS =~ ^(json|random)$ && $BATCHES =~ ^(single|large)$ ]] ||
+    fail "RECORDS must be json or random, and BATCHES single or large"
+  stored_topic fill "$RECORDS" "$BATCHES" >/dev/null
+  echo "$system $job: $BACKLOG_MB MB of $RECORDS records in $BATCHES batches, over $STORED_PARTITIONS partitions"
+}
+
+job_catch_up() {
+  require_disk_mb $((BACKLOG_MB * 4))
+  servers_up
+  fill_stored_topic
+  local cpu_s rate
+  cpu_s=$(server_cpu_s)
+  rate=$(stored_topic read "${evict[@]}" "$work" | tail -n 1)
+  echo "  Eight consumers read $rate MB/s from a cold cache." \
+    "A GB cost the servers $(calc "($(server_cpu_s) - $cpu_s) / 3 / $BACKLOG_MB * 1e5 | round / 100") CPU s"
+}
+
+job_copy() {
+  [[ $system == baton ]] || fail "this job runs only on Baton"
+  require_disk_mb $((BACKLOG_MB * 7))
+  servers_up spare
+  fill_stored_topic
+  # The first moves compile the code, and touch the memory, that a long copy goes on using.
+  local round
+  for round in first warm; do
+    timed_copy old new "$round"
+    timed_copy new old "$round"
+  done
+  stored_topic read >/dev/null
+}
+
+# timed_copy FROM TO LABEL: moves everything, and reports on the middle 80% of the bytes.
+timed_copy() {
+  local source_s target_s sampler
+  "${evict[@]}" "$work"
+  source_s=$(cluster_cpu_s "$1") target_s=$(cluster_cpu_s "$2")
+  sample_copied "$2/*" >"$work/copied" &
+  sampler=$!
+  start_move "$1" "$2"
+  await_move >"$work/move-times"
+  source_s=$(calc "$(cluster_cpu_s "$1") - $source_s") target_s=$(calc "$(cluster_cpu_s "$2") - $target_s")
+  kill_tree "$sampler"
+  copied_summary | jq -r --arg title "$1 to $2, $3" --argjson source "$source_s" --argjson target "$target_s" \
+    --argjson nodes "$(find "$work/realm/$2" -name node.properties | wc -l)" --arg times "$(<"$work/move-times")" '
+    "  \($title): \(.rate / $nodes | round) MB/s a node, \(.mb / ($source + $target) | round) MB/s a core. " +
+    "CPU s a GB: source \($source / .mb * 1e4 | round / 10), target \($target / .mb * 1e4 | round / 10). \($times)"'
+}
+
+job_refill() {
+  [[ $system == baton ]] || fail "this job runs only on Baton"
+  require_disk_mb $((BACKLOG_MB * 4))
+  servers_up
+  fill_stored_topic
+  run_load control "$@"
+  start_load refill "$@"
+  kill_node 1002
+  rm -rf "$work/realm/old/1002/data"
+  "${evict[@]}" "$work"
+  sample_copied old/1002 >"$work/copied" &
+  local sampler=$!
+  baton_local start "$work/realm" 1002
+  begin refill
+  await_status '.degraded + .unavailable == 0'
+  finish refill
+  kill_tree "$sampler"
+  report control summary
+  report refill summary
+  copied_summary | jq -r '"  The emptied node copied \(.mb | round) MB at \(.rate | round) MB/s"'
+  stored_topic read >/dev/null
+}
+
+cluster_cpu_s() {
+  local pids
+  mapfile -t pids < <(cut -d' ' -f1 "$work/realm/$1"/*/process)
+  cpu_s_of "${pids[@]}"
+}
+
+# sample_copied CLUSTER/NODE_GLOB: prints the time and what those nodes have copied, until it is killed.
+sample_copied() {
+  local config
+  while sleep 0.2; do
+    for config in $(compgen -G "$work/realm/$1/node.properties"); do admin /metrics "$config" || true; done |
+      awk -v now="$EPOCHREALTIME" '/^baton_history_copied_bytes_total/ {mb += $NF / 1e6} END {printf "[%s, %d]\n", now, mb}'
+  done
+}
+
+copied_summary() {
+  jq -s '.[0][1] as $before | (.[-1][1] - $before) as $mb
+    | (map(select(.[1] <= $before + 0.1 * $mb))[-1]) as $from | (map(select(.[1] >= $before + 0.9 * $mb))[0]) as $to
+    | {$mb, rate: (($to[1] - $from[1]) / ($to[0] - $from[0]))}' "$work/copied"
+}
