@@ -2,11 +2,13 @@ package dev.baton.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
+import dev.baton.storage.run.BlockPart;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,6 +73,8 @@ final class StoreModel {
       erase(boundaries[random.nextInt(BATCHES)]);
     } else if (choice < 62) {
       flush();
+    } else if (choice < 68) {
+      copyBack(boundaries[random.nextInt(BATCHES)]);
     } else if (choice < 85) {
       read(anyOffset(), random.nextInt(3000));
     } else if (choice < 92) {
@@ -222,10 +226,55 @@ final class StoreModel {
     }
   }
 
+  /** Reads blocks as another store would, removes some of their batches, and adds them again. */
+  private void copyBack(long offset) {
+    var packed = PackedBatches.in(ByteBuffer.allocate(PackedBatches.roomFor(3000)));
+    packed.setTakesBlocks(true);
+    node.store()
+        .read(
+            partition,
+            offset,
+            3000,
+            packed,
+            () -> {
+              List<Batch> batches = unpack(packed);
+              assertThat(batches.isEmpty()).isEqualTo(firstMissing(offset) == offset);
+              assertThat(batches)
+                  .isEqualTo(held.tailMap(offset).values().stream().limit(batches.size()).toList());
+              if (batches.isEmpty() || !node.store().takesBlocks()) {
+                return;
+              }
+              int first = random.nextInt(1 + batches.size() / 4);
+              long from = batches.get(first).getBaseOffset();
+              long to = batches.get(random.nextInt(first, batches.size())).getBaseOffset();
+              remove(offset, to);
+              noteDigests();
+              node.store()
+                  .addCopied(partition, packed, from, random.nextBoolean() ? to : Long.MAX_VALUE);
+              for (Batch batch : batches.subList(first, batches.size())) {
+                if (held.putIfAbsent(batch.getBaseOffset(), batch) == null) {
+                  everAdded
+                      .computeIfAbsent(batch.getBaseOffset(), _ -> new ArrayList<>())
+                      .add(batch);
+                }
+              }
+              noteDigests();
+            });
+  }
+
   private List<Batch> unpack(PackedBatches packed) {
     var batches = new ArrayList<Batch>();
-    for (var at = packed.batches(partition, 0, Long.MAX_VALUE); at.hasBatch(); at.next()) {
-      batches.add(at.copy(new byte[at.payloadBytes()]));
+    Consumer<BatchCursor> copy =
+        at -> {
+          for (; at.hasBatch(); at.next()) {
+            batches.add(at.copy(new byte[at.payloadBytes()]));
+          }
+        };
+    if (packed.holdsBlocks()) {
+      BlockPart.allIn(packed, partition, 0, Long.MAX_VALUE)
+          .forEach(it -> copy.accept(it.batches()));
+    } else {
+      copy.accept(packed.batches(partition, 0, Long.MAX_VALUE));
     }
     return batches;
   }

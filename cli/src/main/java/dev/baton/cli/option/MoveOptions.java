@@ -27,7 +27,8 @@ public final class MoveOptions {
     @Option(
         names = "--copy-rate",
         paramLabel = "SIZE",
-        description = "The most history that each target node copies in a second, as in 50MB.")
+        description =
+            "The most history that each target node copies in a second, as in 50MB. Default: what live writes allow, up to 1GB.")
     @Nullable Size copyRate;
 
     @Option(

@@ -91,7 +91,10 @@ public final class NodeCounter {
     if (host.cluster().equals(move.getTo())) {
       count
           .setCopiedBytes(copied.total() - copiedBeforeMove)
-          .setCopyBytesPerSecond((long) copied.perSecond(host.scheduler().nowMs()));
+          .setCopyBytesPerSecond(
+              asked.getForPlan()
+                  ? attainableCopyRate()
+                  : copied.steadyPerSecond(host.scheduler().nowMs()));
     }
     Inquiries.nodesOf(host, move).stream()
         .filter(node -> !host.directory().isUp(node))
@@ -210,6 +213,14 @@ public final class NodeCounter {
     return replica.state().content().histories().stream()
         .mapToLong(history -> missingBytes(host, history))
         .sum();
+  }
+
+  /** Zero if it is not known. A rate that the last move's limit held down says little. */
+  private long attainableCopyRate() {
+    long measured = copied.sustainedPerSecond().orElse(0);
+    return measured > MoveScope.copyBytesPerSecond(catalog.content()) / 2
+        ? Math.max(measured, MoveScope.ASSUMED_COPY_BYTES_PER_SECOND)
+        : measured;
   }
 
   /** A chunk is copied from its start, so what follows its first gap counts as missing. */

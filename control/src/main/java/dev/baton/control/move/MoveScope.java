@@ -27,7 +27,11 @@ public final class MoveScope {
     }
   }
 
-  private static final long DEFAULT_COPY_BYTES_PER_SECOND = 100_000_000;
+  /** What estimates take a node to copy until it has been measured. */
+  public static final long ASSUMED_COPY_BYTES_PER_SECOND = 200_000_000;
+
+  /** Nodes copy more slowly than this whenever live writes would wait. */
+  private static final long DEFAULT_COPY_BYTES_PER_SECOND = 1_000_000_000;
 
   private final Move move;
   private final Selection selection;

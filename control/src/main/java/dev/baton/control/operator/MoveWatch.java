@@ -207,10 +207,13 @@ final class MoveWatch {
             ? 0
             : sum(NodeCount::getUnsentReplicaBytes) + sum(NodeCount::getMissingBytes);
     int targetNodes = host.directory().nodesOf(move.getTo()).size();
-    double copyLimit = (double) MoveScope.copyBytesPerSecond(move) * targetNodes;
     boolean warm = termsAgeMs() >= WARM_AFTER_MS;
-    double copySeconds =
-        bytesLeft / (warm && copyRate > copyLimit * IDLE_SHARE ? copyRate : copyLimit);
+    double assumed =
+        (double)
+                Math.min(
+                    MoveScope.copyBytesPerSecond(move), MoveScope.ASSUMED_COPY_BYTES_PER_SECOND)
+            * targetNodes;
+    double copySeconds = bytesLeft / (warm && copyRate > assumed * IDLE_SHARE ? copyRate : assumed);
     double costRate = handoffCost.perSecond(host.scheduler().nowMs());
     double handoffSeconds =
         warm && costRate >= 1

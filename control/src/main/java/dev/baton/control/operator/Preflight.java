@@ -110,12 +110,22 @@ final class Preflight {
     }
   }
 
+  /** That of the slowest target that has copied before, as in an earlier wave. */
+  private long copyBytesPerSecond() {
+    long measured =
+        counts.values().stream()
+            .mapToLong(NodeCount::getCopyBytesPerSecond)
+            .filter(rate -> rate > 0)
+            .min()
+            .orElse(MoveScope.ASSUMED_COPY_BYTES_PER_SECOND);
+    return Math.min(measured, MoveScope.copyBytesPerSecond(move));
+  }
+
   /** {@code conflict} is the other work that keeps this move from starting, if any. */
   MovePlan plan(Optional<String> conflict, RealmStatus status, MoveClients clients) {
     long handoffSeconds = MovePace.secondsFor(cost, move, targets.size());
     long busiestBytes = room.busiestNodesBytes();
-    long copySeconds =
-        (long) Math.ceil(COPY_OVERHEAD * busiestBytes / MoveScope.copyBytesPerSecond(move));
+    long copySeconds = (long) Math.ceil(COPY_OVERHEAD * busiestBytes / copyBytesPerSecond());
     long seconds = Math.max(handoffSeconds, copySeconds);
     return new MovePlan(
         move.getFrom(),

@@ -7,6 +7,7 @@ import dev.baton.core.proto.Batch;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive batches of a partition in one buffer, laid out as a store has them. History goes from
@@ -14,16 +15,21 @@ import java.util.function.IntPredicate;
  *
  * <pre>firstOffset:8 endOffset:8 payloadBytes:4 batch*</pre>
  *
- * One thread at a time may use it.
+ * For a store that has asked for that, the batches may lie in the blocks of the sender's files,
+ * which only stores can read. The top bit of payloadBytes then is set.
+ *
+ * <p>One thread at a time may use it.
  */
 public final class PackedBatches {
   private static final int FIRST_OFFSET = 0;
   private static final int END_OFFSET = 8;
   private static final int PAYLOAD_BYTES = 16;
   private static final int HEADER_BYTES = 20;
+  private static final int HOLDS_BLOCKS = Integer.MIN_VALUE;
 
   private ByteBuffer bytes;
   private int size;
+  private boolean takesBlocks;
   private IntPredicate mayOutgrow = _ -> true;
 
   private PackedBatches(ByteBuffer bytes) {
@@ -72,24 +78,50 @@ public final class PackedBatches {
   }
 
   public int payloadBytes() {
-    return bytes.getInt(PAYLOAD_BYTES);
+    return bytes.getInt(PAYLOAD_BYTES) & ~HOLDS_BLOCKS;
+  }
+
+  public void setTakesBlocks(boolean takes) {
+    takesBlocks = takes;
+  }
+
+  public boolean takesBlocks() {
+    return takesBlocks;
+  }
+
+  public boolean holdsBlocks() {
+    return (bytes.getInt(PAYLOAD_BYTES) & HOLDS_BLOCKS) != 0;
   }
 
   /** Copies the cursor's present batch, unless there is no room for it. */
   public boolean offer(BatchCursor batch) {
-    if (batch.bytes() > bytes.limit() - size) {
-      if (!isEmpty() || !mayOutgrow.test(batch.bytes())) {
-        return false;
-      }
-      bytes = ByteBuffer.allocate(HEADER_BYTES + batch.bytes());
+    if (!makeRoom(batch.bytes())) {
+      return false;
     }
     batch.copyTo(bytes, size);
-    added(batch.offset(), batch.endOffset(), batch.payloadBytes());
+    added(batch.offset(), batch.endOffset(), batch.payloadBytes(), batch.bytes(), 0);
     return true;
+  }
+
+  /** Gives so many bytes for the caller to put a block in, or null if there is no room. */
+  public @Nullable ByteBuffer offerBlock(
+      long offset, long endOffset, int payloadBytes, int blockBytes) {
+    if (!makeRoom(blockBytes)) {
+      return null;
+    }
+    added(offset, endOffset, payloadBytes, blockBytes, HOLDS_BLOCKS);
+    return bytes.slice(size - blockBytes, blockBytes);
+  }
+
+  /** All that was put in the room that {@link #offerBlock} gave. */
+  public ByteBuffer blocks() {
+    check(holdsBlocks(), "only blocks are read as blocks");
+    return bytes.slice(HEADER_BYTES, size - HEADER_BYTES);
   }
 
   /** The batches that start in a range of offsets. */
   public BatchCursor batches(PartitionId partition, long from, long to) {
+    check(!holdsBlocks(), "only a store reads blocks");
     long limit = Math.min(to, bytes.getLong(END_OFFSET));
     var batch =
         BatchCursor.over(partition, bytes.getLong(FIRST_OFFSET), limit, bytes, HEADER_BYTES);
@@ -110,16 +142,29 @@ public final class PackedBatches {
   private void add(Batch batch) {
     BatchCursor.put(bytes, size, batch);
     long offset = batch.getBaseOffset();
-    added(offset, offset + batch.getCount(), batch.getPayload().size());
+    added(offset, offset + batch.getCount(), batch.getPayload().size(), bytesOf(batch), 0);
   }
 
-  private void added(long offset, long endOffset, int payloadBytes) {
+  private boolean makeRoom(int moreBytes) {
+    if (moreBytes > bytes.limit() - size) {
+      if (!isEmpty() || !mayOutgrow.test(moreBytes)) {
+        return false;
+      }
+      bytes = ByteBuffer.allocate(HEADER_BYTES + moreBytes);
+    }
+    return true;
+  }
+
+  private void added(long offset, long endOffset, int payloadBytes, int allBytes, int kind) {
     if (isEmpty()) {
       bytes.putLong(FIRST_OFFSET, offset);
     } else {
       check(offset == bytes.getLong(END_OFFSET), "packed batches are consecutive");
+      check(holdsBlocks() == (kind != 0), "blocks and bare batches are not mixed");
     }
-    bytes.putLong(END_OFFSET, endOffset).putInt(PAYLOAD_BYTES, payloadBytes() + payloadBytes);
-    size += BatchCursor.HEADER_BYTES + payloadBytes;
+    bytes
+        .putLong(END_OFFSET, endOffset)
+        .putInt(PAYLOAD_BYTES, (payloadBytes() + payloadBytes) | kind);
+    size += allBytes;
   }
 }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Fills the holes in this node's store, a few partitions at a time. It keeps no progress of its
  * own: the store knows what is missing, so after a crash the copy resumes where it stopped.
  *
- * <p>The reads are spread over the holders, as each has a disk and a network of its own.
+ * <p>The reads are spread over the holders, as each has a disk and a network of its own. Reads that
+ * no partition waits for go to those under way, so that a large one is not left to one connection.
  */
 final class Copier {
   private static final int READ_BYTES = 1 << 20;
@@ -42,7 +44,10 @@ final class Copier {
       int skip,
       Map<PartitionId, Long> passedOver,
       Set<PartitionId> copiedTo,
+      SideCopies sideCopies,
       Runnable done) {}
+
+  private record Waiting(Job job, SideCopies.Copy copy) {}
 
   private final Host host;
   private final HistoryPeers peers;
@@ -58,6 +63,7 @@ final class Copier {
 
   private final JobsBySource paced = new JobsBySource();
   private final Int2IntCounterMap readsBySource = new Int2IntCounterMap(0);
+  private final Deque<Waiting> sideCopies = new ArrayDeque<>();
   private int reading;
   private boolean awaitingRoom;
   private boolean wasLow;
@@ -84,7 +90,8 @@ final class Copier {
 
   /** Runs {@code done} when the holes are filled, or after a pause if no holder could help. */
   void copy(Replica replica, int skip, Runnable done) {
-    enqueue(new Job(replica, skip, new HashMap<>(0), new HashSet<>(0), done), false);
+    enqueue(
+        new Job(replica, skip, new HashMap<>(0), new HashSet<>(0), new SideCopies(), done), false);
     next();
   }
 
@@ -112,14 +119,21 @@ final class Copier {
 
   private void next() {
     while (reading < Math.min(READS_AT_ONCE, peers.roomForTransfers()) && hasRoom()) {
+      if (urgent.isEmpty() && paced.isEmpty()) {
+        if (!readAside()) {
+          return;
+        }
+        continue;
+      }
       JobsBySource jobs = urgent.isEmpty() ? paced : urgent;
       BackgroundPacer.Flow flow = urgent.isEmpty() ? copies : repairs;
-      Job job = !jobs.isEmpty() && flow.allows() ? jobs.poll() : null;
+      Job job = flow.allows() ? jobs.poll() : null;
       if (job == null) {
         return;
       }
       Verifier.Hole hole = nextHole(job);
       if (hole == null) {
+        job.sideCopies().endAll();
         job.passedOver().forEach((key, end) -> shortfalls.onFailedTry(job.replica(), key, end));
         if (!job.passedOver().isEmpty() && !job.copiedTo().isEmpty()) {
           // The flush that follows the last hole may never come.
@@ -152,8 +166,53 @@ final class Copier {
     return !low;
   }
 
-  /** A read is paid for in advance, or one allowance would let all the reads go at once. */
   private void read(Job job, Verifier.Hole hole, BackgroundPacer.Flow flow) {
+    job.sideCopies()
+        .beforeRead(hole, host.store())
+        .ifPresent(copy -> sideCopies.add(new Waiting(job, copy)));
+    // Finishing one partition before starting another releases the source sooner.
+    fetch(job, hole, flow, batches -> store(job, hole, batches), () -> enqueue(job, true));
+  }
+
+  /** Returns whether it is worth calling again. */
+  private boolean readAside() {
+    sideCopies.removeIf(it -> it.copy().hasEnded());
+    Waiting first = sideCopies.peek();
+    if (first == null) {
+      return false;
+    }
+    Job job = first.job();
+    BackgroundPacer.Flow flow = isUrgent(job.replica()) ? repairs : copies;
+    if (!flow.allows()) {
+      return false;
+    }
+    sideCopies.remove();
+    Verifier.Hole hole = first.copy().nextHole(host.store());
+    // A snapshot may have replaced the state that the hole was found in.
+    if (hole != null
+        && historyOf(job, hole).equals(hole.history())
+        && HistoryRepair.keepsHistory(host, job.replica())) {
+      fetch(
+          job,
+          hole,
+          flow,
+          batches -> {
+            if (!first.copy().hasEnded()) {
+              add(job, hole, batches);
+            }
+          },
+          () -> sideCopies.add(first));
+    }
+    return true;
+  }
+
+  /** A read is paid for in advance, or one allowance would let all the reads go at once. */
+  private void fetch(
+      Job job,
+      Verifier.Hole hole,
+      BackgroundPacer.Flow flow,
+      Consumer<PackedBatches> store,
+      Runnable requeue) {
     int deposit = flow.stepBytes(READ_BYTES);
     flow.spend(deposit);
     int source = peers.firstHolder(job.replica(), job.skip());
@@ -165,10 +224,18 @@ final class Copier {
         hole.offset(),
         deposit,
         job.skip(),
+        host.store().takesBlocks(),
         batches -> {
           readsBySource.decrementAndGet(source);
           flow.spend(batches.payloadBytes() - deposit);
-          store(job, hole, batches);
+          store.accept(batches);
+          host.store()
+              .whenRoom(
+                  () -> {
+                    reading--;
+                    requeue.run();
+                    next();
+                  });
         });
   }
 
@@ -178,13 +245,16 @@ final class Copier {
         : null;
   }
 
+  /** A snapshot may have replaced the state since the hole was found. */
+  private static History historyOf(Job job, Verifier.Hole hole) {
+    return job.replica().state().content().histories().stream()
+        .filter(current -> current.key().equals(hole.history().key()))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private void store(Job job, Verifier.Hole hole, PackedBatches batches) {
-    // A snapshot may have replaced the state during the read.
-    History history =
-        job.replica().state().content().histories().stream()
-            .filter(current -> current.key().equals(hole.history().key()))
-            .findFirst()
-            .orElseThrow();
+    History history = historyOf(job, hole);
     if (batches.isEmpty()) {
       long chunkEnd =
           history.chunks().stream()
@@ -195,24 +265,23 @@ final class Copier {
       job.passedOver().put(history.key(), chunkEnd);
     } else {
       shortfalls.onCopied(history.key());
-      job.copiedTo().add(history.key());
-      host.observer().on(Observer.Event.HISTORY_COPIED, job.replica().id());
     }
+    add(job, hole, batches);
+  }
+
+  private void add(Job job, Verifier.Hole hole, PackedBatches batches) {
+    if (batches.isEmpty()) {
+      return;
+    }
+    History history = historyOf(job, hole);
+    job.copiedTo().add(history.key());
+    host.observer().on(Observer.Event.HISTORY_COPIED, job.replica().id());
     if (!job.replica().isDropped()) {
       // What lies beyond the state comes with its entries, unless its cluster is abandoned first.
-      host.store().addAll(batches.batches(history.key(), history.retainedFrom(), hole.endOffset()));
+      host.store().addCopied(history.key(), batches, history.retainedFrom(), hole.endOffset());
     }
-    long bytes = batches.payloadBytes();
-    host.observer().copied(bytes);
-    copied.add(bytes, host.scheduler().nowMs());
-    host.store()
-        .whenRoom(
-            () -> {
-              reading--;
-              // Finishing one partition before starting another releases the source sooner.
-              enqueue(job, true);
-              next();
-            });
+    host.observer().copied(batches.payloadBytes());
+    copied.add(batches.payloadBytes(), host.scheduler().nowMs());
   }
 
   /** Waiting jobs, by the holder that each would ask first. */

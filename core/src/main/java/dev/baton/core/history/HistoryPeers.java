@@ -12,6 +12,7 @@ import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.PendingReplies;
 import dev.baton.core.peer.SlowNodes;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.port.Transfers;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
@@ -130,9 +131,21 @@ public final class HistoryPeers {
       int maxBytes,
       int skip,
       Consumer<PackedBatches> done) {
+    fetchPacked(replica, key, offset, maxBytes, skip, /* takesBlocks= */ false, done);
+  }
+
+  /** With blocks, the answer is good only for {@link RecordStore#addCopied}. */
+  void fetchPacked(
+      Replica replica,
+      PartitionId key,
+      long offset,
+      int maxBytes,
+      int skip,
+      boolean takesBlocks,
+      Consumer<PackedBatches> done) {
     askInTurn(
         holders(replica, skip).iterator(),
-        (node, answer) -> transfer(node, key, offset, maxBytes, answer),
+        (node, answer) -> transfer(node, key, offset, maxBytes, takesBlocks, answer),
         batches -> !batches.isEmpty(),
         NO_BATCHES,
         done);
@@ -220,6 +233,7 @@ public final class HistoryPeers {
   public void onTransfer(TransferRequest request, PackedBatches answer, Runnable done) {
     if (request.getToIncarnation() == host.self().getIncarnation()) {
       var key = PartitionId.unpack(request.getPartition());
+      answer.setTakesBlocks(request.getTakesBlocks());
       served.add(
           request.getMaxBytes(),
           read ->
@@ -333,7 +347,12 @@ public final class HistoryPeers {
 
   /** The link serves in its place if the transfer's connection fails. */
   private void transfer(
-      int node, PartitionId key, long offset, int maxBytes, Consumer<PackedBatches> done) {
+      int node,
+      PartitionId key,
+      long offset,
+      int maxBytes,
+      boolean takesBlocks,
+      Consumer<PackedBatches> done) {
     long id = transferred.expect(node, done);
     Runnable useLink =
         () ->
@@ -349,6 +368,7 @@ public final class HistoryPeers {
             .setPartition(key.packed())
             .setOffset(offset)
             .setMaxBytes(maxBytes)
+            .setTakesBlocks(takesBlocks)
             .build();
     transfers.fetch(
         info.getPeerAddress(),

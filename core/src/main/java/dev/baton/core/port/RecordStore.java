@@ -29,6 +29,16 @@ public interface RecordStore extends BatchSink {
   /** Adds all that the cursor has left. */
   void addAll(BatchCursor batches);
 
+  /** Whether this store can keep another's blocks as they are, and so need not compress them. */
+  default boolean takesBlocks() {
+    return false;
+  }
+
+  /** Adds those of another store's batches that start in a range of offsets. */
+  default void addCopied(PartitionId partition, PackedBatches copied, long from, long to) {
+    addAll(copied.batches(partition, from, to));
+  }
+
   /** Those of which anything is held. */
   List<PartitionId> partitions();
 

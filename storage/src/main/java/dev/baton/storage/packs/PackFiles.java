@@ -90,6 +90,11 @@ public final class PackFiles extends RecordFiles {
     return settings.packWriters();
   }
 
+  @Override
+  public boolean takesBlocks() {
+    return true;
+  }
+
   /** A pack is durable as soon as it is written. */
   @Override
   public void sync(Predicate<PartitionId> partitions) {}

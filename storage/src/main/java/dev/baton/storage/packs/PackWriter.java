@@ -8,6 +8,7 @@ import dev.baton.storage.disk.FileKind;
 import dev.baton.storage.disk.Writeback;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.Block;
+import dev.baton.storage.run.BlockPart;
 import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
@@ -53,6 +54,14 @@ public final class PackWriter implements Closeable {
         add(batch);
         progress.accept(batch.bytes());
       }
+      for (BlockPart part : unwritten.blocks()) {
+        if (part.block().header().bodyBytes() < part.block().header().plainBytes()) {
+          add(part.partition(), part.block(), part.from(), part.to());
+        } else {
+          addEach(part.batches());
+        }
+        progress.accept(part.blockBytes());
+      }
     }
   }
 
@@ -70,9 +79,13 @@ public final class PackWriter implements Closeable {
         && header.plainBytes() >= settings.blockBytes() / 2) {
       runAt(partition, header.firstOffset()).add(block);
     } else {
-      for (var batch = block.batches(partition, from, to); batch.hasBatch(); batch.next()) {
-        add(batch);
-      }
+      addEach(block.batches(partition, from, to));
+    }
+  }
+
+  private void addEach(BatchCursor batch) throws IOException {
+    for (; batch.hasBatch(); batch.next()) {
+      add(batch);
     }
   }
 

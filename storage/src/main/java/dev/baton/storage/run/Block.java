@@ -52,14 +52,18 @@ public record Block(Header header, ByteBuffer body) {
     return body.limit() == header.bodyBytes && Checksums.of(body) == header.bodyChecksum;
   }
 
+  /** It lasts until its thread expands another block. */
+  public ByteBuffer plainBody() {
+    return header.bodyBytes == header.plainBytes
+        ? body
+        : Compression.ofThisThread().expand(body, header.plainBytes);
+  }
+
   /** The batches that hold any of the offsets in a range. */
   public BatchCursor batches(PartitionId partition, long from, long to) {
-    ByteBuffer plain =
-        header.bodyBytes == header.plainBytes
-            ? body
-            : Compression.ofThisThread().expand(body, header.plainBytes);
     var batches =
-        BatchCursor.over(partition, header.firstOffset, Math.min(to, header.endOffset), plain, 0);
+        BatchCursor.over(
+            partition, header.firstOffset, Math.min(to, header.endOffset), plainBody(), 0);
     while (batches.hasBatch() && batches.endOffset() <= from) {
       batches.next();
     }

@@ -35,7 +35,9 @@ final class Compression {
   /** The result lasts until the thread expands another body. */
   ByteBuffer expand(ByteBuffer body, int plainBytes) {
     ByteBuffer plain = expanded.take(plainBytes);
-    expander.decompressDirectByteBuffer(plain, 0, plainBytes, body, 0, body.limit());
+    ByteBuffer in =
+        body.isDirect() ? body : compressed.take(body.limit()).put(0, body, 0, body.limit());
+    expander.decompressDirectByteBuffer(plain, 0, plainBytes, in, 0, body.limit());
     return plain;
   }
 }

@@ -58,6 +58,11 @@ public abstract class RecordFiles {
     return 1;
   }
 
+  /** Whether {@link #write} takes blocks as well as batches. */
+  public boolean takesBlocks() {
+    return false;
+  }
+
   /** Makes all that was held of these partitions before the call durable. */
   public abstract void sync(Predicate<PartitionId> partitions) throws IOException;
 
@@ -144,6 +149,23 @@ public abstract class RecordFiles {
    */
   public final void read(PartitionId partition, long from, long to, Predicate<BatchCursor> visitor)
       throws IOException {
+    readBlocks(
+        partition,
+        from,
+        to,
+        part -> {
+          for (BatchCursor batch = part.batches(); batch.hasBatch(); batch.next()) {
+            if (!visitor.test(batch)) {
+              return false;
+            }
+          }
+          return true;
+        });
+  }
+
+  /** The same, a block at a time. */
+  public final void readBlocks(
+      PartitionId partition, long from, long to, Predicate<BlockPart> visitor) throws IOException {
     var scan = new Scan(from, to, visitor);
     while (scan.wantsMore()) {
       Range<Run> extent = extents.at(partition, scan.offset);
@@ -214,11 +236,11 @@ public abstract class RecordFiles {
 
   private static final class Scan {
     private final long to;
-    private final Predicate<BatchCursor> visitor;
+    private final Predicate<BlockPart> visitor;
     private long offset;
     private boolean declined;
 
-    Scan(long from, long to, Predicate<BatchCursor> visitor) {
+    Scan(long from, long to, Predicate<BlockPart> visitor) {
       this.offset = from;
       this.to = to;
       this.visitor = visitor;
@@ -229,11 +251,9 @@ public abstract class RecordFiles {
     }
 
     boolean visit(PartitionId partition, Block block, long extentEnd) {
-      BatchCursor batch = block.batches(partition, offset, Math.min(to, extentEnd));
-      for (; batch.hasBatch() && !declined; batch.next()) {
-        offset = batch.endOffset();
-        declined = !visitor.test(batch);
-      }
+      long from = offset;
+      offset = Math.min(Math.min(to, extentEnd), block.header().endOffset());
+      declined = !visitor.test(new BlockPart(partition, block, from, offset));
       return wantsMore();
     }
   }

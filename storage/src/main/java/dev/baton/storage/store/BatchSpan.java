@@ -1,7 +1,10 @@
 package dev.baton.storage.store;
 
 import dev.baton.core.codec.BatchCursor;
+import dev.baton.storage.run.Block;
+import dev.baton.storage.run.BlockPart;
 import dev.baton.storage.run.Unwritten;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +27,9 @@ final class BatchSpan {
   long bytes;
   State state = State.OPEN;
 
+  /** Whether each entry is a block from another store's files, in place of a batch. */
+  boolean holdsBlocks;
+
   /** For each batch, how far its offset is from the first, and below that its address. */
   private long[] entries;
 
@@ -42,6 +48,20 @@ final class BatchSpan {
   }
 
   boolean continuesAt(long offset) {
+    return !holdsBlocks && isOpenAt(offset);
+  }
+
+  boolean takesBlockAt(long offset) {
+    return holdsBlocks && isOpenAt(offset);
+  }
+
+  void addBlock(BlockPart whole) {
+    long address = add(0, whole.blockBytes());
+    endOffset = whole.to();
+    whole.copyBlockTo(arena.slab(address), Arena.position(address));
+  }
+
+  private boolean isOpenAt(long offset) {
     return offset == endOffset && state == State.OPEN && offset - firstOffset <= MAX_OFFSETS;
   }
 
@@ -59,7 +79,9 @@ final class BatchSpan {
 
   /** The batches that hold any of a range of its offsets, which is not empty. */
   BatchCursor batches(long from, long to) {
-    return new Cursor(indexOf(from), to);
+    return holdsBlocks
+        ? new ExpandingCursor(indexOf(from), blockAt(indexOf(from), from, to), to)
+        : new Cursor(indexOf(from), to);
   }
 
   /** The same, cut into pieces of about some size, which different threads can write. */
@@ -69,9 +91,32 @@ final class BatchSpan {
     for (int index = indexOf(from); index < count && offsetAt(index) < to; index += step) {
       int batches = Math.min(step, count - index);
       long end = index + batches < count ? Math.min(to, offsetAt(index + batches)) : to;
-      pieces.add(new Unwritten(new Cursor(index, end), bytes * batches / count));
+      long share = bytes * batches / count;
+      pieces.add(
+          holdsBlocks
+              ? blocks(index, Math.max(from, offsetAt(index)), end, share)
+              : new Unwritten(new Cursor(index, end), share));
     }
     return pieces;
+  }
+
+  private Unwritten blocks(int first, long from, long to, long share) {
+    var blocks = new ArrayList<BlockPart>();
+    for (int index = first; index < count && offsetAt(index) < to; index++) {
+      blocks.add(blockAt(index, from, to));
+    }
+    return new Unwritten(
+        BatchCursor.over(partition.id, from, from, ByteBuffer.allocate(0), 0), share, blocks);
+  }
+
+  private BlockPart blockAt(int index, long from, long to) {
+    long address = addressAt(index);
+    Block block = BlockPart.blockAt(arena.slab(address), Arena.position(address), partition.id);
+    return new BlockPart(
+        partition.id,
+        block,
+        Math.max(from, block.header().firstOffset()),
+        Math.min(to, block.header().endOffset()));
   }
 
   private long offsetAt(int index) {
@@ -98,6 +143,28 @@ final class BatchSpan {
       }
     }
     return low;
+  }
+
+  /** It is good only on its thread, and until that expands another block. */
+  private final class ExpandingCursor extends BatchCursor {
+    private int index;
+
+    ExpandingCursor(int index, BlockPart first, long to) {
+      super(partition.id, offsetAt(index), to, first.block().plainBody(), 0);
+      this.index = index;
+      while (endOffset() <= first.from()) {
+        next();
+      }
+    }
+
+    @Override
+    protected void moveOn() {
+      position += bytes();
+      if (position == buffer.limit()) {
+        buffer = blockAt(++index, offset(), limitOffset()).block().plainBody();
+        position = 0;
+      }
+    }
   }
 
   private final class Cursor extends BatchCursor {

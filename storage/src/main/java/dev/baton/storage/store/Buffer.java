@@ -2,6 +2,7 @@ package dev.baton.storage.store;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.run.BlockPart;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.Unwritten;
 import java.nio.ByteBuffer;
@@ -57,6 +58,17 @@ final class Buffer {
       return before.value();
     }
     return open(partition, partition.held().atOrAfter(offset) == null ? live : backfill, offset);
+  }
+
+  /** The same for a whole block of copied history. */
+  BatchSpan blockSpanFor(BufferedPartition partition, BlockPart block) {
+    Range<BatchSpan> before = partition.inMemory().at(block.from() - 1);
+    if (before != null && before.value().takesBlockAt(block.from())) {
+      return before.value();
+    }
+    BatchSpan span = open(partition, backfill, block.from());
+    span.holdsBlocks = true;
+    return span;
   }
 
   /** A new span at the partition's end. */

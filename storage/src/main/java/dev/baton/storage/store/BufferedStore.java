@@ -11,6 +11,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.storage.host.Backlog;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
+import dev.baton.storage.run.BlockPart;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.Erasures;
 import dev.baton.storage.run.RangeMap;
@@ -183,6 +184,35 @@ public final class BufferedStore implements RecordStore {
   }
 
   @Override
+  public boolean takesBlocks() {
+    return files.takesBlocks();
+  }
+
+  /** Only a block that reaches past an end of its hole is expanded here. */
+  @Override
+  public void addCopied(PartitionId partition, PackedBatches copied, long from, long to) {
+    if (!copied.holdsBlocks()) {
+      addAll(copied.batches(partition, from, to));
+      return;
+    }
+    for (BlockPart part : BlockPart.allIn(copied, partition, from, to)) {
+      if (part.isWhole() && firstHeld(partition, part.from()) >= part.to()) {
+        BufferedPartition state = stateOf(partition);
+        BatchSpan span = buffer.blockSpanFor(state, part);
+        span.addBlock(part);
+        state.placed(span, part.from());
+        added();
+      } else if (firstMissing(partition, part.from()) < part.to()) {
+        BatchCursor batch = part.batches();
+        if (batch.offset() < from) {
+          batch.next();
+        }
+        addAll(batch);
+      }
+    }
+  }
+
+  @Override
   public List<PartitionId> partitions() {
     return partitions.keys();
   }
@@ -241,7 +271,7 @@ public final class BufferedStore implements RecordStore {
     query(
         state,
         () -> {
-          files.read(partition, offset, end, answer::offerFromFile);
+          files.readBlocks(partition, offset, end, answer::offerFromFile);
           return answer;
         },
         _ -> done.run(),

@@ -5,6 +5,7 @@ import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.proto.Batch;
+import dev.baton.storage.run.BlockPart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -42,15 +43,28 @@ abstract class ReadAnswer {
   /**
    * Also stops if the next batch is likely to be too large, and costly to read to find that out.
    */
-  final boolean offerFromFile(BatchCursor batch) {
-    return offer(batch) && (lastBytes < LARGE_BATCH_BYTES || lastBytes <= bytesLeft);
+  boolean offerFromFile(BlockPart part) {
+    BatchCursor batch = part.batches();
+    while (batch.hasBatch() && offer(batch) && mayTakeTheLike()) {
+      batch.next();
+    }
+    return !batch.hasBatch();
+  }
+
+  final boolean mayTakeTheLike() {
+    return bytesLeft > 0 && (lastBytes < LARGE_BATCH_BYTES || lastBytes <= bytesLeft);
+  }
+
+  /** Counts so much payload as offered, and returns whether it is to be kept. */
+  final boolean admit(int payloadBytes) {
+    boolean first = !wasOffered();
+    lastBytes = payloadBytes;
+    bytesLeft -= lastBytes;
+    return first || bytesLeft >= 0;
   }
 
   private boolean offer(BatchCursor batch) {
-    boolean first = !wasOffered();
-    lastBytes = batch.payloadBytes();
-    bytesLeft -= lastBytes;
-    return (first || bytesLeft >= 0) && keep(batch) && bytesLeft > 0;
+    return admit(batch.payloadBytes()) && keep(batch) && bytesLeft > 0;
   }
 
   static final class Listed extends ReadAnswer {
@@ -99,6 +113,30 @@ abstract class ReadAnswer {
     @Override
     boolean keep(BatchCursor batch) {
       return batch.isIntact() && batches.offer(batch);
+    }
+
+    /**
+     * A block's checksum does not show a payload that was wrong before it was written, so each is
+     * checked here too. The asker then gets that batch from another holder.
+     */
+    @Override
+    boolean offerFromFile(BlockPart part) {
+      if (!batches.takesBlocks()) {
+        return super.offerFromFile(part);
+      }
+      if (!admit(part.block().header().plainBytes())) {
+        return false;
+      }
+      int payloadBytes = 0;
+      BatchCursor batch = part.batches();
+      for (; batch.hasBatch() && batch.isIntact(); batch.next()) {
+        payloadBytes += batch.payloadBytes();
+      }
+      var intact = new BlockPart(part.partition(), part.block(), part.from(), batch.offset());
+      return intact.from() < intact.to()
+          && intact.offerTo(batches, payloadBytes)
+          && !batch.hasBatch()
+          && mayTakeTheLike();
     }
 
     @Override

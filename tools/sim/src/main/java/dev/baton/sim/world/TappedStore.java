@@ -7,6 +7,7 @@ import dev.baton.core.model.ReadMemory;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Member;
+import dev.baton.storage.run.BlockPart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -36,14 +37,47 @@ final class TappedStore implements RecordStore {
   @Override
   public void addAll(BatchCursor cursor) {
     PartitionId key = cursor.partition();
-    var batches = new ArrayList<Batch>();
-    for (; cursor.hasBatch(); cursor.next()) {
-      batches.add(cursor.copy(new byte[cursor.payloadBytes()]));
+    tap(key, copiesOf(cursor, 0), written -> addAllOf(key, written));
+  }
+
+  @Override
+  public boolean takesBlocks() {
+    return store.takesBlocks();
+  }
+
+  @Override
+  public void addCopied(PartitionId key, PackedBatches copied, long from, long to) {
+    if (!copied.holdsBlocks()) {
+      addAll(copied.batches(key, from, to));
+      return;
     }
+    var batches = new ArrayList<Batch>();
+    BlockPart.allIn(copied, key, from, to)
+        .forEach(part -> batches.addAll(copiesOf(part.batches(), from)));
     tap(
         key,
         batches,
-        written -> store.addAll(PackedBatches.of(written).batches(key, 0, Long.MAX_VALUE)));
+        written -> {
+          if (written.equals(batches)) {
+            store.addCopied(key, copied, from, to);
+          } else {
+            addAllOf(key, written);
+          }
+        });
+  }
+
+  private void addAllOf(PartitionId key, List<Batch> batches) {
+    store.addAll(PackedBatches.of(batches).batches(key, 0, Long.MAX_VALUE));
+  }
+
+  private static List<Batch> copiesOf(BatchCursor cursor, long from) {
+    var batches = new ArrayList<Batch>();
+    for (; cursor.hasBatch(); cursor.next()) {
+      if (cursor.offset() >= from) {
+        batches.add(cursor.copy(new byte[cursor.payloadBytes()]));
+      }
+    }
+    return batches;
   }
 
   private void tap(PartitionId key, List<Batch> batches, Consumer<List<Batch>> add) {
