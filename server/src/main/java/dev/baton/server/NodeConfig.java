@@ -5,6 +5,7 @@ import static dev.baton.server.Settings.number;
 
 import dev.baton.core.history.Scrubber;
 import dev.baton.server.net.Address;
+import dev.baton.server.net.ForkedThreads;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.SmallFiles;
 import dev.baton.server.security.TlsFiles.Port;
@@ -22,6 +23,7 @@ import java.util.Set;
  *
  * @param store "segments" or "packs"
  * @param clientThreads zero runs clients on the protocol loop
+ * @param dataThreads the protocol loop is one of them
  */
 public record NodeConfig(
     int nodeId,
@@ -39,6 +41,7 @@ public record NodeConfig(
     Path secretFile,
     SecurityConfig security,
     int clientThreads,
+    int dataThreads,
     long checkpointBytes,
     long scrubPeriodHours) {
 
@@ -73,6 +76,7 @@ public record NodeConfig(
           "tls.ports",
           "allow.unencrypted",
           "client.threads",
+          "data.threads",
           "checkpoint.bytes",
           "scrub.period.hours");
 
@@ -104,6 +108,10 @@ public record NodeConfig(
             settings
                 .optional("client.threads", number(0, 1024))
                 .orElse(clientThreadsFor(cores))
+                .intValue(),
+            settings
+                .optional("data.threads", number(1, ForkedThreads.MAX_THREADS))
+                .orElse(1L)
                 .intValue(),
             settings
                 .optional("checkpoint.bytes", number(1 << 16, 1L << 40))

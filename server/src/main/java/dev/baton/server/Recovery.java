@@ -5,13 +5,13 @@ import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.port.Cleaner;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
-import dev.baton.core.port.Scheduler;
 import dev.baton.core.port.Transfers;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.service.ProducerLimits;
 import dev.baton.groups.Coordinators;
 import dev.baton.server.net.Address;
+import dev.baton.server.net.ProtocolLoop;
 import dev.baton.storage.DamagedJournalException;
 import dev.baton.storage.NodeStorage;
 import java.io.IOException;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 record Recovery(
     NodeConfig config,
     NodeStorage storage,
-    Scheduler scheduler,
+    ProtocolLoop scheduler,
     Network network,
     Transfers transfers,
     Observer observer,
@@ -69,6 +69,7 @@ record Recovery(
                 Runtime.getRuntime().maxMemory()),
             new Node.Ports(
                 scheduler,
+                scheduler.startDataThreads(config.dataThreads()),
                 new SplittableRandom(entropy.nextLong()),
                 network,
                 transfers,

@@ -37,6 +37,7 @@ import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.codec.ReplicaMessage;
 import dev.baton.core.health.DiskWatch;
 import dev.baton.core.health.PeerLatencyProbes;
 import dev.baton.core.history.BackgroundPacer;
@@ -68,6 +69,7 @@ import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.port.Cleaner;
 import dev.baton.core.port.DataFolder;
+import dev.baton.core.port.DataThreads;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
@@ -87,6 +89,7 @@ import dev.baton.core.route.RouteTable;
 import dev.baton.core.route.StaleRoutes;
 import dev.baton.core.service.LeaderServices;
 import dev.baton.core.service.ProducerLimits;
+import dev.baton.core.stripe.Stripes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -119,6 +122,7 @@ public final class Node {
 
   public record Ports(
       Scheduler scheduler,
+      DataThreads threads,
       RandomGenerator random,
       Network network,
       Transfers transfers,
@@ -170,22 +174,24 @@ public final class Node {
   private boolean running;
 
   public Node(Config config, Ports ports) {
-    Scheduler scheduler = ports.scheduler();
+    var stripes = new Stripes(ports.threads(), ports.scheduler());
+    Scheduler scheduler = stripes.scheduler();
     folder = ports.folder();
     var directory = new NodeDirectory(config.self(), config.info(), scheduler, ports.observer());
     directory.setNodeState(NodeState.newBuilder().setBranches(true));
     List<String> greet = Stream.concat(config.seeds().stream(), config.link().stream()).toList();
     var stamps = new LineageStamps(directory, ports.network());
     var listener = new DepartedSenders(this::hasDeparted, new FromPeers());
-    var peers = new Peers(directory, greet, stamps, scheduler, listener);
+    var peers = new Peers(directory, greet, stamps, scheduler, stripes, listener);
     var routes = new RouteTable(directory, peers, scheduler);
     host =
         new Host(
             scheduler,
+            stripes,
             ports.random(),
-            ports.journal(),
+            stripes.wrap(ports.journal()),
             ports.store(),
-            ports.observer(),
+            stripes.wrap(ports.observer()),
             directory,
             peers,
             routes,
@@ -464,6 +470,11 @@ public final class Node {
     @Override
     public void onAck(Member from, AckMessage ack) {
       replicas.onAck(from, ack);
+    }
+
+    @Override
+    public boolean takesForked(Member from, ReplicaMessage message) {
+      return replicas.takesForked(from, message);
     }
 
     @Override

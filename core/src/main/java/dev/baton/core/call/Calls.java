@@ -93,7 +93,7 @@ public final class Calls {
     }
   }
 
-  private record Served(Leadership term, Service service) {}
+  private record Served(Leadership term, Service service, Service entrance) {}
 
   private final Host host;
   private final PartitionMap<Served> served = new PartitionMap<>();
@@ -106,6 +106,7 @@ public final class Calls {
   private final DeadPartitions dead;
   private final BatchLines<Pending> lines = new BatchLines<>(this::resume);
   private final NumberedCalls numbered;
+
   private final FormerLeaders formerLeaders;
   private final long maxHeldBytes;
   private long lastId;
@@ -120,6 +121,7 @@ public final class Calls {
     this.host = host;
     dead = new DeadPartitions(host.scheduler());
     numbered = new NumberedCalls(host);
+
     formerLeaders = new FormerLeaders(host, numbered);
     maxHeldBytes = Math.max(host.heapBytes() / 8, 8 << 20);
     host.routes()
@@ -185,7 +187,9 @@ public final class Calls {
 
   /** Sends the partition's requests to the service for as long as the term takes writes. */
   public void serve(PartitionId partition, Leadership term, Service service) {
-    served.put(partition, new Served(term, service));
+    served.put(
+        partition,
+        new Served(term, service, StripedService.wrap(host.stripes(), partition, term, service)));
     term.whenEnded(() -> served.remove(partition));
     releaseSoon(partition);
   }
@@ -320,10 +324,10 @@ public final class Calls {
       }
       dead.onSignOfLife(pending.partition);
       if (line == null) {
-        local.service().handle(pending.request, reply -> retry(pending, reply));
+        local.entrance().handle(pending.request, reply -> retry(pending, reply));
       } else {
         lines.onSent(line, local.term());
-        local.service().handle(pending.request, reply -> leaveLine(line, pending, reply, true));
+        local.entrance().handle(pending.request, reply -> leaveLine(line, pending, reply, true));
       }
       return true;
     }

@@ -7,4 +7,9 @@ import java.util.function.Consumer;
 /** Answers one partition's requests for one term of leadership. */
 public interface Service {
   void handle(Request request, Consumer<Reply> done);
+
+  /** Whether handling the request now would change nothing but this partition. */
+  default boolean takesForked(Request request) {
+    return false;
+  }
 }

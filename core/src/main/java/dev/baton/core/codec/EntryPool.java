@@ -8,24 +8,33 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory of all the logs on a node. An entry is known by a <em>handle</em>, a number that holds
- * its buffer's place and its size. So a log has no object for an entry, and keeping or freeing one
- * touches none of its memory.
+ * The memory of the logs that one thread at a time uses. An entry is known by a <em>handle</em>, a
+ * number that holds its buffer's place and its size. So a log has no object for an entry, and
+ * keeping or freeing one touches none of its memory.
  *
  * <p>Buffers come in a few {@link BufferSizes sizes}. The one given back last is taken first, while
  * it is still in the processor's cache.
  */
 public final class EntryPool {
+  /** Pools share the buffers of larger entries, so only these may be used by several at once. */
+  public static final int MAX_SMALL_BYTES = 16 << 10;
+
   // A handle is a place, the bits of its buffer's size or else zero, and the entry's size.
   private static final int PLACE_SHIFT = 37;
   private static final int BITS_SHIFT = 32;
   private static final int BITS_MASK = 31;
 
+  /** An entry is encoded into a buffer that has a little room to spare. */
+  private static final int MAX_OWN_BITS = BufferSizes.bitsFor(2 * MAX_SMALL_BYTES);
+
   private final long maxSpareBytes;
+  private final LongConsumer usage;
+  private final @Nullable EntryPool parent;
   private final ProtoWriter writer = new ProtoWriter(0);
   private final EncodedEntry view = new EncodedEntry(new RecordsView());
 
@@ -34,12 +43,36 @@ public final class EntryPool {
 
   private byte[] @Nullable [] buffers = new byte[16][];
   private int places;
+
   private long bytesInUse;
   private long spareBytes;
 
   public EntryPool(long maxSpareBytes) {
+    this(maxSpareBytes, _ -> {});
+  }
+
+  /**
+   * One whose use is counted elsewhere too.
+   *
+   * @param usage hears each change of {@link #bytesInUse}, here and in the children
+   */
+  public EntryPool(long maxSpareBytes, LongConsumer usage) {
+    this(maxSpareBytes, usage, null);
+  }
+
+  private EntryPool(long maxSpareBytes, LongConsumer usage, @Nullable EntryPool parent) {
+    this.usage = usage;
+    this.parent = parent;
     this.maxSpareBytes = maxSpareBytes;
     Arrays.setAll(spare, _ -> new IntArrayList());
+  }
+
+  /**
+   * One of so many pools for other threads. Their spare large buffers are kept here, as a part of
+   * the limit might not hold even one.
+   */
+  public EntryPool child(int children) {
+    return new EntryPool(maxSpareBytes / 2 / children, usage, this);
   }
 
   public static int size(long handle) {
@@ -88,22 +121,24 @@ public final class EntryPool {
     int place = (int) (handle >>> PLACE_SHIFT);
     int bits = (int) (handle >>> BITS_SHIFT) & BITS_MASK;
     view.invalidate();
-    spare[bits].pushInt(place);
+    use(bits == 0 ? -buffer(handle).length : -BufferSizes.capacity(bits));
     if (bits == 0) {
-      bytesInUse -= buffer(handle).length;
-      buffers[place] = null;
+      vacate(place);
+    } else if (parent != null && bits > MAX_OWN_BITS) {
+      parent.keepSpare(parent.occupy(vacate(place)), bits);
     } else {
-      bytesInUse -= BufferSizes.capacity(bits);
-      spareBytes += BufferSizes.capacity(bits);
-    }
-    while (spareBytes > maxSpareBytes) {
-      dropSpare();
+      keepSpare(place, bits);
     }
   }
 
   /** What the entries that have not been given back take, with their buffers' slack. */
   public long bytesInUse() {
     return bytesInUse;
+  }
+
+  private void use(long bytes) {
+    bytesInUse += bytes;
+    usage.accept(bytes);
   }
 
   /** Gives a handle that lacks its size. */
@@ -113,14 +148,40 @@ public final class EntryPool {
     int capacity = reusable ? BufferSizes.capacity(bits) : bytes;
     int place;
     if (reusable && !spare[bits].isEmpty()) {
-      place = spare[bits].popInt();
-      spareBytes -= capacity;
+      place = takeSpare(bits);
+    } else if (reusable && parent != null && bits > MAX_OWN_BITS && !parent.spare[bits].isEmpty()) {
+      place = occupy(parent.vacate(parent.takeSpare(bits)));
     } else {
-      place = emptyPlace();
-      buffers[place] = new byte[capacity];
+      place = occupy(new byte[capacity]);
     }
-    bytesInUse += capacity;
+    use(capacity);
     return (long) place << PLACE_SHIFT | (long) (reusable ? bits : 0) << BITS_SHIFT;
+  }
+
+  private int takeSpare(int bits) {
+    spareBytes -= BufferSizes.capacity(bits);
+    return spare[bits].popInt();
+  }
+
+  private void keepSpare(int place, int bits) {
+    spare[bits].pushInt(place);
+    spareBytes += BufferSizes.capacity(bits);
+    while (spareBytes > maxSpareBytes) {
+      dropSpare();
+    }
+  }
+
+  private int occupy(byte[] buffer) {
+    int place = emptyPlace();
+    buffers[place] = buffer;
+    return place;
+  }
+
+  private byte[] vacate(int place) {
+    byte[] buffer = requireNonNull(buffers[place]);
+    buffers[place] = null;
+    spare[0].pushInt(place);
+    return buffer;
   }
 
   private int emptyPlace() {
@@ -141,10 +202,7 @@ public final class EntryPool {
         fullest = bits;
       }
     }
-    int place = spare[fullest].popInt();
-    buffers[place] = null;
-    spare[0].pushInt(place);
-    spareBytes -= BufferSizes.capacity(fullest);
+    vacate(takeSpare(fullest));
   }
 
   private byte[] buffer(long handle) {

@@ -1,5 +1,7 @@
 package dev.baton.core.codec;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
@@ -15,6 +17,16 @@ public final class MessageReader {
 
     /** Any other kind. */
     void onMessage(Member from, PeerMessage message);
+  }
+
+  /** Hears where each message of an envelope lies. */
+  public interface Scanner {
+    /**
+     * The bytes are those of the envelope.
+     *
+     * @param kind the number of its field in a {@link PeerMessage}
+     */
+    void onMessage(long partition, int kind, int offset, int length);
   }
 
   private final ProtoReader messages = new ProtoReader();
@@ -34,6 +46,24 @@ public final class MessageReader {
     for (messages.open(envelope.bytes(), envelope.offset(), envelope.length()); messages.next(); ) {
       if (messages.field() == Envelope.MESSAGES_FIELD_NUMBER) {
         read(from, envelope.bytes(), messages.offset(), messages.length());
+      }
+    }
+  }
+
+  /** Decodes no message's body. The scanner may have this instance {@link #read} one. */
+  public void scan(EncodedEnvelope envelope, Scanner scanner) {
+    for (messages.open(envelope.bytes(), envelope.offset(), envelope.length()); messages.next(); ) {
+      if (messages.field() == Envelope.MESSAGES_FIELD_NUMBER) {
+        long partition = 0;
+        int kind = 0;
+        for (fields.open(messages); fields.next(); ) {
+          switch (fields.field()) {
+            case PeerMessage.PARTITION_FIELD_NUMBER -> partition = fields.number();
+            case PeerMessage.LEG_FIELD_NUMBER -> {}
+            default -> kind = fields.field();
+          }
+        }
+        scanner.onMessage(partition, kind, messages.offset(), messages.length());
       }
     }
   }
@@ -71,6 +101,11 @@ public final class MessageReader {
     }
     message.partition = partition;
     message.leg = leg;
+  }
+
+  /** The append or acknowledgement that has just been decoded. */
+  public ReplicaMessage decoded() {
+    return requireNonNull(decoded);
   }
 
   /** Passes on what has just been decoded. */

@@ -10,7 +10,7 @@ public record Stamp(
   public static final long ABSENT = -1;
 
   /** With the rest of an entry's own fields. */
-  static final int MAX_BYTES = 96;
+  public static final int MAX_BYTES = 96;
 
   /** Of two fields with one number Protobuf keeps the later, so the batch is not rebuilt. */
   void writeEntry(ProtoWriter out, Records sent) {

@@ -148,6 +148,24 @@ final class Feeds {
     return settledIndex;
   }
 
+  /** Whether the Ack tells of no later term, and of no change in whom a relay reaches. */
+  boolean takesForked(Member from, AckMessage ack) {
+    Feed feed = to(from.getNode());
+    return (ack.term == 0 || ack.term == term)
+        && feed != null
+        && feed.unreached.equals(ack.unreached);
+  }
+
+  /** Whether no feed needs a snapshot, or a part of the allowance that a lagging peer has. */
+  boolean areSteady() {
+    for (int i = 0; i < feeds.size(); i++) {
+      if (feeds.get(i).throttle.isOn() || needsSnapshot(feeds.get(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   void onAck(Member from, AckMessage ack) {
     Feed feed = to(from.getNode());
     if (feed == null) {
@@ -214,7 +232,7 @@ final class Feeds {
         continue;
       }
       long sentBefore = feed.sentIndex;
-      if (feed.wantedSnapshot >= 0 || feed.sentIndex < log.baseIndex()) {
+      if (needsSnapshot(feed)) {
         if ((feed.toMember || snapshotsInFlight < FEEDS_OF_A_CROWD)
             && hasTurn(replica.linkRoom().snapshots(), feed)) {
           sendSnapshot(feed);
@@ -323,6 +341,10 @@ final class Feeds {
     settledIndex = Math.min(settled, persistent.commitIndex());
   }
 
+  private boolean needsSnapshot(Feed feed) {
+    return feed.wantedSnapshot >= 0 || feed.sentIndex < log.baseIndex();
+  }
+
   private boolean isCrowd() {
     return feeds.size() > FEEDS_OF_A_CROWD && ReplicationTargets.isEveryone(replica.id());
   }
@@ -348,7 +370,7 @@ final class Feeds {
     if (isAdmitted(turns, feed.node)) {
       return true;
     }
-    turns.await(feed.node, replica, replica::flush);
+    replica.host().stripes().onLoop(() -> turns.await(feed.node, replica, replica::flush));
     return false;
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /** Has each replica act once on all that has happened in a turn of the loop. */
 final class Flusher {
@@ -15,11 +16,14 @@ final class Flusher {
   private static final int SWEEPS_PER_DELAY = 10;
 
   private final Scheduler scheduler;
+  private final Consumer<Runnable> soon;
   private final Queue<Replica> unflushed = new ArrayDeque<>();
   private List<Replica> withCommitIndex = new ArrayList<>();
   private boolean flushDue;
 
-  Flusher(Scheduler scheduler) {
+  /** Flushes run by way of {@code soon}. */
+  Flusher(Scheduler scheduler, Consumer<Runnable> soon) {
+    this.soon = soon;
     this.scheduler = scheduler;
   }
 
@@ -27,7 +31,7 @@ final class Flusher {
     unflushed.add(replica);
     if (!flushDue) {
       flushDue = true;
-      scheduler.soon(this::flush);
+      soon.accept(this::flush);
     }
   }
 

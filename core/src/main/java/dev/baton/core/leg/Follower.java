@@ -81,6 +81,20 @@ final class Follower {
         : replica.host().directory().downForMs(node) >= NodeDirectory.CUT_AFTER_MS;
   }
 
+  /** Whether an append of this leg has only small batches and commits, and no news of a leader. */
+  boolean takesForked(Member from, AppendMessage append) {
+    for (EncodedEntry entry : append.entries) {
+      if (!PersistentState.mayBeUsedForked(entry.body(), entry.size())) {
+        return false;
+      }
+    }
+    return append.snapshot == null
+        && persistent.mayBeUsedForked()
+        && relay.isUnchangedBy(append)
+        && (!persistent.isMember()
+            || (append.term == persistent.term() && from.equals(replica.leader())));
+  }
+
   void onAppend(Member from, AppendMessage append) {
     if (replica.leadership() != null) {
       var sender = new Ballot(append.leg, append.term);
@@ -284,14 +298,16 @@ final class Follower {
     if (replica.id().isData() && (answersWrites || (heldAcks > 0 && ack.term == heldTerm))) {
       heldAcks++;
       heldTerm = ack.term;
-      host.journal()
-          .whenDurableAndCaughtUp(
+      replica
+          .syncs()
+          .add(
+              true,
               () -> {
                 heldAcks--;
                 host.peers().send(to, ack);
               });
     } else {
-      host.journal().whenDurable(() -> host.peers().send(to, ack));
+      replica.syncs().add(false, () -> host.peers().send(to, ack));
     }
   }
 }

@@ -61,6 +61,10 @@ final class Handoff {
     this.host = replica.host();
   }
 
+  boolean isUnderWay() {
+    return next != null;
+  }
+
   void setHeir(int node) {
     heir = node;
   }

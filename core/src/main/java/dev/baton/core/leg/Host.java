@@ -8,11 +8,13 @@ import dev.baton.core.port.RecordStore;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Member;
 import dev.baton.core.route.RouteTable;
+import dev.baton.core.stripe.Stripes;
 import java.util.random.RandomGenerator;
 
 /** What the parts of a node share. */
 public record Host(
     Scheduler scheduler,
+    Stripes stripes,
     RandomGenerator random,
     Journal journal,
     RecordStore store,

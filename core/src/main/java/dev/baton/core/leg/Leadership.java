@@ -105,11 +105,16 @@ public final class Leadership {
 
   /**
    * The same for a producer's batch, which is encoded with no copy in between. One without sequence
-   * numbers may be answered after the term has ended.
+   * numbers may be answered after the term has ended. The answer may come while the loop is forked,
+   * as may that to a commit.
    */
   public void propose(Records records, Stamp stamp, Consumer<Reply> done) {
     if (isInTime(done)) {
-      long index = append(replica.pool().encode(leg, term, records, stamp));
+      long index = append(replica.pool().encode(leg, term, records, stamp), Entry.BodyCase.RECORDS);
+      if (records.getScheduledCount() > 0) {
+        // Its outcome may start a delivery, which reads the store.
+        persistent.keepOnLoop();
+      }
       proposals.add(new Waiter(index, done, !records.hasProducerId()));
     }
   }
@@ -201,6 +206,11 @@ public final class Leadership {
     handoff.reconsider();
   }
 
+  /** Whether {@link #advance} can neither confirm a read nor seal. */
+  boolean isSteady() {
+    return barriers.isEmpty() && !handoff.isUnderWay();
+  }
+
   /** Takes every step that the members' progress allows. */
   void advance() {
     copies.review();
@@ -244,11 +254,7 @@ public final class Leadership {
             syncedIndex = index;
             replica.flushSoon();
           };
-      if (replica.id().isData() && persistent.commitIndex() >= firstIndex) {
-        host.journal().whenDurableAndCaughtUp(synced);
-      } else {
-        host.journal().whenDurable(synced);
-      }
+      replica.syncs().add(replica.id().isData() && persistent.commitIndex() >= firstIndex, synced);
     }
   }
 
@@ -307,11 +313,12 @@ public final class Leadership {
   }
 
   private long append(Entry.Builder entry) {
-    return append(replica.pool().encode(entry.setLeg(leg).setTerm(term).build()));
+    return append(
+        replica.pool().encode(entry.setLeg(leg).setTerm(term).build()), entry.getBodyCase());
   }
 
-  private long append(long handle) {
-    persistent.append(handle, leg, term);
+  private long append(long handle, Entry.BodyCase body) {
+    persistent.append(handle, leg, term, body);
     replica.flushSoon();
     return persistent.log().lastIndex();
   }

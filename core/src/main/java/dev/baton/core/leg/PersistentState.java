@@ -59,14 +59,17 @@ final class PersistentState {
 
   private boolean compactionChanged;
 
-  PersistentState(Host host, EntryPool pool, Snapshot snapshot) {
+  /** The last entry that only the loop by itself may send, fold in or forget. */
+  private long lastLoopOnlyIndex;
+
+  PersistentState(Host host, EntryPool pool, BatchSink store, Snapshot snapshot) {
     this.host = host;
     this.pool = pool;
     this.id = Routes.partition(snapshot.getRoute());
     this.state = new PartitionState(snapshot);
     this.log = new Log(pool, state.index(), state.ballot());
     this.unsettled = new UnsettledWrites(host);
-    this.toStore = host.store();
+    this.toStore = store;
     derive();
   }
 
@@ -128,6 +131,22 @@ final class PersistentState {
     write(JournalRecord.newBuilder().setVote(vote));
   }
 
+  /** The folds of these change only their partition, and its end of the store. */
+  static boolean mayBeUsedForked(BodyCase body, int entryBytes) {
+    return (body == BodyCase.RECORDS || body == BodyCase.COMMIT)
+        && entryBytes <= EntryPool.MAX_SMALL_BYTES;
+  }
+
+  /** Whether that holds for every entry in memory. */
+  boolean mayBeUsedForked() {
+    return lastLoopOnlyIndex <= log.baseIndex();
+  }
+
+  /** Keeps forked code from this log until its present last entry is forgotten. */
+  void keepOnLoop() {
+    lastLoopOnlyIndex = log.lastIndex();
+  }
+
   /** Whether the entries continue this log, and contradict nothing that has committed. */
   boolean continuesWith(AppendMessage append) {
     long previous = append.previousIndex;
@@ -144,9 +163,9 @@ final class PersistentState {
   }
 
   /** Appends the leader's own entry, which it has put in the pool. */
-  void append(long handle, long entryLeg, long entryTerm) {
+  void append(long handle, long entryLeg, long entryTerm, BodyCase body) {
     check(entryLeg == legNumber && entryTerm == term, "only the latest term appends", id);
-    log.append(handle, entryLeg, entryTerm);
+    addToLog(handle, entryLeg, entryTerm, body);
     writeEntriesFrom(log.lastIndex(), commitIndex());
   }
 
@@ -169,7 +188,7 @@ final class PersistentState {
     cutAfter(first - 1);
     for (long index = first; index <= through; index++) {
       EncodedEntry entry = entries.get((int) (index - previousIndex - 1));
-      log.append(pool.copy(entry), entry.leg(), entry.term());
+      addToLog(pool.copy(entry), entry.leg(), entry.term(), entry.body());
     }
     writeEntriesFrom(first, committedThrough);
   }
@@ -361,7 +380,16 @@ final class PersistentState {
 
   private void replaceAfter(long index, List<Entry> entries) {
     cutAfter(index);
-    entries.forEach(entry -> log.append(pool.encode(entry), entry.getLeg(), entry.getTerm()));
+    entries.forEach(
+        entry ->
+            addToLog(pool.encode(entry), entry.getLeg(), entry.getTerm(), entry.getBodyCase()));
+  }
+
+  private void addToLog(long handle, long entryLeg, long entryTerm, BodyCase body) {
+    log.append(handle, entryLeg, entryTerm);
+    if (!mayBeUsedForked(body, EntryPool.size(handle))) {
+      keepOnLoop();
+    }
   }
 
   private void cutAfter(long index) {

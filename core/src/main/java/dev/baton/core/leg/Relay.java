@@ -56,6 +56,11 @@ final class Relay {
     assignments.removeIf(assignment -> assignment.giver().getNode() == node);
   }
 
+  /** Whether the append is sure to leave the shadows as they are. */
+  boolean isUnchangedBy(AppendMessage append) {
+    return append.relayTo.isEmpty() ? assignments.isEmpty() : append.relayTo.equals(shadows());
+  }
+
   void onAppend(Member from, AppendMessage append) {
     if (assignments.isEmpty() && append.relayTo.isEmpty()) {
       return;

@@ -39,6 +39,7 @@ public final class Replica {
   private final Replicas replicas;
   private final Host host;
   private final PartitionId id;
+  private final ReplicaStripe stripe;
   private final PersistentState persistent;
   private final Feeds feeds;
   private final Follower follower;
@@ -63,7 +64,8 @@ public final class Replica {
     this.replicas = replicas;
     this.host = replicas.host();
     this.id = Routes.partition(snapshot.getRoute());
-    this.persistent = new PersistentState(host, replicas.pool(), snapshot);
+    this.stripe = replicas.stripeOf(id);
+    this.persistent = new PersistentState(host, stripe.pool(), replicas.store(), snapshot);
     this.feeds = new Feeds(this);
     this.follower = new Follower(this);
     this.election = new Election(this);
@@ -157,7 +159,7 @@ public final class Replica {
 
   void setWatchers(@Nullable Watchers latest) {
     watchers = latest;
-    persistent.setStore(latest == null ? host.store() : latest);
+    persistent.setStore(latest == null ? replicas.store() : latest);
   }
 
   void announceProgress() {
@@ -192,6 +194,15 @@ public final class Replica {
         .filter(Objects::nonNull)
         .forEach(this::askForFacts);
     return true;
+  }
+
+  /** Whether the message is of steady replication, and so changes no role, route or target. */
+  boolean takesForked(Member from, ReplicaMessage message) {
+    return message.leg == persistent.legNumber()
+        && switch (message) {
+          case AppendMessage append -> leadership == null && follower.takesForked(from, append);
+          case AckMessage ack -> feeds.takesForked(from, ack);
+        };
   }
 
   void onAppend(Member from, AppendMessage append) {
@@ -305,6 +316,7 @@ public final class Replica {
 
   /** Works out anew whom this replica feeds, and whom a leader should hand over to. */
   void retarget() {
+    host.stripes().checkNotForked();
     replicas.neighbours().reconsider();
     feeds.retarget(
         leadership == null
@@ -333,12 +345,16 @@ public final class Replica {
   void flushSoon() {
     if (!flushDue) {
       flushDue = true;
-      replicas.flusher().flushSoon(this);
+      stripe.flusher().flushSoon(this);
     }
   }
 
   /** Acts once on all that has happened in a turn of the loop. */
   void flush() {
+    if (host.stripes().isForked() && !isSteady()) {
+      host.stripes().onLoop(this::flush);
+      return;
+    }
     flushDue = false;
     if (leadership != null) {
       leadership.advance();
@@ -353,7 +369,7 @@ public final class Replica {
     commitNoticeDue = false;
     if (commitUnsent && commitNoticeWaitsAtIndex < 0) {
       commitNoticeWaitsAtIndex = persistent.log().lastIndex();
-      replicas.flusher().offerCommitIndexLater(this);
+      stripe.flusher().offerCommitIndexLater(this);
     }
     forgetSettledEntries();
     if (changed) {
@@ -391,7 +407,7 @@ public final class Replica {
   }
 
   AppendMessage newAppend() {
-    return address(replicas.newAppend());
+    return address(stripe.outgoing().clear());
   }
 
   void send(int node, PeerMessage.Builder message) {
@@ -415,7 +431,11 @@ public final class Replica {
   }
 
   EntryPool pool() {
-    return replicas.pool();
+    return stripe.pool();
+  }
+
+  SyncWaiters syncs() {
+    return stripe.syncs();
   }
 
   LinkRoom linkRoom() {
@@ -446,7 +466,7 @@ public final class Replica {
   boolean keepsOver(double share) {
     Log log = persistent.log();
     long onNode = Math.clamp(host.heapBytes() / 6, MIN_KEPT_BYTES_ON_NODE, MAX_KEPT_BYTES_ON_NODE);
-    return replicas.pool().bytesInUse() > share * onNode
+    return replicas.entryBytes() > share * onNode
         || log.bytes(log.baseIndex(), persistent.commitIndex()) > share * MAX_KEPT_BYTES;
   }
 
@@ -460,6 +480,14 @@ public final class Replica {
       long cleanedTo = state().data().cleaned().cleanedTo();
       watchers.all().forEach(watcher -> watcher.onCleaned(cleanedTo));
     }
+  }
+
+  /** Whether a flush would do no more than commit, sync and send small batches and commits. */
+  private boolean isSteady() {
+    return !changed
+        && persistent.mayBeUsedForked()
+        && (leadership == null || leadership.isSteady())
+        && feeds.areSteady();
   }
 
   private void askForFacts(Member teacher) {
@@ -497,6 +525,7 @@ public final class Replica {
   }
 
   private void endTerm() {
+    host.stripes().checkNotForked();
     Leadership ending = leadership;
     if (ending != null) {
       leadership = null;

@@ -7,9 +7,11 @@ import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.EntryPool;
+import dev.baton.core.codec.ReplicaMessage;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Routes;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.FactsRequest;
 import dev.baton.core.proto.JournalRecord;
@@ -21,6 +23,9 @@ import dev.baton.core.proto.Snapshot;
 import dev.baton.core.route.RouteTable;
 import dev.baton.core.state.ControlContent;
 import dev.baton.core.state.PartitionState;
+import dev.baton.core.stripe.Stripe;
+import dev.baton.core.stripe.StripedCount;
+import dev.baton.core.stripe.StripedSink;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,9 +56,10 @@ public final class Replicas {
   private final Map<PartitionId, Adoption> adopting = new HashMap<>();
   private final Set<PartitionId> lingering = new HashSet<>();
   private final PartitionMap<Watchers> watchers = new PartitionMap<>();
-  private final EntryPool pool;
-  private final AppendMessage outgoing = new AppendMessage();
-  private final Flusher flusher;
+  private final BatchSink store;
+  private final StripedCount entryBytes;
+  private final ReplicaStripe unstriped;
+  private final Map<Stripe, ReplicaStripe> stripes = new HashMap<>();
   private final LinkRoom linkRoom;
   private final Neighbours neighbours;
 
@@ -61,12 +67,15 @@ public final class Replicas {
     this.host = host;
     this.relaySettings = relaySettings;
     host.directory().fitHeap(host.heapBytes());
-    this.pool = new EntryPool(BufferSizes.spareBytes(host.heapBytes()));
+    this.store = StripedSink.wrap(host.stripes(), host.store());
+    this.entryBytes = new StripedCount(host.stripes());
+    var pool = new EntryPool(BufferSizes.spareBytes(host.heapBytes()), entryBytes::add);
+    this.unstriped = new ReplicaStripe(host, null, pool);
     this.control = PartitionId.control(host.cluster());
     this.listener = listener;
     this.neighbours = new Neighbours(host, this);
     this.linkRoom = new LinkRoom(host);
-    this.flusher = new Flusher(host.scheduler());
+
     host.routes().onChange(this::dropSoonIfUnneeded);
   }
 
@@ -92,7 +101,7 @@ public final class Replicas {
   public Broker.Watch watch(PartitionId partition, Broker.Watcher watcher) {
     setWatchers(
         watchers
-            .computeIfAbsent(partition, id -> new Watchers(id, host.store(), List.of()))
+            .computeIfAbsent(partition, id -> new Watchers(id, store, host.stripes(), List.of()))
             .with(watcher));
     return () -> {
       Watchers known = watchers.get(partition);
@@ -249,6 +258,12 @@ public final class Replicas {
     }
   }
 
+  /** Whether the message would change nothing but its replica. */
+  public boolean takesForked(Member from, ReplicaMessage message) {
+    Replica replica = replicas.get(PartitionId.unpack(message.partition));
+    return replica != null && replica.takesForked(from, message);
+  }
+
   /** Takes the rarer messages between replicas. */
   public void receive(Member from, PeerMessage message) {
     var partition = PartitionId.unpack(message.getPartition());
@@ -336,8 +351,9 @@ public final class Replicas {
     return linkRoom;
   }
 
-  Flusher flusher() {
-    return flusher;
+  /** Where folds put their batches. */
+  BatchSink store() {
+    return store;
   }
 
   Host host() {
@@ -352,13 +368,20 @@ public final class Replicas {
     return listener;
   }
 
-  EntryPool pool() {
-    return pool;
+  /** What the entries in all logs take. */
+  long entryBytes() {
+    return entryBytes.get();
   }
 
-  /** Every Append is put together in this one, and sent before the next is begun. */
-  AppendMessage newAppend() {
-    return outgoing.clear();
+  ReplicaStripe stripeOf(PartitionId partition) {
+    Stripe stripe = host.stripes().of(partition);
+    return stripe == null ? unstriped : stripes.computeIfAbsent(stripe, this::newStripe);
+  }
+
+  private ReplicaStripe newStripe(Stripe stripe) {
+    var made = new ReplicaStripe(host, stripe, unstriped.pool().child(host.stripes().count()));
+    host.stripes().afterEachJoin(made.syncs()::submitStaged);
+    return made;
   }
 
   private void setWatchers(Watchers latest) {

@@ -5,6 +5,7 @@ import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.stripe.Stripes;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,22 +13,25 @@ import java.util.stream.Stream;
  * Those who watch one partition, a few client loops at most. While there are any, they stand
  * between its fold and the store.
  */
-record Watchers(PartitionId partition, BatchSink store, List<Broker.Watcher> all)
+record Watchers(PartitionId partition, BatchSink store, Stripes stripes, List<Broker.Watcher> all)
     implements BatchSink {
   /** A larger batch is worth a read of its own, which uses no fresh memory. */
   private static final int MAX_SHOWN_BYTES = 16 << 10;
 
   Watchers with(Broker.Watcher watcher) {
-    return new Watchers(partition, store, Stream.concat(all.stream(), Stream.of(watcher)).toList());
+    return new Watchers(
+        partition, store, stripes, Stream.concat(all.stream(), Stream.of(watcher)).toList());
   }
 
   Watchers without(Broker.Watcher watcher) {
-    return new Watchers(partition, store, all.stream().filter(it -> !it.equals(watcher)).toList());
+    return new Watchers(
+        partition, store, stripes, all.stream().filter(it -> !it.equals(watcher)).toList());
   }
 
   void onBounds(long startOffset, long endOffset) {
     for (int i = 0; i < all.size(); i++) {
-      all.get(i).onBounds(startOffset, endOffset);
+      Broker.Watcher watcher = all.get(i);
+      stripes.onLoop(() -> watcher.onBounds(startOffset, endOffset));
     }
   }
 
@@ -58,7 +62,8 @@ record Watchers(PartitionId partition, BatchSink store, List<Broker.Watcher> all
       return;
     }
     for (int i = 0; i < all.size(); i++) {
-      all.get(i).onBatch(batch);
+      Broker.Watcher watcher = all.get(i);
+      stripes.onLoop(() -> watcher.onBatch(batch));
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.baton.core.lineage;
 
 import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.codec.ReplicaMessage;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Member;
@@ -40,6 +41,11 @@ public record DepartedSenders(Predicate<Member> hasDeparted, Peers.Listener next
       withoutRoutes.getFindingBuilder().getHoldingsBuilder().clearCopies().clearDeparted();
       next.onMessage(from, withoutRoutes.build());
     }
+  }
+
+  @Override
+  public boolean takesForked(Member from, ReplicaMessage message) {
+    return next.takesForked(from, message);
   }
 
   @Override

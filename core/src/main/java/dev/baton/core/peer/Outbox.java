@@ -14,6 +14,7 @@ import dev.baton.core.proto.Piece;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * What waits to be sent on one link, and how much of it may be on its way at once.
@@ -72,11 +73,16 @@ final class Outbox {
       message.writeTo(out);
       bulk.add(UnsafeByteOperations.unsafeWrap(out.array(), 0, out.size()));
     } else {
-      ProtoWriter out = openBuffer();
-      int field = out.begin(Envelope.MESSAGES_FIELD_NUMBER);
-      message.writeTo(out);
-      out.end(field);
+      add(message::writeTo);
     }
+  }
+
+  /** Adds a live message, whose fields the action writes. */
+  void add(Consumer<ProtoWriter> message) {
+    ProtoWriter out = openBuffer();
+    int field = out.begin(Envelope.MESSAGES_FIELD_NUMBER);
+    message.accept(out);
+    out.end(field);
   }
 
   /** Runs the action once the bulk that waits now has been sent or dropped. */
@@ -86,8 +92,8 @@ final class Outbox {
   }
 
   /** Whether live messages fill the window, or will once they are sent. */
-  boolean isBackedUp() {
-    return liveInFlight + waitingLiveBytes() >= LIVE_WINDOW_BYTES;
+  boolean isBackedUp(long comingBytes) {
+    return liveInFlight + waitingLiveBytes() + comingBytes >= LIVE_WINDOW_BYTES;
   }
 
   /** Whether something waits, and there is room for it. */

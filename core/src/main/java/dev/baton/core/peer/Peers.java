@@ -1,9 +1,11 @@
 package dev.baton.core.peer;
 
+import static dev.baton.core.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.MessageReader;
+import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.ReplicaMessage;
 import dev.baton.core.model.Headroom;
 import dev.baton.core.port.Network;
@@ -12,8 +14,11 @@ import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.stripe.PerStripe;
+import dev.baton.core.stripe.Stripes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.agrona.collections.IntHashSet;
@@ -36,6 +41,11 @@ public final class Peers {
   public interface Listener extends MessageReader.Receiver {
 
     void onReset(int node);
+
+    /** Whether the message may be delivered while the loop is {@link Stripes forked}. */
+    default boolean takesForked(Member from, ReplicaMessage message) {
+      return false;
+    }
   }
 
   public static final long HEARTBEAT_MS = 120;
@@ -65,7 +75,9 @@ public final class Peers {
   private final NodeDirectory directory;
   private final Introductions introductions;
   private final LoopLoad loopLoad = new LoopLoad();
-  private final MessageReader reader;
+  private final Stripes stripes;
+  private final MessageSorter sorter;
+  private final PerStripe<StagedMessages> staged;
   private final Reassembler.Parser piecesParser;
   private final Listener listener;
   private final List<Link> unflushed = new ArrayList<>();
@@ -81,6 +93,7 @@ public final class Peers {
       List<String> seedAddresses,
       Network network,
       Scheduler scheduler,
+      Stripes stripes,
       Listener listener) {
     this.self = directory.self();
     this.directory = directory;
@@ -88,7 +101,11 @@ public final class Peers {
     this.network = network;
     this.scheduler = scheduler;
     this.listener = listener;
-    this.reader = new MessageReader(listener);
+    this.stripes = stripes;
+    this.staged =
+        new PerStripe<>(stripes, StagedMessages::new, sent -> sent.drain(this::sendStaged));
+    var reader = new MessageReader(listener);
+    this.sorter = new MessageSorter(stripes, listener, reader);
     this.piecesParser = new Reassembler.Parser(reader);
   }
 
@@ -115,6 +132,10 @@ public final class Peers {
 
   /** Sends to the node's present incarnation. */
   public void send(int node, PeerMessage message) {
+    if (stripes.isForked()) {
+      staged.get().add(node, message);
+      return;
+    }
     Outbox outbox = outboxInUse(node);
     if (outbox != null) {
       outbox.add(message);
@@ -122,6 +143,10 @@ public final class Peers {
   }
 
   public void send(int node, ReplicaMessage message) {
+    if (stripes.isForked()) {
+      staged.get().add(node, message);
+      return;
+    }
     Outbox outbox = outboxInUse(node);
     if (outbox != null) {
       outbox.add(message);
@@ -154,7 +179,9 @@ public final class Peers {
   /** Whether more entries for the node would only wait in this one's heap. */
   public boolean isBackedUp(int node) {
     Link link = directory.link(node);
-    return link != null && link.outbox.isBackedUp();
+    // Each of the other stripes may have staged as much as this one.
+    long comingBytes = stripes.isForked() ? (long) staged.get().bytes() * stripes.count() : 0;
+    return link != null && link.outbox.isBackedUp(comingBytes);
   }
 
   /** Sends news that needs no answer. Unless it is urgent, it leaves a resting link to rest. */
@@ -206,6 +233,7 @@ public final class Peers {
       return;
     }
     if (lost) {
+      stripes.runQueued();
       link.meet(from);
     }
     if (!link.isHeard()) {
@@ -229,6 +257,10 @@ public final class Peers {
     lost |=
         NodeDirectory.takesPart(link.nodeState) != NodeDirectory.takesPart(envelope.getNodeState());
     boolean resetByPeer = envelope.getResets() != link.peerResets;
+    if (lost || resetByPeer) {
+      // Replicas must not see the peer's new state until they hear of the reset.
+      stripes.runQueued();
+    }
     link.receivedSequence = envelope.getSequence();
     link.peerResets = envelope.getResets();
     link.hearsUs = envelope.getHearsYou();
@@ -292,6 +324,13 @@ public final class Peers {
     return link != null && incarnation.equals(link.peer);
   }
 
+  private void sendStaged(Consumer<ProtoWriter> message, int node) {
+    Outbox outbox = outboxInUse(node);
+    if (outbox != null) {
+      outbox.add(message);
+    }
+  }
+
   /** Null if the node has never been heard from. */
   private @Nullable Outbox outboxInUse(int node) {
     Link link = directory.link(node);
@@ -307,9 +346,10 @@ public final class Peers {
     link.unconfirmedBytes += envelope.size();
     // The link's own instance, so that comparing senders seldom has to look at their fields.
     Member from = requireNonNull(link.peer);
-    reader.readAll(from, envelope);
+    sorter.deliver(from, envelope);
     for (int i = 0; i < envelope.header().getPiecesCount(); i++) {
       if (link.pieces.add(envelope.header().getPieces(i))) {
+        stripes.runQueued();
         piecesParser.read(from, link.pieces);
       }
     }
@@ -317,6 +357,10 @@ public final class Peers {
 
   private void update(Link link, boolean lost, boolean resetByPeer) {
     boolean up = link.isHeard() && link.hearsUs && !aside;
+    if (up != link.up || lost || resetByPeer) {
+      // An acknowledgement from before a reset must not count for what is sent after it.
+      stripes.runQueued();
+    }
     if (up != link.up) {
       directory.setUp(link, up);
       lost = true;
@@ -333,6 +377,7 @@ public final class Peers {
       } else if (link.wantsIntroductions) {
         tell(link.node(), introductions.to(link), true);
       }
+      check(!sorter.holdsMessages(), "a reset follows the messages that came before it");
       listener.onReset(link.node());
     }
   }
@@ -403,6 +448,7 @@ public final class Peers {
   }
 
   private void flushSoon(Link link) {
+    stripes.checkNotForked();
     if (!link.flushDue) {
       link.flushDue = true;
       if (unflushed.isEmpty()) {
@@ -413,6 +459,8 @@ public final class Peers {
   }
 
   private void flush() {
+    // What the queued steps send then shares these envelopes.
+    stripes.runQueued();
     publishLoadIfOverdue();
     List<Link> links = List.copyOf(unflushed);
     unflushed.clear();

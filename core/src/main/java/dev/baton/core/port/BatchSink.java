@@ -31,6 +31,17 @@ public interface BatchSink {
             batch(offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length));
   }
 
+  /**
+   * An appender that may be used while other threads use those of other partitions, and while
+   * nothing else uses the sink. It passes on each batch that it cannot add in that way.
+   */
+  default Appender concurrentAppender(PartitionId partition, Appender otherwise) {
+    return otherwise;
+  }
+
+  /** To be called once those threads have stopped, before any other use of the sink. */
+  default void endConcurrentAdds() {}
+
   /** What an {@link Appender} is given, with a copy of the payload. */
   static Batch batch(
       long baseOffset,

@@ -91,7 +91,10 @@ public interface Observer {
   /** The node has begun to lead a term of a leg. */
   default void leading(PartitionId partition, long leg, long term) {}
 
-  /** The node has folded a committed entry into its state, live or in recovery. */
+  /**
+   * The node has folded a committed entry into its state, live or in recovery. Alone of these
+   * calls, it may come on any of the {@link DataThreads}.
+   */
   default void applied(PartitionId partition, long index, EncodedEntry entry) {}
 
   default void stageChanged(NodeState.Stage stage) {}

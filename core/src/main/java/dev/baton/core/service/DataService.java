@@ -1,6 +1,7 @@
 package dev.baton.core.service;
 
 import dev.baton.core.call.Service;
+import dev.baton.core.codec.EntryPool;
 import dev.baton.core.codec.Payloads;
 import dev.baton.core.codec.Stamp;
 import dev.baton.core.history.Reader;
@@ -135,6 +136,16 @@ final class DataService implements Service {
     } else {
       log.handle(request, done);
     }
+  }
+
+  @Override
+  public boolean takesForked(Request request) {
+    Records records = request.getWrite().getRecords();
+    return Requests.isProduce(request)
+        && records.getSerializedSize() + Stamp.MAX_BYTES <= EntryPool.MAX_SMALL_BYTES
+        && records.getScheduledCount() == 0
+        && !records.hasTooFar()
+        && !unnoted.holds(records);
   }
 
   private void produce(Records whole, Consumer<Reply> done) {

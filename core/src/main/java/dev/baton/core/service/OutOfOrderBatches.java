@@ -8,6 +8,8 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.stripe.StripedCount;
+import dev.baton.core.stripe.Stripes;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,14 +50,15 @@ final class OutOfOrderBatches {
     private static final int FREE_GAPS = 4;
 
     private final long limit;
-    private long gaps;
+    private final StripedCount gaps;
 
-    Room(long heapBytes) {
+    Room(Stripes stripes, long heapBytes) {
       limit = heapBytes / HEAP_BYTES_PER_GAP;
+      gaps = new StripedCount(stripes);
     }
 
     private boolean isOverdrawnBy(int ownGaps) {
-      return ownGaps > MAX_GAPS || (gaps > limit && ownGaps > FREE_GAPS);
+      return ownGaps > MAX_GAPS || (gaps.get() > limit && ownGaps > FREE_GAPS);
     }
   }
 
@@ -117,7 +120,7 @@ final class OutOfOrderBatches {
     }
     Map<Long, Parked> parked = gap.parked();
     if (nowMs - gap.sinceMs() > REAL_GAP_MS) {
-      refuse.accept(records, done);
+      host.stripes().onLoop(() -> refuse.accept(records, done));
     } else if (records.getPredecessor() == Records.Predecessor.REFUSED
         || parked.size() == MAX_PARKED_PER_PRODUCER) {
       done.accept(gapReply);
@@ -135,23 +138,23 @@ final class OutOfOrderBatches {
 
   private void add(long producer, Gap gap) {
     gaps.put(producer, gap);
-    room.gaps++;
+    room.gaps.add(1);
     if (room.isOverdrawnBy(gaps.size())) {
       gaps.pollFirstEntry();
-      room.gaps--;
+      room.gaps.add(-1);
     }
   }
 
   private void unpark(long producer) {
     Gap gap = gaps.remove(producer);
     if (gap != null) {
-      room.gaps--;
+      room.gaps.add(-1);
       gap.parked().values().stream()
           .sorted(Comparator.comparingInt(parked -> parked.records().getFirstSequence()))
           .forEach(
               parked -> {
                 parked.timeout().cancel();
-                append.accept(parked.records(), parked.done());
+                host.stripes().onLoop(() -> append.accept(parked.records(), parked.done()));
               });
     }
   }

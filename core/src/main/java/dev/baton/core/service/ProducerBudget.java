@@ -30,7 +30,7 @@ final class ProducerBudget {
     this.host = host;
     this.replicas = replicas;
     this.limits = limits;
-    gaps = new OutOfOrderBatches.Room(host.heapBytes());
+    gaps = new OutOfOrderBatches.Room(host.stripes(), host.heapBytes());
     host.scheduler().after(RECOUNT_MS, this::recount);
   }
 

@@ -83,7 +83,7 @@ final class Retention {
     boolean lacksTimer = expiry == null && keepMs != Long.MAX_VALUE;
     Chunk oldest = lacksTimer || data().bytes() >= keepBytes ? data().firstChunk() : null;
     if (oldest != null && (lacksTimer || isSurplus(oldest, data().bytes()))) {
-      enforce();
+      host.stripes().onLoop(this::enforce);
     }
   }
 

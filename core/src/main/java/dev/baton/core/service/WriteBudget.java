@@ -4,6 +4,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.NodeState;
+import dev.baton.core.stripe.StripedCount;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -23,17 +24,20 @@ final class WriteBudget {
   private final Host host;
   private final long limitBytes;
   private final SequencedSet<Account> turns = new LinkedHashSet<>();
-  private long usedBytes;
-  private long waitingBytes;
+  private final StripedCount usedBytes;
+  private final StripedCount waitingBytes;
 
   /** Those that hold more than {@link #SMALL_BYTES}. */
-  private int busyAccounts;
+  private final StripedCount busyAccounts;
 
   private boolean turnsDue;
 
   WriteBudget(Host host, long limitBytes) {
     this.host = host;
     this.limitBytes = limitBytes;
+    usedBytes = new StripedCount(host.stripes());
+    waitingBytes = new StripedCount(host.stripes());
+    busyAccounts = new StripedCount(host.stripes());
   }
 
   Account open(Leg leg, Leadership term) {
@@ -61,7 +65,7 @@ final class WriteBudget {
       turns.removeFirst();
       if (next.hasShareFor(bytes)) {
         Waiter waiter = next.waiters.removeFirst();
-        waitingBytes -= bytes;
+        waitingBytes.add(-bytes);
         next.queueUp();
         waiter.start().run();
       }
@@ -89,15 +93,14 @@ final class WriteBudget {
         start.run();
       } else {
         waiters.add(new Waiter(bytes, start, abandoned));
-        waitingBytes += bytes;
-        queueUp();
-        giveTurnsSoon();
+        waitingBytes.add(bytes);
+        reviewTurns();
       }
     }
 
     /** Each port admits only so much, but any number of nodes may forward theirs to this one. */
     boolean isQueueFull() {
-      return waitingBytes > 2 * limitBytes;
+      return waitingBytes.get() > 2 * limitBytes;
     }
 
     long bytesHeld() {
@@ -106,17 +109,16 @@ final class WriteBudget {
 
     void take(long bytes) {
       if (!closed) {
-        busyAccounts -= bytesHeld > SMALL_BYTES ? 1 : 0;
+        boolean wasBusy = bytesHeld > SMALL_BYTES;
         bytesHeld += bytes;
-        busyAccounts += bytesHeld > SMALL_BYTES ? 1 : 0;
-        usedBytes += bytes;
+        busyAccounts.add(Boolean.compare(bytesHeld > SMALL_BYTES, wasBusy));
+        usedBytes.add(bytes);
       }
     }
 
     void giveBack(long bytes) {
       take(-bytes);
-      queueUp();
-      giveTurnsSoon();
+      reviewTurns();
     }
 
     /** The most that the members' disks can take on top of what they have. */
@@ -131,7 +133,19 @@ final class WriteBudget {
 
     /** Nobody waits for small writes to end: they pass the line, so they may never do so. */
     private boolean fits(long bytes) {
-      return busyAccounts == 0 || usedBytes + bytes <= Math.min(limitBytes, diskRoomBytes());
+      return busyAccounts.get() == 0
+          || usedBytes.get() + bytes <= Math.min(limitBytes, diskRoomBytes());
+    }
+
+    private void reviewTurns() {
+      if (!waiters.isEmpty() || !turns.isEmpty()) {
+        host.stripes()
+            .onLoop(
+                () -> {
+                  queueUp();
+                  giveTurnsSoon();
+                });
+      }
     }
 
     private void queueUp() {
@@ -145,7 +159,7 @@ final class WriteBudget {
       closed = true;
       turns.remove(this);
       while (!waiters.isEmpty()) {
-        waitingBytes -= waiters.getFirst().bytes();
+        waitingBytes.add(-waiters.getFirst().bytes());
         waiters.removeFirst().abandoned().run();
       }
       giveTurnsSoon();

@@ -201,7 +201,7 @@ class PersistentStateTest {
   }
 
   private static PersistentState open(TestNode node, Snapshot snapshot) {
-    return new PersistentState(node.host, new EntryPool(1 << 20), snapshot);
+    return new PersistentState(node.host, new EntryPool(1 << 20), node.store, snapshot);
   }
 
   private static List<Entry> tail(PersistentState persistent) {

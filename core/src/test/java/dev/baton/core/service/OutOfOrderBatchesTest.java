@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class OutOfOrderBatchesTest {
   private final TestRealm realm = new TestRealm();
   private final Host host = realm.start(1).host;
-  private final OutOfOrderBatches.Room room = new OutOfOrderBatches.Room(256 << 20);
+  private final OutOfOrderBatches.Room room = new OutOfOrderBatches.Room(host.stripes(), 256 << 20);
   private final OutOfOrderBatches outOfOrder = partition(0);
   private final Map<Long, Status> answers = new HashMap<>();
 

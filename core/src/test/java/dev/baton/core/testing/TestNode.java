@@ -6,6 +6,7 @@ import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.leg.Host;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
+import dev.baton.core.port.DataThreads;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
@@ -14,6 +15,7 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.route.RouteTable;
+import dev.baton.core.stripe.Stripes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -27,17 +29,25 @@ public final class TestNode implements Peers.Listener {
   public final List<PeerMessage> received = new ArrayList<>();
   public final List<Integer> resets = new ArrayList<>();
 
-  TestNode(Member self, NodeInfo info, List<String> seeds, Network network, Scheduler scheduler) {
+  TestNode(
+      Member self,
+      NodeInfo info,
+      List<String> seeds,
+      Network network,
+      Scheduler scheduler,
+      DataThreads threads) {
     var observer = new Observer() {};
     var directory = new NodeDirectory(self, info, scheduler, observer);
     directory.setNodeState(NodeState.newBuilder().setStage(NodeState.Stage.SERVING));
-    var peers = new Peers(directory, seeds, network, scheduler, this);
+    var stripes = new Stripes(threads, scheduler);
+    var peers = new Peers(directory, seeds, network, scheduler, stripes, this);
     journal = new MemoryJournal(scheduler, new ArrayList<>());
     host =
         new Host(
             scheduler,
+            stripes,
             new SplittableRandom(self.getIncarnation()),
-            journal,
+            stripes.wrap(journal),
             store,
             observer,
             directory,

@@ -1,6 +1,7 @@
 package dev.baton.core.testing;
 
 import dev.baton.core.codec.EncodedEnvelope;
+import dev.baton.core.port.DataThreads;
 import dev.baton.core.port.Network;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
@@ -20,10 +21,16 @@ public final class TestRealm {
   public final ManualScheduler scheduler = new ManualScheduler();
   private final Map<String, TestNode> byAddress = new HashMap<>();
   private Weather weather = Weather.FAIR;
+  private DataThreads threads = DataThreads.NONE;
   private long lastIncarnation;
 
   public void setWeather(Weather weather) {
     this.weather = weather;
+  }
+
+  /** For the nodes that start from now on. */
+  public void setThreads(DataThreads threads) {
+    this.threads = threads;
   }
 
   public TestNode start(int id) {
@@ -35,7 +42,7 @@ public final class TestRealm {
     Member self =
         Samples.member(info.getId()).toBuilder().setIncarnation(++lastIncarnation).build();
     Network network = (address, envelope) -> send(info.getPeerAddress(), address, envelope.copy());
-    var node = new TestNode(self, info.build(), List.of("node1"), network, scheduler);
+    var node = new TestNode(self, info.build(), List.of("node1"), network, scheduler, threads);
     byAddress.put(info.getPeerAddress(), node);
     node.host.peers().start();
     return node;

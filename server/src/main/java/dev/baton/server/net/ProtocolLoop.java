@@ -2,6 +2,7 @@ package dev.baton.server.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.baton.core.port.DataThreads;
 import dev.baton.core.port.Scheduler;
 import dev.baton.kafka.socket.BootClock;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -33,6 +34,13 @@ public final class ProtocolLoop extends PacedLoop implements Scheduler {
         null, new ThreadPerTaskExecutor(new DefaultThreadFactory("protocol", /* daemon= */ true)));
 
     this.fatal = fatal;
+  }
+
+  /** So many threads with this one. The others end with it. */
+  public DataThreads startDataThreads(int count) {
+    var started = new ForkedThreads(count);
+    terminationFuture().addListener(_ -> started.close());
+    return started;
   }
 
   /** Runs the action here and now. Anything that it throws is fatal. */

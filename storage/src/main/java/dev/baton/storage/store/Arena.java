@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The bytes of the batches between two writes of the whole buffer, in the order in which they came.
@@ -25,6 +26,10 @@ final class Arena {
   private final Queue<ByteBuffer> pool;
   private final int slabBytes;
   private final List<ByteBuffer> slabs = new CopyOnWriteArrayList<>();
+
+  /** What concurrent allocations have taken from {@link #nextAddress} on. */
+  private final AtomicInteger claimedBytes = new AtomicInteger();
+
   private long nextAddress;
   private int bytesLeftInSlab;
   private long bytes;
@@ -54,6 +59,28 @@ final class Arena {
     bytesLeftInSlab -= size;
     nextAddress += size;
     return nextAddress - size;
+  }
+
+  /**
+   * As {@link #allocate}, for several threads at once, but -1 once the present slab is full. No
+   * other call may come before {@link #endConcurrentAllocations}.
+   */
+  long allocateConcurrently(int size) {
+    for (int at = claimedBytes.get(); size <= bytesLeftInSlab - at; at = claimedBytes.get()) {
+      if (claimedBytes.compareAndSet(at, at + size)) {
+        return nextAddress + at;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns whether there were any. */
+  boolean endConcurrentAllocations() {
+    int claimed = claimedBytes.getAndSet(0);
+    bytes += claimed;
+    bytesLeftInSlab -= claimed;
+    nextAddress += claimed;
+    return claimed > 0;
   }
 
   ByteBuffer slab(long address) {

@@ -67,10 +67,15 @@ final class BatchSpan {
 
   /** Makes room for the next batch, and gives its address. */
   long add(int records, int batchBytes) {
+    return addAt(arena.allocate(batchBytes), records, batchBytes);
+  }
+
+  /** The same, for room that the arena has given already. */
+  long addAt(long address, int records, int batchBytes) {
     if (count == entries.length) {
       entries = Arrays.copyOf(entries, 2 * count);
     }
-    long address = arena.allocate(batchBytes);
+
     bytes += batchBytes;
     entries[count++] = (endOffset - firstOffset) << Arena.ADDRESS_BITS | address;
     endOffset += records;

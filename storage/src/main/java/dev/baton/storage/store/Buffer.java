@@ -82,6 +82,20 @@ final class Buffer {
     return span;
   }
 
+  /** Makes room for a batch, as several threads may at once, or else gives -1. */
+  long addConcurrently(BatchSpan span, long offset, int records, int batchBytes) {
+    long address =
+        span.arena.equals(live) && span.continuesAt(offset)
+            ? live.allocateConcurrently(batchBytes)
+            : -1;
+    return address < 0 ? -1 : span.addAt(address, records, batchBytes);
+  }
+
+  /** Returns whether any batch was added in that way. */
+  boolean endConcurrentAdds() {
+    return live.endConcurrentAllocations();
+  }
+
   void added() {
     if (live.bytes() > evictAtBytes) {
       trimCache();

@@ -150,6 +150,34 @@ public final class BufferedStore implements RecordStore {
     };
   }
 
+  /** It takes a batch that continues its partition's open span, and fits the present slab. */
+  @Override
+  public Appender concurrentAppender(PartitionId partition, Appender otherwise) {
+    return (offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length) -> {
+      BufferedPartition state = partitions.get(partition);
+      BatchSpan span = state == null ? null : state.tail();
+      long address =
+          span == null
+              ? -1
+              : buffer.addConcurrently(span, offset, count, BatchCursor.HEADER_BYTES + length);
+      if (span == null || address < 0) {
+        otherwise.add(offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length);
+        return;
+      }
+      ByteBuffer slab = span.arena.slab(address);
+      int at = Arena.position(address);
+      BatchCursor.putHeader(slab, at, count, leaderEpoch, maxTimestamp, checksum, length);
+      slab.put(at + BatchCursor.HEADER_BYTES, bytes, from, length);
+    };
+  }
+
+  @Override
+  public void endConcurrentAdds() {
+    if (buffer.endConcurrentAdds()) {
+      added();
+    }
+  }
+
   @Override
   public void add(PartitionId partition, Batch batch) {
     if (makeRoom(

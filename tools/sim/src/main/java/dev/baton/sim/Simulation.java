@@ -59,6 +59,7 @@ public final class Simulation {
   private Simulation(long seed, Trace.@Nullable Log log) {
     dice = new Dice(seed);
     scenario = new Scenario(Layout.random(dice), dice.fork(), log);
+    scenario.realm().watchForks(0.001);
     realm = scenario.realm();
     // Dice of their own, so that these draws shift no others.
     var crowding = new Dice(~seed);

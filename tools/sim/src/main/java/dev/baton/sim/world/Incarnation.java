@@ -64,6 +64,9 @@ public final class Incarnation {
             .build();
     int checkpointBytes = realm.layout().checkpointBytes();
     store = new TappedStore(storage.store(), realm, machine.drive(), member);
+    // Dice of their own, so that these draws shift no others.
+    var threads =
+        new SimulatedThreads(realm, new Dice(id), new SharedWrites(() -> partsWith(storage)));
     node =
         new Node(
             new Node.Config(
@@ -78,6 +81,7 @@ public final class Incarnation {
                 realm.heapBytes()),
             new Node.Ports(
                 loop,
+                threads,
                 dice.fork(),
                 this::send,
                 new SimulatedTransfers(realm, machine, loop),
@@ -272,6 +276,10 @@ public final class Incarnation {
           realm.trace().note(id(), null, () -> "lost its connection from n" + peer.getNode());
           node.connectionLost(peer);
         });
+  }
+
+  private List<Object> partsWith(NodeStorage storage) {
+    return List.of(node, storage.store());
   }
 
   private void measuredDisk(DiskSpace space) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,6 +46,8 @@ public final class Realm {
   private long heapBytes = 1 << 30;
   private Consumer<Machine> preparation = _ -> {};
   private int firstLevel = FeatureLevel.LATEST;
+  private OptionalInt stripes = OptionalInt.empty();
+  private double watchedShareOfForks;
 
   public Realm(Layout layout, Dice dice, Trace.@Nullable Log log) {
     this.layout = layout;
@@ -66,6 +69,26 @@ public final class Realm {
   /** For the nodes that start from now on. */
   public void limitHeap(long bytes) {
     heapBytes = bytes;
+  }
+
+  /** For the nodes that start from now on, which otherwise each draw a number. */
+  public void setStripes(int count) {
+    stripes = OptionalInt.of(count);
+  }
+
+  /**
+   * Has {@link SharedWrites} check a share of all forks. Each takes as long as a thousand others.
+   */
+  public void watchForks(double share) {
+    watchedShareOfForks = share;
+  }
+
+  OptionalInt stripes() {
+    return stripes;
+  }
+
+  double watchedShareOfForks() {
+    return watchedShareOfForks;
   }
 
   public ProducerLimits producerLimits() {

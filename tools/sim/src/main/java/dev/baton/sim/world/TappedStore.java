@@ -4,6 +4,7 @@ import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Member;
@@ -11,6 +12,7 @@ import dev.baton.storage.run.BlockPart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -32,6 +34,27 @@ final class TappedStore implements RecordStore {
   @Override
   public void add(PartitionId key, Batch batch) {
     tap(key, List.of(batch), written -> store.add(key, written.getFirst()));
+  }
+
+  @Override
+  public Appender concurrentAppender(PartitionId key, Appender otherwise) {
+    var declined = new AtomicBoolean();
+    Appender direct = store.concurrentAppender(key, (_, _, _, _, _, _, _, _) -> declined.set(true));
+    return (offset, count, epoch, maxTimestamp, checksum, bytes, from, length) -> {
+      declined.set(drive.mayHideDamage());
+      if (!declined.get()) {
+        direct.add(offset, count, epoch, maxTimestamp, checksum, bytes, from, length);
+      }
+      BatchSink noting =
+          (_, batch) -> realm.witnesses().forEach(it -> it.stored(member, key, batch, true));
+      (declined.get() ? otherwise : noting.appender(key))
+          .add(offset, count, epoch, maxTimestamp, checksum, bytes, from, length);
+    };
+  }
+
+  @Override
+  public void endConcurrentAdds() {
+    store.endConcurrentAdds();
   }
 
   @Override
