@@ -80,7 +80,7 @@ public final class SegmentFiles extends Segments {
       quiet.forEach(it -> direct.remove(it.getFirst().partition()));
       writeTails(quiet.stream().flatMap(List::stream).toList(), progress);
     }
-    try (Writeback writeback = folder.startWriteback()) {
+    try (Writeback writeback = writebacks.start()) {
       for (var partition : direct.entrySet()) {
         send(moveTail(partition.getKey()), writeback);
         for (Unwritten unwritten : partition.getValue()) {
@@ -175,7 +175,7 @@ public final class SegmentFiles extends Segments {
     synchronized (this) {
       partitions = tails.withRuns(ifAnyRun);
     }
-    try (Writeback writeback = folder.startWriteback()) {
+    try (Writeback writeback = writebacks.start()) {
       for (PartitionId partition : partitions) {
         send(moveTail(partition), writeback);
       }

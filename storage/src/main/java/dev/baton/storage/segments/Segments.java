@@ -41,6 +41,7 @@ abstract class Segments extends RecordFiles {
   record Appended(String name, long from, long to) {}
 
   final StorageSettings settings;
+  final Writebacks writebacks;
 
   private final Map<PartitionId, SortedMap<Long, Segment>> byPartitionAndNumber = new HashMap<>();
   private final SortedMap<Long, Segment> unsynced = new TreeMap<>();
@@ -67,14 +68,18 @@ abstract class Segments extends RecordFiles {
     super(folder, unused::add);
     this.unused = unused;
     this.settings = settings;
+ writebacks = new Writebacks(folder);
   }
 
   final void deleteUnusedSegments(Rest rest) throws IOException {
     while (!unused.isEmpty() && rest.take(0)) {
       RunFile file = unused.remove();
       if (Segment.isSegment(file)) {
+        Segment segment = stopSyncing(file.number());
+        // Freeing blocks can take many milliseconds a file, so writes must not wait for it.
         shrink(file.name(), rest);
-        delete(file.number());
+        segment.delete();
+        forget(segment);
       }
     }
   }
@@ -125,7 +130,8 @@ abstract class Segments extends RecordFiles {
         if (file != null) {
           if (!allAtOnce) {
             file.sync();
-          }
+}
+writebacks.requireNoFailure();
           recordAsDurable(run);
         }
       }
@@ -284,9 +290,13 @@ abstract class Segments extends RecordFiles {
     }
   }
 
-  private synchronized void delete(long number) throws IOException {
-    Segment segment = Objects.requireNonNull(byNumber.remove(number));
-    segment.delete();
+  private synchronized Segment stopSyncing(long number) {
+    return Objects.requireNonNull(byNumber.remove(number));
+  }
+
+  /** Only once its files are gone, as until then it would hide other records at a start. */
+  private synchronized void forget(Segment segment) {
+    long number = numberOf(segment);
     namesUnsynced = true; // An older segment may now grow over these offsets.
     unsynced.remove(number);
     changesSinceListed += segment.isFull() ? 1 : 0;
