@@ -5,3 +5,20 @@ together use every core, and packets cost no network. So that run cannot say whe
 from many senders, or what gives way first: the protocol loop, the client loops, the disk or the packets. The answer orders the work on speed.
 
 The smallest cluster that shows it has one machine for each node, as the limit in packets is a machine's: six of 5 cores, nine of 4, and 40 load hosts of 2.
+
+## At 0.4.0
+
+One run each, with a storm before the move and one in it, at 40 handoffs a second and 75 s of retention. Neither had a violation, a failed send or a rebalance.
+The machines' hosts took 1 to 41% of their CPU.
+
+| Run | Acknowledgement p50 | Longest in a quiet second | A storm alone | A storm in the move | Worst wait |
+|---|--:|--:|--:|--:|--:|
+| 90,000 a second, six nodes to nine | 38 ms | 0.2 to 0.4 s | 1.4 s | 2.2 s | **10.4 s** |
+| 150,000, nine to six, stopped with 87% moved | 52 ms | 0.2 to 1.7 s | 3.06 s, on the node that lost 41% | 1.6 s | 3.06 s |
+
+- **The network gives way first.** At 15,000 to 17,000 led a second a node has 39,000 packets in and 36,000 out, and TCP's round trips are 13 to 53 ms against a minimum of 1 to 3.
+  The tunnel takes 1.5 cores, the protocol loop 0.6 to 0.7, and the client loops 0.5. So such nodes have no cores for more threads.
+- **The 10.4 s began in the second of `move start`, so we first blamed the move.** But three nodes' waits for their disks had tripled six seconds earlier, when the first segments expired.
+  On a node that was profiled, most samples of the store's threads were in `unlink`, which held the store's lock. So the writer fell behind, and acknowledgements were withheld. Segments are now deleted outside the lock (`SegmentThreadsTest`).
+- The verdicts made it worse. With two places for slow nodes and three nodes behind, 1002 and 1006 replaced each other twice in five seconds, and each time clients were sent to the other. A node that is still accused now keeps its place (`SlowNodesTest`).
+- `baton train` failed on one machine of 15, whose outgoing connections use ports from 16,384. Its realm now listens below those.

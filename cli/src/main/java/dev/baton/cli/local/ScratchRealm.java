@@ -18,8 +18,9 @@ public final class ScratchRealm implements AutoCloseable {
 
   /**
    * Far from the usual ports, so that no client of a real broker or another such realm strays in.
+   * Some hosts give ports from 16,384 up to outgoing connections, which could take a node's.
    */
-  private final int basePort = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+  private final int basePort = ThreadLocalRandom.current().nextInt(10_000, 16_000);
 
   private volatile boolean signalled;
   private boolean removed;

@@ -9,10 +9,10 @@ import java.util.stream.IntStream;
  * without this a neighbour could take them before it restarts.
  */
 final class TestPorts {
-  private static final int FIRST = 10_000;
+  private static final int FIRST = 20_000;
 
-  /** The demo chooses its ports from here up, and scripts/clients above the demo's. */
-  private static final int END = 20_000;
+  /** The demo chooses its ports below these, and scripts/clients above. */
+  private static final int END = 30_000;
 
   private static final int NODES_IN_A_TEST = 20;
 

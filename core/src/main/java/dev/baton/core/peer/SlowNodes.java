@@ -160,7 +160,7 @@ public final class SlowNodes {
    * last. A node that loses packets finds now this peer late and now that one, so an accuser counts
    * only if it has fewer accusers itself.
    */
-  private static List<Suspect> upheld(Map<Integer, Map<Integer, Suspect>> accusations) {
+  private List<Suspect> upheld(Map<Integer, Map<Integer, Suspect>> accusations) {
     var upheld = new ArrayList<Suspect>();
     for (Map<Integer, Suspect> against : accusations.values()) {
       List<Suspect> credible =
@@ -173,7 +173,9 @@ public final class SlowNodes {
         upheld.add(Collections.min(credible, GRAVEST_FIRST));
       }
     }
-    upheld.sort(Comparator.comparing(Suspect::getOnProbation));
+    // Swapping one slow node for another would send its clients to the one just emptied.
+    upheld.sort(
+        Comparator.comparing(Suspect::getOnProbation).thenComparing(it -> !contains(it.getNode())));
     return upheld;
   }
 

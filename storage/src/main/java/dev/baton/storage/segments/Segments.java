@@ -68,7 +68,7 @@ abstract class Segments extends RecordFiles {
     super(folder, unused::add);
     this.unused = unused;
     this.settings = settings;
- writebacks = new Writebacks(folder);
+    writebacks = new Writebacks(folder);
   }
 
   final void deleteUnusedSegments(Rest rest) throws IOException {
@@ -130,8 +130,8 @@ abstract class Segments extends RecordFiles {
         if (file != null) {
           if (!allAtOnce) {
             file.sync();
-}
-writebacks.requireNoFailure();
+          }
+          writebacks.requireNoFailure();
           recordAsDurable(run);
         }
       }

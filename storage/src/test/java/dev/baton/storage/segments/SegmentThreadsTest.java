@@ -54,7 +54,9 @@ class SegmentThreadsTest {
             throw failure.getCause();
           }
         };
-    var folder = (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, calls);
+    var folder =
+        (Disk)
+            Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, calls);
     files = SegmentFiles.open(folder, TestSettings.TINY);
   }
 
@@ -106,8 +108,16 @@ class SegmentThreadsTest {
     }
     release();
 
-    assertThat(writing).failsWithin(30, SECONDS).withThrowableThat().havingRootCause().withMessage("the device has failed");
-    assertThat(syncing).failsWithin(30, SECONDS).withThrowableThat().havingRootCause().withMessage("the device has failed");
+    assertThat(writing)
+        .failsWithin(30, SECONDS)
+        .withThrowableThat()
+        .havingRootCause()
+        .withMessage("the device has failed");
+    assertThat(syncing)
+        .failsWithin(30, SECONDS)
+        .withThrowableThat()
+        .havingRootCause()
+        .withMessage("the device has failed");
   }
 
   private void holdUp() {
@@ -117,8 +127,12 @@ class SegmentThreadsTest {
 
   private void write(PartitionId partition) throws IOException {
     var bytes = ByteBuffer.allocate(100);
-    BatchCursor.put(bytes, 0, Batch.newBuilder().setCount(1).setPayload(ByteString.copyFromUtf8("record")).build());
-    files.write(List.of(new Unwritten(BatchCursor.over(partition, 0, 1, bytes, 0), 1 << 20)), _ -> {});
+    BatchCursor.put(
+        bytes,
+        0,
+        Batch.newBuilder().setCount(1).setPayload(ByteString.copyFromUtf8("record")).build());
+    files.write(
+        List.of(new Unwritten(BatchCursor.over(partition, 0, 1, bytes, 0), 1 << 20)), _ -> {});
   }
 
   private static Future<?> start(Workers.Task task) {
