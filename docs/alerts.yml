@@ -18,6 +18,14 @@ groups:
           summary: "{{ $labels.instance }} runs, but serves no clients"
           action: Its /readyz gives the reason.
 
+      - alert: BatonClientsStranded
+        expr: baton_stranded_clients > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Clients of {{ $labels.instance }} cannot reach the cluster that they were sent to"
+          action: Run baton clients --at-risk, and check firewalls, advertised names and certificates.
+
       - alert: BatonPartitionsUnavailable
         expr: max by (job) (baton_realm_partitions_unavailable and baton_ready == 1) > 0
         for: 1m

@@ -43,6 +43,7 @@ PLANS = {
     ),
 }
 STEPS_THAT_STOP_NO_NODE = {"steady", "move", "back", "turn"}
+FIREWALL_STEPS = ["dropped-move", "rejected-move"]
 QUICK_FORMS = {"short", "moves"}
 PAGE = ROOT / "journal/stock-clients.md"
 EXAMPLES_SHOWN = 3
@@ -79,6 +80,7 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     forms = PLANS if arguments.form == "faults" else ["table"]
     known = sorted({step for form in forms for step in PLANS[form].steps})
+    known += FIREWALL_STEPS if arguments.form == "faults" else []
     if not set(arguments.steps or []) <= set(known):
         parser.error(f"--steps takes {', '.join(known)}")
     roster = everyone(arguments.kafkajs_refresh_ms)

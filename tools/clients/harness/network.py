@@ -17,6 +17,12 @@ def unplugged(host: str) -> AbstractContextManager[None]:
     return _dropping(f"ip saddr {host}", f"ip daddr {host}")
 
 
+def firewalled(addresses: list[str], *, rejects: bool) -> AbstractContextManager[None]:
+    """Only those ports are barred, so the nodes still reach each other."""
+    matches = ["ip daddr {} tcp dport {}".format(*each.split(":")) for each in addresses]
+    return _dropping(*matches, verdict="reject with tcp reset" if rejects else "drop")
+
+
 def forget_connections(host: str) -> None:
     """On an unplugged host this tells nobody, which leaves their connections half open."""
     # Not listeners: an upgrade may have started the node again meanwhile.
@@ -25,11 +31,11 @@ def forget_connections(host: str) -> None:
 
 
 @contextmanager
-def _dropping(*matches: str) -> Iterator[None]:
+def _dropping(*matches: str, verdict: str = "drop") -> Iterator[None]:
     _nft(
         f"add table {TABLE}",
         f"add chain {TABLE} cuts {{ type filter hook input priority 0; }}",
-        *(f"add rule {TABLE} cuts {match} drop" for match in matches),
+        *(f"add rule {TABLE} cuts {match} {verdict}" for match in matches),
     )
     try:
         yield

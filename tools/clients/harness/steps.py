@@ -7,6 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+from clients.harness import network
 from clients.harness.events import EventFile, now_ms
 from clients.harness.realm import Node, Realm
 
@@ -20,6 +21,9 @@ MID_MOVE_S = 10
 
 # Longer than Java waits for an answer.
 FREEZE_S = 35
+
+# Longer than any stock client waits for a connection.
+FIREWALL_S = 50
 
 
 class Steps:
@@ -43,6 +47,8 @@ class Steps:
             "freeze": self._freeze,
             "kill-in-move": self._kill_in_mid_move,
             "faulty-move": self._move_under_faults,
+            "dropped-move": partial(self._move_into_firewall, rejects=False),
+            "rejected-move": partial(self._move_into_firewall, rejects=True),
             "faulty-upgrade": partial(self._under_faults, self._upgrade_until_done),
         }
 
@@ -95,6 +101,14 @@ class Steps:
         time.sleep(self._draw.uniform(0, MID_MOVE_S))
         self._strike(self._realm.wipe, self._draw.choice(self._realm.nodes()), down_s=1)
         self._under_faults(self._realm.await_move)
+
+    def _move_into_firewall(self, *, rejects: bool) -> None:
+        target = [node.kafka for node in self._realm.nodes() if node.cluster != self._realm.home]
+        self._events.add("fault", kind="firewall", text=f"{target} for {FIREWALL_S} s")
+        with network.firewalled(target, rejects=rejects):
+            self._realm.start_move()
+            time.sleep(FIREWALL_S)
+        self._realm.await_move()
 
     def _strike(self, fault: Fault, node: Node, down_s: float) -> None:
         self._events.add("fault", kind=fault.__name__, text=f"{node.id} for {down_s:.1f} s")

@@ -111,7 +111,7 @@ class ArchitectureTest {
         .and()
         .areDeclaredInClassesThat()
         .haveNameNotMatching(
-            "dev\\.baton\\.kafka\\.(mirror\\..*|Port|ClientInquiries|roster\\.RejoinCheck)")
+            "dev\\.baton\\.kafka\\.(mirror\\..*|Port|ClientInquiries|roster\\.RejoinCheck|stranding\\.ArrivalWatch)")
         .should()
         .haveRawType("dev.baton.core.api.Broker")
         .check(BATON);

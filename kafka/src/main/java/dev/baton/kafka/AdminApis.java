@@ -36,10 +36,10 @@ final class AdminApis {
   private AdminApis() {}
 
   static void addTo(
-      Map<ApiKeys, Api> apis, Mirror mirror, MetadataCache metadataCache, Leaders leaders) {
+      Map<ApiKeys, Api> apis, Mirror mirror, MetadataCache metadataCache, Redirects redirects) {
     var topics = new TopicsApi(mirror, metadataCache);
     var records =
-        new DeleteRecordsApi(mirror, metadataCache, new Redirects(mirror, metadataCache, leaders));
+        new DeleteRecordsApi(mirror, metadataCache, redirects);
     var configs = new ConfigsApi(mirror, metadataCache);
     apis.put(ApiKeys.CREATE_TOPICS, Api.of(2, 7, CreateTopicsRequestData.class, topics::create));
     apis.put(

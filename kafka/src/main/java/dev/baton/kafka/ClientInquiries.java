@@ -6,6 +6,7 @@ import dev.baton.core.proto.ClientInquiry;
 import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.roster.Listing;
 import dev.baton.kafka.roster.RejoinCheck;
+import dev.baton.kafka.stranding.ArrivalWatch;
 import io.netty.channel.EventLoop;
 import java.util.Iterator;
 import java.util.Map;
@@ -16,16 +17,30 @@ record ClientInquiries(
     Broker broker,
     EventLoop protocolLoop,
     ClientServices.Shared shared,
+    ArrivalWatch arrivals,
     Map<EventLoop, ClientServices> services)
     implements Broker.ClientPort {
   @Override
   public void answer(ClientInquiry inquiry, Consumer<ClientFinding> done) {
+    long nowMs = broker.scheduler().nowMs();
     switch (inquiry.getKindCase()) {
-      case LISTING ->
-          list(
-              new Listing(shared.roster(), inquiry.getListing()),
-              services.entrySet().iterator(),
-              done);
+      case LISTING -> {
+        ClientInquiry.Listing asked = inquiry.getListing();
+        var listing =
+            new Listing(shared.roster(), asked, shared.sent().risks(asked.getOnlyAtRisk(), nowMs));
+        list(listing, services.entrySet().iterator(), done);
+      }
+      case SIGHTINGS -> {
+        var found = ClientFinding.newBuilder();
+        for (long key : inquiry.getSightings().getClientsList()) {
+          found.addQuietMs(nowMs - shared.roster().heardAtMs(key));
+        }
+        done.accept(found.build());
+      }
+      case DETOURS -> {
+        arrivals.hear(inquiry.getDetours().getDetoursList());
+        done.accept(ClientFinding.getDefaultInstance());
+      }
       case KIND_NOT_SET -> done.accept(ClientFinding.getDefaultInstance());
     }
   }

@@ -28,6 +28,8 @@ import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.shedding.Shedder;
+import dev.baton.kafka.stranding.Detours;
+import dev.baton.kafka.stranding.SentClients;
 import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Clients;
@@ -65,6 +67,7 @@ final class ClientServices implements AutoCloseable {
       SharedByLoops shedding,
       FetchPauses pauses,
       Roster roster,
+      SentClients sent,
       AtomicLong sessionPartitions) {}
 
   private final Mirror mirror;
@@ -74,6 +77,7 @@ final class ClientServices implements AutoCloseable {
   private final Leaders leaders;
   private final Shared shared;
   private final Shedder shedder;
+  private final Detours detours;
   private final Redirects redirects;
   private final ProducerTraffic traffic;
   private final UnreadWrites unreadWrites;
@@ -94,7 +98,8 @@ final class ClientServices implements AutoCloseable {
     this.leaders = new Leaders(mirror);
 
     this.shedder = new Shedder(mirror, clients, leaders, shared.shedding());
-    this.redirects = new Redirects(mirror, metadataCache, leaders);
+    this.detours = new Detours(mirror, shared.sent());
+    this.redirects = new Redirects(mirror, metadataCache, leaders, detours);
     this.traffic = new ProducerTraffic(mirror, clients, redirects, shared.shedding());
     this.unreadWrites = new UnreadWrites(mirror, clients, traffic);
     this.refresh = new ForcedRefresh(mirror, clients, metadataCache, leaders, shared.shedding());
@@ -111,7 +116,7 @@ final class ClientServices implements AutoCloseable {
             shared.shedding().loops());
     addMetadataApis();
     addDataApis();
-    AdminApis.addTo(apis, mirror, metadataCache, leaders);
+    AdminApis.addTo(apis, mirror, metadataCache, redirects);
     addGroupApis();
     // This comes last, because it guards the APIs that the table has by now.
     this.access = new AccessServices(mirror, apis, clients, metadataCache, shared.sasl(), loop);
@@ -160,7 +165,8 @@ final class ClientServices implements AutoCloseable {
     var versions =
         new ApiVersionsApi(mirror, metadataCache, apis(), shared.shedding().monitors(), refresh);
     var metadata =
-        new MetadataApi(mirror, metadataCache, leaders, refresh, shared.shedding().monitors());
+        new MetadataApi(
+            mirror, metadataCache, leaders, refresh, detours, shared.shedding().monitors());
     apis.put(ApiKeys.API_VERSIONS, Api.of(0, 5, ApiVersionsRequestData.class, versions::serve));
     apis.put(ApiKeys.METADATA, Api.of(0, 13, MetadataRequestData.class, metadata::serve));
     apis.put(
@@ -189,7 +195,7 @@ final class ClientServices implements AutoCloseable {
   }
 
   private void addGroupApis() {
-    var groups = new GroupHandler(mirror, rejoins, shared.groups(), shared.answerRooms());
+    var groups = new GroupHandler(mirror, rejoins, detours, shared.groups(), shared.answerRooms());
     var transactions = new Transactions();
     BiConsumer<Exchange, ApiMessage> serve =
         (exchange, request) -> {

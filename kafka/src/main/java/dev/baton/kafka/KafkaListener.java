@@ -21,6 +21,8 @@ import dev.baton.kafka.roster.Roster;
 import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.socket.TlsPort;
+import dev.baton.kafka.stranding.ArrivalWatch;
+import dev.baton.kafka.stranding.SentClients;
 import dev.baton.kafka.wire.Acceptor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -55,6 +57,7 @@ public final class KafkaListener implements AutoCloseable {
   private final Acceptor acceptor;
   private final Port port;
   private final Stalls stalls;
+  private final ArrivalWatch arrivals;
 
   private KafkaListener(
       EventLoop protocolLoop,
@@ -62,7 +65,9 @@ public final class KafkaListener implements AutoCloseable {
       Map<EventLoop, ClientServices> services,
       Acceptor acceptor,
       Port port,
-      Stalls stalls) {
+      Stalls stalls,
+      ArrivalWatch arrivals) {
+    this.arrivals = arrivals;
     this.stalls = stalls;
     this.protocolLoop = protocolLoop;
     this.publisher = publisher;
@@ -95,6 +100,7 @@ public final class KafkaListener implements AutoCloseable {
             new SharedByLoops(loops.size(), broker.scheduler()::nowMs),
             new FetchPauses(broker.scheduler()::nowMs),
             new Roster(Runtime.getRuntime().maxMemory()),
+            on(protocolLoop, () -> new SentClients(broker.self().getCluster())),
             new AtomicLong());
     var readRoom = new ReadRoom(Limits.NODE_READ_BYTES);
     Publisher publisher = on(protocolLoop, () -> new Publisher(broker, protocolLoop, readRoom));
@@ -125,9 +131,11 @@ public final class KafkaListener implements AutoCloseable {
                   (partition, question, done) ->
                       afterUnreadWrites(services, partition, question, done)));
       protocolLoop.execute(() -> broker.onRejoinNotice(shared.pauses()::begin));
-      var inquiries = new ClientInquiries(broker, protocolLoop, shared, services);
+      var arrivals = new ArrivalWatch(broker, shared.roster(), shared.sent());
+      protocolLoop.execute(arrivals::start);
+      var inquiries = new ClientInquiries(broker, protocolLoop, shared, arrivals, services);
       protocolLoop.execute(() -> broker.setClientPort(inquiries));
-      return new KafkaListener(protocolLoop, publisher, services, acceptor, port, stalls);
+      return new KafkaListener(protocolLoop, publisher, services, acceptor, port, stalls, arrivals);
     } catch (UncheckedIOException e) {
       stalls.close();
       closeServices(protocolLoop, publisher, services);
@@ -172,6 +180,7 @@ public final class KafkaListener implements AutoCloseable {
     port.close();
     stalls.close();
     acceptor.closeSockets();
+    protocolLoop.execute(arrivals::close);
     closeServices(protocolLoop, publisher, services);
   }
 

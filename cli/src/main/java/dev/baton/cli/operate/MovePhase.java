@@ -18,10 +18,13 @@ public enum MovePhase {
     if (move.confirmed() && move.state().equals("cancelled")) {
       throw new Failure("the move from %s to %s was cancelled".formatted(move.from(), move.to()));
     }
-    return move.confirmed() && behind(move) == 0;
+    return move.confirmed() && behind(move) == 0 && move.gate().isEmpty();
   }
 
   String obstacleIn(MoveStatus move) {
+    if (behind(move) == 0 && move.confirmed()) {
+      return move.gate();
+    }
     if (behind(move) == 0) {
       return "the catalog is out of reach, so the move's status is not confirmed";
     }

@@ -2,11 +2,13 @@ package dev.baton.control.clients;
 
 import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.placement.StrandedNotes;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.ClientRecord;
+import dev.baton.core.proto.ClientRisk;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.ArrayList;
@@ -30,6 +32,41 @@ public record ClientGate(Host host, CatalogCopy catalog, Inquiries inquiries) {
     } else {
       checkStop(step, Set.copyOf(nodes), nodes, done);
     }
+  }
+
+  /**
+   * Answers {@code OK} if every client that the cluster has sent on has arrived, or has gone.
+   *
+   * @param ifStranded the answer while one is known to be stranded, and not just late
+   */
+  public void checkArrivals(
+      String step, Status ifStranded, String cluster, List<Risk> accept, Consumer<Reply> done) {
+    if (accept.contains(Risk.CLIENTS)) {
+      done.accept(Replies.OK);
+      return;
+    }
+    List<Integer> nodes = ClientPoll.idsOf(host.directory().nodesOf(cluster));
+    var harmed = new Harmed();
+    new ClientPoll(host, inquiries, nodes, true)
+        .forEach(
+            client -> {
+              Set<ClientRisk> harms = client.risks();
+              harms.retainAll(Risks.OF_LEAVING);
+              harmed.add(client, harms);
+            },
+            () -> {
+              // A stranded client that is trying the other cluster again may have no connection.
+              var stranded = StrandedNotes.of(host.directory(), cluster);
+              if (!harmed.isEmpty()) {
+                done.accept(
+                    Replies.of(
+                        stranded.isPresent() ? ifStranded : Status.NOT_YET, harmed.refusal(step)));
+              } else if (stranded.isPresent()) {
+                done.accept(Replies.of(ifStranded, Harmed.refusal(stranded.get().cause(), step)));
+              } else {
+                done.accept(Replies.OK);
+              }
+            });
   }
 
   /** Other nodes are asked only for the groups of fragile fetchers, so a slow one bars nothing. */
@@ -67,8 +104,8 @@ public record ClientGate(Host host, CatalogCopy catalog, Inquiries inquiries) {
                     ? Replies.OK
                     : Replies.of(
                         Status.NOT_YET,
-                        "nodes %s have not reported their clients; to %s anyway, add --accept clients"
-                            .formatted(silent, step)));
+                        Harmed.refusal(
+                            "nodes " + silent + " have not reported their clients", step)));
     List<Integer> late = poll.late().stream().filter(stopping::contains).toList();
     List<Integer> unreached =
         poll.absent().stream()

@@ -30,7 +30,11 @@ final class Harmed {
 
   /** {@code step} is a verb, such as "drain". */
   String refusal(String step) {
-    return "this would harm %s; to %s anyway, add --accept clients".formatted(this, step);
+    return refusal("this would harm " + this, step);
+  }
+
+  static String refusal(String cause, String step) {
+    return "%s; to %s anyway, add --accept clients".formatted(cause, step);
   }
 
   @Override

@@ -39,11 +39,13 @@ public final class MoveClients {
 
   private final boolean takesEverything;
   private final Set<Integer> topics;
+  private final List<Integer> source;
   private final Map<Kind, Tally> kinds = new LinkedHashMap<>();
   private final Harmed harmed = new Harmed();
   private int atRisk;
 
-  MoveClients(boolean takesEverything, Set<Integer> topics) {
+  MoveClients(boolean takesEverything, Set<Integer> topics, List<Integer> source) {
+    this.source = source;
     this.takesEverything = takesEverything;
     this.topics = topics;
   }
@@ -56,14 +58,22 @@ public final class MoveClients {
       Set<Integer> topics,
       List<Integer> nodes,
       Consumer<MoveClients> done) {
-    var found = new MoveClients(Selection.isEverything(move), topics);
+    var found =
+        new MoveClients(
+            Selection.isEverything(move),
+            topics,
+            ClientPoll.idsOf(host.directory().nodesOf(move.getFrom())));
     new ClientPoll(host, inquiries, nodes, true).forEach(found::add, () -> done.accept(found));
   }
 
   void add(RealmClient client) {
     Set<ClientRisk> harms = client.harmsToFetches(this::concerns, Risks.OF_HANDOFF);
+    if (client.risksOf(it -> source.contains(it.node())).contains(ClientRisk.STRANDED)) {
+      harms.add(ClientRisk.STRANDED);
+    }
     harmed.add(client, harms);
     Set<ClientRisk> risks = client.risksOf(this::concerns);
+    risks.removeAll(Risks.OF_LEAVING);
     risks.addAll(harms);
     if (risks.isEmpty()) {
       return;

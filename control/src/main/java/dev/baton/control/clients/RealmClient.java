@@ -3,6 +3,7 @@ package dev.baton.control.clients;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
 
+import dev.baton.core.api.ClientStatus;
 import dev.baton.core.proto.ClientRecord;
 import dev.baton.core.proto.ClientRisk;
 import java.util.EnumSet;
@@ -47,11 +48,8 @@ record RealmClient(List<Connection> connections) {
         .toList();
   }
 
-  /** For one line of text. */
   String name() {
-    ClientRecord client = first();
-    String user = client.getUser().isEmpty() ? "" : " as " + client.getUser();
-    return "\"%s\" on %s%s".formatted(client.getClientId(), client.getHost(), user);
+    return ClientStatus.nameOf(first().getClientId(), first().getUser(), first().getHost());
   }
 
   Set<ClientRisk> risks() {

@@ -21,6 +21,9 @@ final class Risks {
   /** A node from which the client fetches stops, wherever its group is. */
   static final Set<ClientRisk> OF_LEADERS_STOP = Set.of(SKIPS_AT_REJOIN, SKIPS_AT_NEW_LEADER);
 
+  /** The cluster that has the connection is released or retired. These can pass by themselves. */
+  static final Set<ClientRisk> OF_LEAVING = Set.of(ClientRisk.NOT_ARRIVED, ClientRisk.STRANDED);
+
   /** A partition that the client fetches moves. Members that would rejoin are forwarded then. */
   static final Set<ClientRisk> OF_HANDOFF = Set.of(SKIPS_AT_NEW_LEADER);
 
@@ -51,6 +54,11 @@ final class Risks {
       case SKIPS_AT_NEW_LEADER ->
           "skips at a new leader: a KIP-848 consumer of Java before 4.0 can throw from poll(), so"
               + " upgrade it, or use the classic protocol";
+      case NOT_ARRIVED ->
+          "not arrived: it has just been sent to the other cluster, which has yet to hear from it";
+      case STRANDED ->
+          "stranded: it was sent to the other cluster and never arrived, so check firewalls, advertised names and certificates";
+      case USES_SIGNPOST -> "uses an old address: it has come through a signpost";
       case UNRECOGNIZED -> "unknown: ask a node of the newest release";
     };
   }

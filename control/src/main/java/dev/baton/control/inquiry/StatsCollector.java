@@ -102,6 +102,7 @@ public final class StatsCollector {
         .setHeldRequests(calls.heldCalls())
         .setScheduled(nodeState.getScheduled())
         .setLoopLagMs(nodeState.getLagMs())
+        .setStrandedClients(nodeState.getStranded().getCount())
         .setDiskFreeBytes(disk.freeBytes())
         .setDiskBytes(disk.totalBytes());
     host.observer().addStats(stats, () -> answer(stats));

@@ -28,12 +28,16 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.ClientFinding;
+import dev.baton.core.proto.ClientInquiry;
+import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.StrandedClients;
 import dev.baton.core.route.StaleRoutes;
 import dev.baton.core.service.ShardService;
 import java.util.Collection;
@@ -232,6 +236,23 @@ record NodeBroker(
   @Override
   public void setClientPort(ClientPort port) {
     inquiries.setClientPort(port);
+  }
+
+  @Override
+  public void askClientPort(int node, ClientInquiry inquiry, Consumer<ClientFinding> done) {
+    inquiries.ask(
+        node,
+        PartitionId.CATALOG,
+        Inquiry.newBuilder().setClients(inquiry),
+        finding -> done.accept(finding.getClients()));
+  }
+
+  @Override
+  public void setStranded(StrandedClients clients) {
+    NodeState.Builder own = host.directory().nodeState().toBuilder();
+    host.directory()
+        .setNodeState(clients.getCount() == 0 ? own.clearStranded() : own.setStranded(clients));
+    host.peers().announceNodeState();
   }
 
   @Override

@@ -140,7 +140,7 @@ final class MoveWatch {
         running && planned + shadowing > 0
             ? HealthGate.check(host, move, tally.withoutQuorum)
                 .or(() -> new TargetHeap(host.directory(), move, counts).shortage())
-            : Optional.empty();
+            : HealthGate.strandedBy(move, host.directory());
     List<MoveStatus.Stuck> stuck = tally.obstacles.found();
     return new MoveStatus(
         move.getFirstId(),

@@ -1,9 +1,11 @@
 package dev.baton.control.operator;
 
+import dev.baton.control.clients.ClientGate;
 import dev.baton.control.clients.MoveClients;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.PlacementTrial;
+import dev.baton.control.placement.StrandedNotes;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.Operator.MoveLimits;
@@ -70,7 +72,7 @@ final class Moves {
             reaffirm(current, done);
             return;
           }
-          Runnable release =
+          Runnable record =
               () ->
                   write(
                       current,
@@ -79,6 +81,15 @@ final class Moves {
                           .clearFirstHeldWave()
                           .setId(current.getId() + 1),
                       done);
+          Runnable release =
+              () ->
+                  new ClientGate(host, catalog, inquiries)
+                      .checkArrivals(
+                          "release",
+                          Status.REFUSED,
+                          current.getFrom(),
+                          accept,
+                          Replies.then(_ -> record.run(), done));
           if (accept.contains(Risk.HEALTH)) {
             release.run();
           } else {
@@ -150,6 +161,7 @@ final class Moves {
                   .setCopyFirst(request.copyFirst())
                   .setHold(request.hold() || current.getHold())
                   .setIgnoresHealth(request.accept().contains(Risk.HEALTH))
+                  .setIgnoresStranded(acceptsStranded(request.from(), request.accept()))
                   .setMaxWaitMs(request.maxWaitMs())
                   .setHandoffsPerSecond(request.handoffsPerSecond())
                   .setCopyBytesPerSecond(request.copyBytesPerSecond());
@@ -178,6 +190,7 @@ final class Moves {
         current -> {
           Move.Builder next =
               MoveScope.wayBack(current).setIgnoresHealth(accept.contains(Risk.HEALTH));
+          next.setIgnoresStranded(acceptsStranded(next.getFrom(), accept));
           Reply ends = catalog.content().checkEnds(next.build());
           if (Replies.isOk(ends)) {
             action.accept(current, numbered(current, next));
@@ -185,6 +198,11 @@ final class Moves {
             failed.accept(ends);
           }
         });
+  }
+
+  /** An operator who has accepted some other harm has not agreed to strand clients later. */
+  private boolean acceptsStranded(String source, List<Risk> accept) {
+    return accept.contains(Risk.CLIENTS) && StrandedNotes.of(host.directory(), source).isPresent();
   }
 
   private boolean hasWaves() {

@@ -178,8 +178,14 @@ final class Retirement {
   private void unlessHarmful(
       String cluster, List<Risk> accept, Runnable passed, Consumer<Reply> failed) {
     List<Integer> nodes = host.directory().nodesOf(cluster).stream().map(NodeInfo::getId).toList();
-    new ClientGate(host, catalog, inquiries)
-        .checkStop("retire", nodes, accept, Replies.then(_ -> passed.run(), failed));
+    var gate = new ClientGate(host, catalog, inquiries);
+    Consumer<Reply> conclude = Replies.then(_ -> passed.run(), failed);
+    gate.checkStop(
+        "retire",
+        nodes,
+        accept,
+        Replies.then(
+            _ -> gate.checkArrivals("retire", Status.NOT_YET, cluster, accept, conclude), failed));
   }
 
   /** The nodes are asked now, since a quick move can end before their heartbeats count anyone. */

@@ -1,5 +1,6 @@
 package dev.baton.control.operator;
 
+import dev.baton.control.placement.StrandedNotes;
 import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.RecoveredState;
 import dev.baton.core.api.PartitionSummary.Health;
@@ -117,6 +118,7 @@ public final class StatusReport {
         Stream.of(
                 DiskProblems.full(host.directory()),
                 unavailable,
+                stranded(stores.keySet()),
                 DiskProblems.unplaced(host, stores.keySet()),
                 lacking,
                 degraded,
@@ -125,6 +127,13 @@ public final class StatusReport {
             .flatMap(List::stream)
             .limit(MAX_PROBLEMS)
             .toList());
+  }
+
+  private List<RealmStatus.Problem> stranded(Collection<String> clusters) {
+    return clusters.stream()
+        .flatMap(cluster -> StrandedNotes.of(host.directory(), cluster).stream())
+        .map(it -> new RealmStatus.Problem(RealmStatus.Problem.CLIENTS, it.cause(), it.remedy()))
+        .toList();
   }
 
   public Health examine(Survey.Item item) {

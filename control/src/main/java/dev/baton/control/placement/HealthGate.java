@@ -53,6 +53,10 @@ public final class HealthGate {
         && placer.choose(replicas, List.of(), List.of(), fit).size() < replicas) {
       return Optional.of(unseated(directory, target, replicas));
     }
+    Optional<Closure> stranded = strandedBy(move, directory);
+    if (stranded.isPresent()) {
+      return stranded;
+    }
     Wait worst = worstWait(directory, move);
     if (move.getMaxWaitMs() > 0 && worst.ms() > move.getMaxWaitMs()) {
       return closed(
@@ -76,6 +80,13 @@ public final class HealthGate {
                 closed(
                     "%s has no quorum on %s".formatted(item.name(), target),
                     "see baton status, or repeat move start with --accept health"));
+  }
+
+  /** This gate stays closed after the last handoff too, since the move is not over for them. */
+  public static Optional<Closure> strandedBy(Move move, NodeDirectory directory) {
+    return move.getIgnoresStranded()
+        ? Optional.empty()
+        : StrandedNotes.of(directory, move.getFrom());
   }
 
   /** Why a cluster cannot seat so many replicas. */

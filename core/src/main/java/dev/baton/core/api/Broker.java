@@ -13,6 +13,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.StrandedClients;
 import dev.baton.core.proto.Topic;
 import java.util.Collection;
 import java.util.List;
@@ -157,6 +158,14 @@ public interface Broker extends RealmView {
   }
 
   default void setClientPort(ClientPort port) {}
+
+  /** Asks any node's {@link ClientPort}. One that is out of reach finds nothing. */
+  default void askClientPort(int node, ClientInquiry inquiry, Consumer<ClientFinding> done) {
+    done.accept(ClientFinding.getDefaultInstance());
+  }
+
+  /** Tells the realm whom this node forwards, because they do not reach another cluster. */
+  default void setStranded(StrandedClients clients) {}
 
   /** The port's part in a confirmation to a new leader. */
   interface Intake {

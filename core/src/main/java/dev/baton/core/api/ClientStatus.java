@@ -37,6 +37,11 @@ public record ClientStatus(
     return client & (POSITIONS - 1);
   }
 
+  /** A client, for one line of text. */
+  public static String nameOf(String clientId, String user, String host) {
+    return "\"%s\" on %s%s".formatted(clientId, host, user.isEmpty() ? "" : " as " + user);
+  }
+
   /**
    * Asks for one page of clients.
    *

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  *     with too few members
  * @param moving partitions that are sealed or draining at full strength, which is no problem
  * @param problems the first 100 of: nodes of another past, full disks, unavailable partitions,
- *     degraded ones, and disks that are filling up
+ *     stranded clients, degraded partitions, and disks that are filling up
  */
 public record RealmStatus(
     int node,
@@ -80,5 +80,8 @@ public record RealmStatus(
    * {@code partition} may also name a node, as in "node 3". {@code remedy} says what an operator
    * can do, and is empty if Baton needs no help.
    */
-  public record Problem(String partition, String cause, String remedy) {}
+  public record Problem(String partition, String cause, String remedy) {
+    /** In place of a partition, for clients that are stranded. */
+    public static final String CLIENTS = "clients";
+  }
 }

@@ -23,6 +23,9 @@ public record Asker(
     boolean admin,
     boolean seeksByCommit,
     boolean rejoinsToFollow) {
+  /** As {@link #sparedMs}, it keeps a member of either protocol here, and no time ends that. */
+  public static final long FOR_GOOD = Long.MAX_VALUE;
+
   public Asker(Sender sender, long sparedMs, AnswerRoom room) {
     this(sender, sparedMs, room, Set.of(), false, false, false, false);
   }

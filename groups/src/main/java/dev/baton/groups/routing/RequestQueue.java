@@ -264,7 +264,8 @@ public final class RequestQueue implements PendingRequest.Caller {
   }
 
   private static long sparedMs(Job job) {
-    return job.call().key() == ApiKeys.HEARTBEAT ? job.asker().sparedMs() : 0;
+    long sparedMs = job.asker().sparedMs();
+    return job.call().key() == ApiKeys.HEARTBEAT || sparedMs == Asker.FOR_GOOD ? sparedMs : 0;
   }
 
   private void attempt() {

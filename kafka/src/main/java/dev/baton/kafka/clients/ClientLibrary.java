@@ -1,5 +1,6 @@
 package dev.baton.kafka.clients;
 
+import static dev.baton.kafka.clients.ClientLibrary.Trait.ADMIN_CREATES_NO_TOPICS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.ASKS_ONLY_BOOTSTRAP;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.AWAITS_VERSIONS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.BREAKS_AT_RETRY;
@@ -53,6 +54,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public enum ClientLibrary {
   JAVA(
       Redirection.THROTTLE,
+      ADMIN_CREATES_NO_TOPICS,
       OVERTAKES_ITSELF,
       AWAITS_VERSIONS,
       KEEPS_NO_OFFSET,
@@ -331,6 +333,8 @@ public enum ClientLibrary {
     SHOWS_AGE_BY_PRODUCE,
     /** Nothing is known of how it takes a close that crosses a send. */
     UNTESTED,
+    /** Its Metadata requests allow new topics only if they are a producer's or a consumer's. */
+    ADMIN_CREATES_NO_TOPICS,
     /** It has shown no library at all. */
     UNRECOGNIZED;
 

@@ -39,6 +39,11 @@ public final class ClientProfile {
 
   private static final short KAFKAJS_FETCH_VERSION = 11;
 
+  /**
+   * Longer than a stock client waits for a connection, and far shorter than its routine refresh.
+   */
+  private static final long RETRY_MS = 40_000;
+
   private final ClientIdentity identity = new ClientIdentity();
   private final ClientUsage usage = new ClientUsage();
   private final CommitRhythm commits = new CommitRhythm();
@@ -53,6 +58,7 @@ public final class ClientProfile {
 
   private long servedAtMs = NEVER;
   private long keptAtMs = NEVER;
+  private long lookedUpAtMs = NEVER;
   private @Nullable PartitionId lastProducedTo;
   private boolean asksForNoAcks;
   private boolean producedWithoutAcks;
@@ -114,6 +120,13 @@ public final class ClientProfile {
   /** Its request belongs elsewhere, but was served, as a refusal would have made it rejoin. */
   public void kept(long nowMs) {
     keptAtMs = nowMs;
+  }
+
+  /** Notes a lookup of leaders. True if it made another just before, and has done no work since. */
+  public boolean keepsLookingUp(long nowMs) {
+    boolean repeats = nowMs - lookedUpAtMs < RETRY_MS && servedAtMs < lookedUpAtMs;
+    lookedUpAtMs = nowMs;
+    return repeats;
   }
 
   public long keptAtMs() {

@@ -44,6 +44,8 @@ public final class ClientUsage {
 
   private final Rate written = new Rate();
   private final Rate read = new Rate();
+  private long wroteAtMs = NEVER;
+  private long writeGapMs;
   private int lastTopic = NO_TOPIC;
 
   /** Null while it has used only one. */
@@ -70,6 +72,16 @@ public final class ClientUsage {
   public void wrote(int topic, int records, long nowMs) {
     uses(topic);
     written.add(records, nowMs);
+    if (nowMs != wroteAtMs) {
+      writeGapMs =
+          wroteAtMs == NEVER ? 0 : Math.max(nowMs - wroteAtMs, writeGapMs - writeGapMs / 16);
+      wroteAtMs = nowMs;
+    }
+  }
+
+  /** About the longest of its last few dozen pauses between writes. */
+  public long writeGapMs() {
+    return writeGapMs;
   }
 
   public void read(int bytes, long nowMs) {

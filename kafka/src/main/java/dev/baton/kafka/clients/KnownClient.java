@@ -7,9 +7,10 @@ import dev.baton.core.proto.ClientRecord;
  * What all connections of a client have in common, on any node. Processes that share all of it
  * cannot be told apart.
  *
- * @param key a hash of the other three, by which nodes name the client to each other
+ * @param key a hash of the id, user and host, by which nodes name the client to each other
+ * @param hostKey the same for all clients of its host
  */
-public record KnownClient(long key, String clientId, String user, String host) {
+public record KnownClient(long key, long hostKey, String clientId, String user, String host) {
   private static final int MAX_TEXT_LENGTH = 200;
 
   public static KnownClient of(String clientId, String user, String host) {
@@ -20,7 +21,8 @@ public record KnownClient(long key, String clientId, String user, String host) {
             .putString(user)
             .putString(host)
             .getAsLong();
-    return new KnownClient(key, printable(clientId), printable(user), host);
+    return new KnownClient(
+        key, Hashing.xxh3_64().hashCharsToLong(host), printable(clientId), printable(user), host);
   }
 
   public ClientRecord.Builder newRecord() {
@@ -32,7 +34,7 @@ public record KnownClient(long key, String clientId, String user, String host) {
   }
 
   /** A client chooses this text, so it is cut short, and loses what a terminal would act on. */
-  static String printable(String text) {
+  public static String printable(String text) {
     return printable(text, MAX_TEXT_LENGTH);
   }
 

@@ -426,12 +426,13 @@ final class LongPoll {
 
   /** kafkajs has no session and no leader epoch. Gaps that a recovery left need a replica. */
   private boolean isForwarded(Cursor cursor, Tail tail, Route route) {
-    return !session.isLasting()
-        && cursor.leaderEpoch < 0
-        && !cursor.failedAtLeader
-        && !route.getRecovered()
-        && tail.reachesLeader()
-        && context.rejoins().keepsFetcher(exchange);
+    if (cursor.failedAtLeader || route.getRecovered() || !tail.reachesLeader()) {
+      return false;
+    }
+    return redirects.keepsStranded(exchange.client(), route.getLeader())
+        || (!session.isLasting()
+            && cursor.leaderEpoch < 0
+            && context.rejoins().keepsFetcher(exchange));
   }
 
   /**
@@ -444,7 +445,7 @@ final class LongPoll {
     if (tail.endOffset() < 0) {
       return true;
     }
-    if (cursor.hasWaited && cursor.offset < tail.endOffset()) {
+    if (cursor.hasWaited && !session.isLasting() && cursor.offset < tail.endOffset()) {
       noteEnd(cursor);
       due = true;
       return true;

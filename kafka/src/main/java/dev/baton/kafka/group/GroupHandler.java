@@ -2,6 +2,7 @@ package dev.baton.kafka.group;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Route;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
 import dev.baton.groups.request.AnswerRoom;
@@ -14,8 +15,10 @@ import dev.baton.kafka.clients.ClientUsage;
 import dev.baton.kafka.clients.OffsetFetchErrors;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.rejoin.Rejoins;
+import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.shedding.FragileCommits;
 import dev.baton.kafka.shedding.SheddingPolicy;
+import dev.baton.kafka.stranding.Detours;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
@@ -37,6 +40,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands group requests to {@link GroupApi}, and picks the moment to shed a classic Java member.
@@ -73,13 +77,16 @@ public final class GroupHandler {
   private final Mirror mirror;
   private final Scheduler scheduler;
   private final Rejoins rejoins;
+  private final Detours detours;
   private final GroupApi groups;
   private final AnswerRooms rooms;
   private long leavingSinceMs = Long.MAX_VALUE;
 
   /** The groups and rooms belong to the protocol loop. */
-  public GroupHandler(Mirror mirror, Rejoins rejoins, GroupApi groups, AnswerRooms rooms) {
+  public GroupHandler(
+      Mirror mirror, Rejoins rejoins, Detours detours, GroupApi groups, AnswerRooms rooms) {
     this.rejoins = rejoins;
+    this.detours = detours;
     this.rooms = rooms;
     this.mirror = mirror;
     this.scheduler = mirror.scheduler();
@@ -96,7 +103,9 @@ public final class GroupHandler {
       profile.uncommitted().onJoin();
     }
     noteMembership(profile.usage(), request, nowMs);
-    long sparedMs = sparedMs(client, request, nowMs);
+    Route elsewhere = routeElsewhere(request);
+    boolean isStranded = elsewhere != null && detours.keeps(client, elsewhere.getLeader());
+    long sparedMs = isStranded ? Asker.FOR_GOOD : sparedMs(client, request, nowMs);
     AnswerRoom room = AnswerRooms.small();
     var asker = askerOf(exchange, request, sparedMs, room);
     GroupClient sender = client.groupClient();
@@ -122,28 +131,72 @@ public final class GroupHandler {
           }
           if (request instanceof OffsetCommitRequestData commit
               && followsByCommits(profile)
+              && !isStranded
               && GroupApi.isServedElsewhere(mirror, commit.groupId())) {
             failStored((OffsetCommitResponseData) response, Errors.NOT_COORDINATOR.code());
-            profile.usage().left();
+            sentAway(client, request);
           } else if (response instanceof OffsetCommitResponseData results
               && profile.has(Trait.RETRIES_BY_FIRST_PARTITION)) {
             failWhole(results);
           }
           if (isSentAway(response)) {
-            profile.usage().left();
+            sentAway(client, request);
+          }
+          if (response instanceof FindCoordinatorResponseData found) {
+            address(client, found);
           }
           tell(exchange, request, response);
           if (answer.mustReconnect()) {
             client.closeAfterAnswers();
-          } else if (request instanceof OffsetCommitRequestData commit) {
+          } else if (request instanceof OffsetCommitRequestData commit && !isStranded) {
             committed(client, commit.groupId());
-          } else if (response instanceof FindCoordinatorResponseData found
-              && namesSuccessor(found)) {
-            profile.toldOfSuccessor();
+
           } else if (isSentAway(response) && profile.has(Trait.REUSES_COORDINATOR_CONNECTION)) {
             closeOnceAbandoned(client);
           }
         });
+  }
+
+  /**
+   * For the requests by which a member is sent on: the group's route, if it is served elsewhere.
+   */
+  private @Nullable Route routeElsewhere(ApiMessage request) {
+    String group =
+        switch (request) {
+          case HeartbeatRequestData it -> it.groupId();
+          case ConsumerGroupHeartbeatRequestData it -> it.groupId();
+          case OffsetCommitRequestData it -> it.groupId();
+          default -> null;
+        };
+    return group == null
+        ? null
+        : CoordinatorLocator.routeElsewhere(mirror, PartitionId.shardOf(group));
+  }
+
+  private void sentAway(Client client, ApiMessage request) {
+    client.profile().usage().left();
+    Route elsewhere = routeElsewhere(request);
+    if (elsewhere != null) {
+      detours.refused(client, elsewhere.getLeader());
+    }
+  }
+
+  private void address(Client client, FindCoordinatorResponseData found) {
+    var standIns = detours.standInsFor(client);
+    if (standIns == null) {
+      if (namesSuccessor(found)) {
+        client.profile().toldOfSuccessor();
+      }
+      return;
+    }
+    if (standIns.apply(found.nodeId()) instanceof Endpoint node) {
+      found.setHost(node.host()).setPort(node.port());
+    }
+    for (var coordinator : found.coordinators()) {
+      if (standIns.apply(coordinator.nodeId()) instanceof Endpoint node) {
+        coordinator.setHost(node.host()).setPort(node.port());
+      }
+    }
   }
 
   private static void noteMembership(ClientUsage usage, ApiMessage request, long nowMs) {

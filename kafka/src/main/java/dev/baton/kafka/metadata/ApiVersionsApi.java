@@ -88,12 +88,19 @@ public final class ApiVersionsApi {
     monitors.admitted(client);
     if (request.nodeId() != mirror.self().getId()
         && metadataCache.serving().containsKey(request.nodeId())) {
-      mirror.scheduler().after(MISADDRESSED_STAY_MS, client::closeAfterAnswers);
+      mirror.scheduler().after(MISADDRESSED_STAY_MS, () -> closeUnlessKept(client));
     }
     if (request.nodeId() < 0) {
       refresh.mayBeBootstrap(exchange);
     }
     exchange.answer(profile.has(Trait.SHOWS_AGE_BY_PRODUCE) ? offerToSarama() : offer());
+  }
+
+  /** A stranded client has been given this address for another node on purpose. */
+  private static void closeUnlessKept(Client client) {
+    if (client.profile().keptAtMs() == ClientProfile.NEVER) {
+      client.closeAfterAnswers();
+    }
   }
 
   private static ApiVersionsResponseData refusal(Errors error) {

@@ -14,6 +14,7 @@ import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.PositionChecks;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
+import dev.baton.kafka.stranding.Detours;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.EndpointType;
@@ -53,6 +55,7 @@ public final class MetadataApi {
   private final Leaders leaders;
   private final MetadataCache metadataCache;
   private final ForcedRefresh refresh;
+  private final Detours detours;
   private final LagMonitors monitors;
   private final TopicViews views;
   private final NewLeads newLeads;
@@ -65,9 +68,11 @@ public final class MetadataApi {
       MetadataCache metadataCache,
       Leaders leaders,
       ForcedRefresh refresh,
+      Detours detours,
       LagMonitors monitors) {
     this.monitors = monitors;
     this.refresh = refresh;
+    this.detours = detours;
     this.mirror = mirror;
     this.leaders = leaders;
     this.metadataCache = metadataCache;
@@ -230,6 +235,19 @@ public final class MetadataApi {
         kafkajsRefresh && !profile.isIdempotentProducer()
             ? withoutVacated(list.brokers(), response.controllerId())
             : list.brokers());
+    if (request.allowAutoTopicCreation() && !wantsAll) {
+      expectIfStuck(exchange.client(), response);
+    }
+    var standIns = detours.standInsFor(exchange.client());
+    if (standIns != null) {
+      profile.forgetSuccessor();
+      boolean mayBeKafkajs =
+          exchange.version() == KAFKAJS_VERSION
+              && profile.has(Trait.REJOINS_TO_FOLLOW)
+              && !profile.has(Trait.GREETS_IN_OLDEST_VERSION)
+              && !profile.has(Trait.FOLLOWS_BY_COMMITS);
+      response.setBrokers(withStandIns(response.brokers(), standIns, mayBeKafkajs));
+    }
     MetadataResponseData told = refresh.answerMetadata(exchange.client(), response);
     Operations.allowAll(request, told);
     if (list.isListedIn(told)) {
@@ -237,6 +255,35 @@ public final class MetadataApi {
     } else {
       exchange.answer(told);
     }
+  }
+
+  /** A client that has never worked here shows a failure to connect only by asking again. */
+  private void expectIfStuck(Client client, MetadataResponseData response) {
+    ClientProfile profile = client.profile();
+    if (profile.has(Trait.ADMIN_CREATES_NO_TOPICS)
+        && profile.keepsLookingUp(mirror.scheduler().nowMs())) {
+      response.topics().stream()
+          .flatMap(topic -> topic.partitions().stream().limit(1))
+          .findFirst()
+          .ifPresent(partition -> detours.expect(client, partition.leaderId(), false));
+    }
+  }
+
+  /**
+   * kafkajs gives all nodes that are listed at its bootstrap address one id, and silently drops the
+   * messages for the others. It compares hosts as text, so it gets them in another spelling.
+   */
+  private static MetadataResponseBrokerCollection withStandIns(
+      MetadataResponseBrokerCollection brokers,
+      IntFunction<@Nullable Endpoint> standIns,
+      boolean respell) {
+    var shown = new MetadataResponseBrokerCollection(brokers.size());
+    for (var node : brokers) {
+      Endpoint standIn = standIns.apply(node.nodeId());
+      shown.add(
+          standIn == null ? node.duplicate() : (respell ? standIn.respelt() : standIn).toBroker());
+    }
+    return shown;
   }
 
   /** Admin clients refresh only their brokers, and go on using the leaders that they remember. */

@@ -233,6 +233,7 @@ public final class ProducerTraffic {
     if (!profile.isMisdirected()) {
       profile.misdirected(scheduler.nowMs());
       if (profile.mayBeClosed()) {
+        redirects.closing(client, partition);
         scheduler.after(CHECK_MS, () -> closeWhenSafe(client));
       }
     }

@@ -407,6 +407,7 @@ public final class ProduceApi {
     private boolean shed(PartitionWrite write, PartitionId partition) {
       Redirect redirect = redirects.of(mirror.route(partition));
       if (redirect == null
+          || redirects.keepsStranded(exchange.client(), redirect.leader().id())
           || !traffic.refuses(
               exchange.client(), partition, write.records(), !message.isSentOnce())) {
         return false;

@@ -15,6 +15,7 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -26,11 +27,14 @@ public final class Listing {
 
   private final Roster roster;
   private final ClientInquiry.Listing asked;
+  private final Map<Long, ClientRisk> sentOn;
   private final long until;
   private final ClientFinding.Builder page = ClientFinding.newBuilder();
   private final List<Suspect> suspects = new ArrayList<>();
 
-  public Listing(Roster roster, ClientInquiry.Listing asked) {
+  /** {@code sentOn} has the risks of the clients that have been sent to another cluster. */
+  public Listing(Roster roster, ClientInquiry.Listing asked, Map<Long, ClientRisk> sentOn) {
+    this.sentOn = sentOn;
     this.roster = roster;
     this.asked = asked;
     // Positions are hashes, so a share of them holds about that share of the clients.
@@ -70,6 +74,10 @@ public final class Listing {
       return;
     }
     ClientRecord.Builder record = Roster.describe(client, name, nowMs);
+    ClientRisk onItsWay = sentOn.get(name.key());
+    if (onItsWay != null) {
+      record.addRisks(onItsWay);
+    }
     if (record.getRisksList().contains(ClientRisk.SKIPS_AT_REJOIN)) {
       ClientUsage usage = client.profile().usage();
       suspects.add(new Suspect(new RejoinCheck.Member(usage.group(), usage.memberId()), record));

@@ -1,6 +1,7 @@
 package dev.baton.kafka.roster;
 
 import dev.baton.core.proto.ClientRecord;
+import dev.baton.core.proto.ClientRisk;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.clients.ConnectionRisks;
 import dev.baton.kafka.clients.KnownClient;
@@ -23,15 +24,24 @@ public final class Roster implements Clients.Register {
 
   private static final int MAX_DEPARTED = 100_000;
 
+  private static final class Host {
+    int clients;
+    volatile long heardAtMs = ClientProfile.NEVER;
+  }
+
   /** One client. */
   final class Entry implements Clients.Registration {
     private final KnownClient name;
+    private final Host host;
     private int connections;
-    private volatile long heardAtMs;
+    private volatile long lookedUpAtMs = ClientProfile.NEVER;
+    private volatile long heardAtMs = ClientProfile.NEVER;
     private volatile @Nullable ClientRecord last;
 
     private Entry(KnownClient name) {
       this.name = name;
+      host = hosts.computeIfAbsent(name.hostKey(), _ -> new Host());
+      host.clients++;
     }
 
     @Override
@@ -42,6 +52,12 @@ public final class Roster implements Clients.Register {
     @Override
     public void heard(long nowMs) {
       heardAtMs = nowMs;
+      host.heardAtMs = nowMs;
+    }
+
+    @Override
+    public void lookedUp(long nowMs) {
+      lookedUpAtMs = nowMs;
     }
 
     /** A connection that only looked up leaders must not hide what the client did on another. */
@@ -69,6 +85,7 @@ public final class Roster implements Clients.Register {
 
   private final long maxDeparted;
   private final Map<Long, Entry> entries = new HashMap<>();
+  private final Map<Long, Host> hosts = new HashMap<>();
 
   /** Those with no connection, in the order in which they left. */
   private final SequencedSet<Entry> departed = new LinkedHashSet<>();
@@ -84,6 +101,23 @@ public final class Roster implements Clients.Register {
       departed.remove(entry);
     }
     return entry;
+  }
+
+  /** When a client, or any client of a host, last sent a request. It can be a little early. */
+  public synchronized long heardAtMs(long key) {
+    Entry client = entries.get(key);
+    Host host = hosts.get(key);
+    return client != null ? client.heardAtMs : host != null ? host.heardAtMs : ClientProfile.NEVER;
+  }
+
+  public synchronized long lookedUpAtMs(long key) {
+    Entry client = entries.get(key);
+    return client == null ? ClientProfile.NEVER : client.lookedUpAtMs;
+  }
+
+  public synchronized boolean isConnected(long key) {
+    Entry client = entries.get(key);
+    return client != null && client.connections > 0;
   }
 
   synchronized int size() {
@@ -104,6 +138,9 @@ public final class Roster implements Clients.Register {
             .setQuietMs(client.quietMs());
     profile.usage().describe(record, nowMs);
     ConnectionRisks.describe(profile, record, nowMs);
+    if (client.isBehindSignpost()) {
+      record.addRisks(ClientRisk.USES_SIGNPOST);
+    }
     return record;
   }
 
@@ -112,7 +149,11 @@ public final class Roster implements Clients.Register {
       departed.add(entry);
     }
     if (departed.size() > maxDeparted) {
-      entries.remove(departed.removeFirst().name.key());
+      Entry oldest = departed.removeFirst();
+      entries.remove(oldest.name.key());
+      if (--oldest.host.clients == 0) {
+        hosts.remove(oldest.name.hostKey());
+      }
     }
   }
 }

@@ -1,6 +1,8 @@
 package dev.baton.kafka.routing;
 
 import dev.baton.core.proto.NodeInfo;
+import io.netty.util.NetUtil;
+import java.util.Locale;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +17,24 @@ public record Endpoint(int id, String host, int port, @Nullable String rack) {
     return new Endpoint(node.getId(), host, port, rack);
   }
 
-  Endpoint withId(int other) {
+  public Endpoint withId(int other) {
     return new Endpoint(other, host, port, rack);
+  }
+
+  /**
+   * The same address in unusual text: a name in capitals, or a number with a leading zero. In IPv4
+   * that makes it octal, as inet_aton(3) reads it.
+   */
+  public Endpoint respelt() {
+    int last = Math.max(host.lastIndexOf('.'), host.lastIndexOf(':')) + 1;
+    String end = host.substring(last);
+    String other = host.toUpperCase(Locale.ROOT);
+    if (NetUtil.isValidIpV4Address(host)) {
+      other = host.substring(0, last) + "0" + Integer.toOctalString(Integer.parseInt(end));
+    } else if (NetUtil.isValidIpV6Address(host) && end.length() < 4) {
+      other = host.substring(0, last) + "0" + end;
+    }
+    return new Endpoint(id, other, port, rack);
   }
 
   public MetadataResponseBroker toBroker() {

@@ -7,6 +7,7 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.stranding.Detours;
 import dev.baton.kafka.wire.Client;
 import java.util.HashSet;
 import java.util.OptionalLong;
@@ -35,9 +36,11 @@ public final class Redirects {
   private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Leaders leaders;
+  private final Detours detours;
   private final int self;
 
-  public Redirects(Mirror mirror, MetadataCache metadataCache, Leaders leaders) {
+  public Redirects(Mirror mirror, MetadataCache metadataCache, Leaders leaders, Detours detours) {
+    this.detours = detours;
     this.mirror = mirror;
     this.metadataCache = metadataCache;
     this.leaders = leaders;
@@ -55,6 +58,21 @@ public final class Redirects {
     }
     Endpoint leader = metadataCache.serving().get(route.getLeader());
     return leader == null ? null : new Redirect(leader, route.getLeaderEpoch());
+  }
+
+  /**
+   * For a request whose partition is led elsewhere: whether its client does not reach that node.
+   */
+  public boolean keepsStranded(Client client, int leader) {
+    return detours.keeps(client, leader);
+  }
+
+  /** The producer is about to be closed, so that it turns to the partition's leader. */
+  public void closing(Client client, PartitionId partition) {
+    Route route = mirror.route(partition);
+    if (route != null) {
+      detours.expect(client, route.getLeader(), true);
+    }
   }
 
   /** A hint that changes only the epoch that the client knows. With -1, it forgets that. */
@@ -87,6 +105,9 @@ public final class Redirects {
 
   /** A client that is refused and sent on refreshes its metadata, if only from another node. */
   public void sent(Client client, Redirect redirect) {
+    if (redirect.leader().id() != self) {
+      detours.refused(client, redirect.leader().id());
+    }
     if (mirror.isSuccessor(redirect.leader().id())) {
       client.profile().toldOfSuccessor();
     }
@@ -101,7 +122,7 @@ public final class Redirects {
       client.profile().adminCalls().calledLeader(partition.topic(), mirror.scheduler().nowMs());
     }
     Redirect redirect = of(mirror.route(partition));
-    if (redirect == null || consumerDueInMs(partition, client) > 0) {
+    if (redirect == null || consumerDueInMs(partition, client) > 0 || detours.isTakenBy(client)) {
       return false;
     }
     if (!client.profile().has(Trait.RETRIES_LOOKUPS)) {

@@ -100,6 +100,10 @@ public final class Client {
     return Stream.concat(Stream.of(address), connection.introduced().stream()).toList();
   }
 
+  public boolean isBehindSignpost() {
+    return !connection.introduced().isEmpty();
+  }
+
   public ConnectionPhase phase() {
     return phase;
   }
@@ -144,6 +148,13 @@ public final class Client {
   /** Null until it has logged in, and has asked for something. */
   public @Nullable KnownClient name() {
     return registration == null ? null : registration.name();
+  }
+
+  /** It is being told where leaders or a coordinator are. */
+  public void lookedUp() {
+    if (registration != null) {
+      registration.lookedUp(clients.nowMs());
+    }
   }
 
   public ClientProfile profile() {
@@ -316,7 +327,9 @@ public final class Client {
     }
     if (registration == null) {
       String user = login == null ? "" : login.user();
-      registration = clients.register.register(KnownClient.of(clientId, user, host));
+      String origin =
+          isBehindSignpost() ? connection.introduced().getLast().getHostAddress() : host;
+      registration = clients.register.register(KnownClient.of(clientId, user, origin));
     }
     registration.heard(nowMs);
     nextSightingMs = nowMs + SIGHTING_MS;

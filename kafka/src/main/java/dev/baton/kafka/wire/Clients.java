@@ -28,6 +28,8 @@ public final class Clients {
 
     void heard(long nowMs);
 
+    void lookedUp(long nowMs);
+
     void closed(Client client, long nowMs);
   }
 

@@ -133,6 +133,7 @@ final class Metrics {
         .register(registry);
     stat("connections", "Open client connections", NodeStats::getConnections);
     stat("dependent.connections", "Those that hold up retirement", NodeStats::getDependentClients);
+    stat("stranded.clients", "Sent on in vain, and now forwarded", NodeStats::getStrandedClients);
     stat("fetch.spacing.seconds", "Between small answers", it -> it.getFetchSpacingMs() / 1e3);
     stat("requests.held", "Requests that await a leader", NodeStats::getHeldRequests);
     stat("history.missing.bytes", "History left to copy here", NodeStats::getMissingBytes);

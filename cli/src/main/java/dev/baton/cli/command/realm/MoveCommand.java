@@ -262,7 +262,8 @@ public final class MoveCommand {
 
     @Override
     void apply(Admin admin) throws AdminException, InterruptedException {
-      admin.insist(client -> client.releaseMove(accept.get()));
+      // A client that has just been sent on is awaited for longer than most requests are retried.
+      admin.insist(client -> client.releaseMove(accept.get()), timeout);
       admin.awaitNoneHeld(Deadline.after(timeout));
     }
   }

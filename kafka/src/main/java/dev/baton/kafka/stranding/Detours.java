@@ -1,0 +1,154 @@
+package dev.baton.kafka.stranding;
+
+import static dev.baton.kafka.clients.ClientProfile.NEVER;
+
+import dev.baton.core.proto.Detour;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.kafka.clients.ClientLibrary.Redirection;
+import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.clients.KnownClient;
+import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.stranding.SentClients.Heard;
+import dev.baton.kafka.wire.Client;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client loop's part in following {@link SentClients}.
+ *
+ * <p>A client on a detour is told the true leaders and epochs. But each node of the cluster that it
+ * cannot reach is listed at the address of a <em>stand-in</em>: a node of the cluster that it came
+ * from, which forwards its requests.
+ */
+public final class Detours {
+  /** A client that writes more rarely is taken to write this often. */
+  private static final long LONGEST_GAP_MS = 30_000;
+
+  /** For a refused client to refresh its metadata before its connection closes. */
+  private static final long REFRESH_MS = 600;
+
+  private final Mirror mirror;
+  private final SentClients sent;
+
+  /** The connections that may have been dialled as to another node. */
+  private final Set<Client> toStandIn = Collections.newSetFromMap(new WeakHashMap<>());
+
+  public Detours(Mirror mirror, SentClients sent) {
+    this.mirror = mirror;
+    this.sent = sent;
+  }
+
+  /** For each request that belongs at another node. True if its client must not be sent there. */
+  public boolean keeps(Client client, int leader) {
+    KnownClient name = client.name();
+    if (name == null || !isAbroad(leader)) {
+      return false;
+    }
+    long nowMs = mirror.scheduler().nowMs();
+    Heard heard = detourOf(client, name);
+    if (heard == null || !heard.isTaken() || !toStandIn.contains(client)) {
+      expect(client, leader, false);
+      return false;
+    }
+    ClientProfile profile = client.profile();
+    boolean canBeDismissed =
+        profile.redirection() != Redirection.NONE
+            && profile.redirection() != Redirection.REFUSE_IN_LULL;
+    profile.kept(nowMs);
+    return sent.worksByDetour(name, heard, leader, canBeDismissed, nowMs)
+        && !mirror.isDraining()
+        && !mirror.isAboutToStop();
+  }
+
+  /** Whether this node may be standing in for another on this connection. */
+  public boolean isTakenBy(Client client) {
+    KnownClient name = client.name();
+    Heard heard = name == null ? null : detourOf(client, name);
+    return heard != null && heard.isTaken() && toStandIn.contains(client);
+  }
+
+  /** The client has work for that node. {@code dismissed} says that it is being made to go. */
+  public void expect(Client client, int leader, boolean dismissed) {
+    KnownClient name = client.name();
+    if (name != null && isAbroad(leader)) {
+      long gapMs = dismissed ? 0 : Math.min(client.profile().usage().writeGapMs(), LONGEST_GAP_MS);
+      sent.expect(
+          name.key(),
+          leader,
+          dismissed,
+          SentClients.DIALLING_MS + 2 * gapMs,
+          mirror.scheduler().nowMs());
+    }
+  }
+
+  /**
+   * A request has been refused, to send its client to that node. Java keeps a connection by node
+   * id, whatever the address becomes, so only a close takes it off a stand-in.
+   */
+  public void refused(Client client, int leader) {
+    expect(client, leader, true);
+    KnownClient name = client.name();
+    if (name != null) {
+      var _ = detourOf(client, name);
+    }
+    if (toStandIn.contains(client) && client.profile().mayBeClosed()) {
+      mirror.scheduler().after(REFRESH_MS, client::closeAfterAnswers);
+    }
+  }
+
+  /**
+   * For each answer that gives nodes' addresses. Null unless the client is on a detour. The
+   * function gives a node's stand-in under that node's id, or null if its own address is to be
+   * shown.
+   */
+  public @Nullable IntFunction<@Nullable Endpoint> standInsFor(Client client) {
+    KnownClient name = client.name();
+    if (name == null) {
+      return null;
+    }
+    long nowMs = mirror.scheduler().nowMs();
+    client.lookedUp();
+    sent.lookedUp(name.key(), nowMs);
+    Heard heard = detourOf(client, name);
+    boolean isRetiring = mirror.isAboutToStop() && !mirror.isDraining();
+    if (heard == null || !heard.isTaken() || isRetiring) {
+      return null;
+    }
+    Detour detour = heard.detour();
+    List<NodeInfo> near =
+        mirror.brokers().stream().filter(it -> it.getCluster().equals(detour.getVia())).toList();
+    if (near.isEmpty()) {
+      return null;
+    }
+    client.profile().kept(nowMs);
+    return id -> {
+      NodeInfo node = mirror.node(id);
+      boolean isProbed = detour.getState() == Detour.State.PROBING && id == detour.getNode();
+      return node == null || isProbed || node.getCluster().equals(detour.getVia())
+          ? null
+          : Endpoint.of(near.get(id % near.size())).withId(id);
+    };
+  }
+
+  private @Nullable Heard detourOf(Client client, KnownClient name) {
+    Heard heard = sent.detourOf(name);
+    if (heard != null && heard.firstOnAtMs() != NEVER) {
+      // The node that gave the address may have heard of the detour a moment sooner.
+      long openedAtMs = mirror.scheduler().nowMs() - client.ageMs();
+      if (openedAtMs >= heard.firstOnAtMs() - Client.SIGHTING_MS) {
+        toStandIn.add(client);
+      }
+    }
+    return heard;
+  }
+
+  private boolean isAbroad(int id) {
+    NodeInfo node = mirror.node(id);
+    return node != null && !node.getCluster().equals(mirror.self().getCluster());
+  }
+}
