@@ -68,7 +68,12 @@ public final class AdminApi {
       case USAGE_METRICS -> monitor.usageMetrics().thenApply(text -> new Answer(OK, text));
       case OVERVIEW -> monitor.overview().thenApply(overview -> new Answer(OK, overview));
       case PAGE -> pageFile("/index.html");
-      case PAGE_SCRIPT, PAGE_MAP_SCRIPT, PAGE_FIGURES_SCRIPT, PAGE_WARNINGS_SCRIPT, PAGE_STYLE ->
+      case PAGE_SCRIPT,
+          PAGE_MAP_SCRIPT,
+          PAGE_FIGURES_SCRIPT,
+          PAGE_WARNINGS_SCRIPT,
+          PAGE_CLIENTS_SCRIPT,
+          PAGE_STYLE ->
           pageFile(route.path);
       default -> askCore(request, action(request));
     };
@@ -191,6 +196,7 @@ public final class AdminApi {
           PAGE_MAP_SCRIPT,
           PAGE_FIGURES_SCRIPT,
           PAGE_WARNINGS_SCRIPT,
+          PAGE_CLIENTS_SCRIPT,
           PAGE_STYLE ->
           throw new IllegalStateException(route + " is not for the core");
     };

@@ -13,6 +13,7 @@ public enum AdminRoute {
   PAGE_MAP_SCRIPT("GET", "/map.js"),
   PAGE_FIGURES_SCRIPT("GET", "/figures.js"),
   PAGE_WARNINGS_SCRIPT("GET", "/warnings.js"),
+  PAGE_CLIENTS_SCRIPT("GET", "/clients.js"),
   PAGE_STYLE("GET", "/watch.css"),
   USAGE_METRICS("GET", "/v1/metrics"),
   OVERVIEW("GET", "/v1/overview"),

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -121,12 +122,10 @@ public final class Signpost implements AutoCloseable {
       client.close();
       return;
     }
-    String host = client.getInetAddress().getHostAddress();
-    complain("A client on " + host + " still uses the old address " + address);
-    Thread.startVirtualThread(() -> serve(client));
+    Thread.startVirtualThread(() -> serve(client, address));
   }
 
-  private void serve(Socket client) {
+  private void serve(Socket client, Address address) {
     try (client) {
       client.setSoTimeout(HELLO_TIMEOUT_MS);
       byte[] hello =
@@ -134,10 +133,11 @@ public final class Signpost implements AutoCloseable {
       client.setSoTimeout(0);
       try (Socket node = dial(client.getInetAddress(), dialledHosts(client, hello))) {
         if (node == null) {
+          report(client, address, Optional.empty());
           refuse(client, hello);
         } else {
           node.getOutputStream().write(hello);
-          SocketForwarder.between(client, node);
+          SocketForwarder.between(client, node, id -> report(client, address, id));
         }
       }
     } catch (IOException | InterruptedException _) {
@@ -206,6 +206,15 @@ public final class Signpost implements AutoCloseable {
       complain("Cannot reach " + target + ": " + e.getMessage());
       return null;
     }
+  }
+
+  private void report(Socket client, Address address, Optional<String> clientId) {
+    complain(
+        "A client on %s still uses the old address %s%s"
+            .formatted(
+                client.getInetAddress().getHostAddress(),
+                address,
+                clientId.map(id -> ", with client id \"" + id + "\"").orElse("")));
   }
 
   private synchronized void complain(String message) {

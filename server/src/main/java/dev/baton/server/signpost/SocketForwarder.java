@@ -3,6 +3,8 @@ package dev.baton.server.signpost;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Copies bytes both ways between two sockets, and passes on the end of each stream. */
 final class SocketForwarder {
@@ -11,15 +13,34 @@ final class SocketForwarder {
 
   private SocketForwarder() {}
 
-  /** Returns once the node has finished. The caller closes both sockets. */
-  static void between(Socket client, Socket node) throws IOException, InterruptedException {
+  /**
+   * Returns once the node has finished. The caller closes both sockets.
+   *
+   * @param onClientId gets the id, if the first request shows it
+   */
+  static void between(Socket client, Socket node, Consumer<Optional<String>> onClientId)
+      throws IOException, InterruptedException {
     for (Socket socket : new Socket[] {client, node}) {
       socket.setTcpNoDelay(true);
       socket.setKeepAlive(true);
     }
-    Thread requests = Thread.startVirtualThread(() -> copy(client, node));
+    Thread requests =
+        Thread.startVirtualThread(
+            () -> {
+              onClientId.accept(passClientId(client, node));
+              copy(client, node);
+            });
     copy(node, client);
     requests.join(LINGER);
+  }
+
+  private static Optional<String> passClientId(Socket client, Socket node) {
+    try {
+      return FirstRequest.clientId(client.getInputStream(), node.getOutputStream());
+    } catch (IOException _) {
+      // The copy that follows meets the same failure.
+      return Optional.empty();
+    }
   }
 
   private static void copy(Socket from, Socket to) {

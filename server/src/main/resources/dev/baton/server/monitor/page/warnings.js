@@ -15,6 +15,16 @@ const NAMED_GROUPS = 3;
 const firstUnavailable = (status) =>
   status.unavailable > 0 && status.problems.find((each) => !each.partition.startsWith('node '));
 
+const isOfClients = (problem) => problem.partition === 'clients';
+
+export const hasStranded = (status) => status.problems.some(isOfClients);
+
+function* stranded({status}) {
+  for (const {cause, remedy} of status.problems.filter(isOfClients)) {
+    yield {grave: true, what: 'Clients cannot follow the move', why: cause, remedy};
+  }
+}
+
 function* availability({status}) {
   const first = firstUnavailable(status);
   if (status.unavailable > 0) {
@@ -30,7 +40,7 @@ function* availability({status}) {
 /** Each other cause once, with the first partition that has it. */
 function* problems({status}) {
   for (const [cause, [first, ...rest]] of Map.groupBy(status.problems, (each) => each.cause)) {
-    if (first.remedy && first !== firstUnavailable(status)) {
+    if (first.remedy && !isOfClients(first) && first !== firstUnavailable(status)) {
       const what = rest.length > 0 ? `${first.partition} and others` : first.partition;
       yield {what, why: cause, remedy: first.remedy};
     }
@@ -90,8 +100,8 @@ function* readers(_, {groups}) {
   }
 }
 
-function* progress({move, vitals}, {details, moving}) {
-  if (details?.gate) yield {what: 'The move waits', why: details.gate};
+function* progress({status, move, vitals}, {details, moving}) {
+  if (details?.gate && !hasStranded(status)) yield {what: 'The move waits', why: details.gate};
   if (moving && move.state === 'paused') {
     yield {what: 'The move is paused', remedy: 'baton move resume'};
   }
@@ -112,6 +122,6 @@ function* progress({move, vitals}, {details, moving}) {
 
 /** The context is what the page has worked out from this answer and earlier ones. */
 export const warnings = (overview, context) =>
-  [availability, writes, nodes, readers, progress, problems].flatMap((find) => [
+  [availability, stranded, writes, nodes, readers, progress, problems].flatMap((find) => [
     ...find(overview, context),
   ]);

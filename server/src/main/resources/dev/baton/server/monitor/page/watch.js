@@ -1,6 +1,7 @@
 // The page: it polls the node that served it, and shows the answers.
 // Names come from users, so all text enters the document through text nodes.
 
+import {showClients} from './clients.js';
 import {
   bound,
   bytes,
@@ -15,10 +16,17 @@ import {
   sum,
 } from './figures.js';
 import {colour, PartitionMap, PHASES, prepare} from './map.js';
-import {DISK_WARNING_MS, RETENTION_DANGER, SLOW_WRITE_MS, warnings} from './warnings.js';
+import {
+  DISK_WARNING_MS,
+  hasStranded,
+  RETENTION_DANGER,
+  SLOW_WRITE_MS,
+  warnings,
+} from './warnings.js';
 
 const POLL_MS = 1000;
 const MOVE_POLL_MS = 3000;
+const CLIENTS_POLL_MS = 10_000;
 const TIMEOUT_MS = 5000;
 const TREND_POINTS = 120;
 const LISTED_GROUPS = 8;
@@ -70,7 +78,8 @@ function timeLeft({secondsLeft, bytesLeft}) {
 
 function showHeader({status, move, phases}) {
   const total = sum(Object.values(phases));
-  const complete = move?.state === 'running' && phases.held + phases.released === total;
+  const complete =
+    move?.state === 'running' && phases.held + phases.released === total && !hasStranded(status);
   let state = move?.state === 'running' && details?.gate ? 'waiting' : move?.state;
   if (complete) state = phases.held > 0 ? 'held' : 'complete';
   moving = Boolean(move) && !complete;
@@ -326,10 +335,12 @@ function askForToken(refusal) {
   $('#token').focus();
 }
 
-async function get(path) {
+/** With a query it is a POST, which changes nothing either. */
+async function get(path, query) {
   const headers = {Authorization: `Bearer ${sessionStorage.getItem('token')}`};
   const response = await fetch(path, {
     headers,
+    ...(query && {method: 'POST', body: JSON.stringify(query)}),
     cache: 'no-store',
     signal: AbortSignal.timeout(TIMEOUT_MS),
   });
@@ -376,6 +387,10 @@ async function poll(periodMs, step) {
   }
 }
 
+const refreshClients = () => showClients(get, fill);
+
+$('#clients').addEventListener('toggle', refreshClients);
+$('#clients').addEventListener('change', refreshClients);
 $('#filter').addEventListener('input', (event) => map.filter(event.target.value));
 $('#sign-in').addEventListener('submit', (event) => {
   event.preventDefault();
@@ -387,4 +402,5 @@ $('#sign-in').addEventListener('submit', (event) => {
 });
 if (!sessionStorage.getItem('token')) askForToken('');
 poll(POLL_MS, refresh);
+poll(CLIENTS_POLL_MS, refreshClients);
 poll(MOVE_POLL_MS, async () => (details = moving ? await get('v1/move').catch(() => null) : null));
