@@ -111,7 +111,7 @@ class ArchitectureTest {
         .and()
         .areDeclaredInClassesThat()
         .haveNameNotMatching(
-            "dev\\.baton\\.kafka\\.(mirror\\..*|Port|ClientInquiries|roster\\.RejoinCheck|stranding\\.ArrivalWatch)")
+            "dev\\.baton\\.kafka\\.(mirror\\..*|Port|ClientInquiries|stranding\\.ArrivalWatch)")
         .should()
         .haveRawType("dev.baton.core.api.Broker")
         .check(BATON);
@@ -119,7 +119,8 @@ class ArchitectureTest {
         .that()
         .resideInAPackage("dev.baton.kafka..")
         .and()
-        .haveNameNotMatching(".*\\.(GroupHandler|KafkaListener|ClientServices(\\$Shared)?)")
+        .haveNameNotMatching(
+            ".*\\.(GroupHandler|KafkaListener|ClientInquiries|ClientServices(\\$Shared)?)")
         .should()
         .dependOnClassesThat()
         .haveFullyQualifiedName("dev.baton.groups.GroupApi")

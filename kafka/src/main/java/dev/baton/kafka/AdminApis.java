@@ -10,7 +10,6 @@ import dev.baton.kafka.admin.QuorumApi;
 import dev.baton.kafka.admin.ReassignmentsApi;
 import dev.baton.kafka.admin.TopicsApi;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.wire.Api;
@@ -38,8 +37,7 @@ final class AdminApis {
   static void addTo(
       Map<ApiKeys, Api> apis, Mirror mirror, MetadataCache metadataCache, Redirects redirects) {
     var topics = new TopicsApi(mirror, metadataCache);
-    var records =
-        new DeleteRecordsApi(mirror, metadataCache, redirects);
+    var records = new DeleteRecordsApi(mirror, metadataCache, redirects);
     var configs = new ConfigsApi(mirror, metadataCache);
     apis.put(ApiKeys.CREATE_TOPICS, Api.of(2, 7, CreateTopicsRequestData.class, topics::create));
     apis.put(

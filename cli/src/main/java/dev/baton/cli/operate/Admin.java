@@ -53,10 +53,11 @@ public record Admin(AdminClient client) {
   /** Asks again for a while if nodes say to try again, as when a leader changes. */
   public <T> T obtain(Question<T> question) throws AdminException, InterruptedException {
     return obtain(question, RETRY_TIMEOUT);
-}
+  }
 
-private <T> T obtain(Question<T> question, Duration patience) throws AdminException, InterruptedException {
- Deadline deadline = Deadline.after(patience);
+  private <T> T obtain(Question<T> question, Duration patience)
+      throws AdminException, InterruptedException {
+    Deadline deadline = Deadline.after(patience);
     while (true) {
       try {
         return question.send(client);
@@ -72,13 +73,16 @@ private <T> T obtain(Question<T> question, Duration patience) throws AdminExcept
   /** The same for a request with no answer. */
   public void insist(Request request) throws AdminException, InterruptedException {
     insist(request, RETRY_TIMEOUT);
-}
+  }
 
-public void insist(Request request, Duration patience) throws AdminException, InterruptedException {
- obtain(client -> {
- request.send(client);
- return true;
-}, patience);
+  public void insist(Request request, Duration patience)
+      throws AdminException, InterruptedException {
+    obtain(
+        client -> {
+          request.send(client);
+          return true;
+        },
+        patience);
   }
 
   /**

@@ -2,22 +2,22 @@ package dev.baton.cli.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.Map;
-import java.net.URI;
-import org.apache.kafka.common.message.MetadataRequestData;
-import java.util.List;
-import java.net.http.HttpClient;
-import java.nio.file.Files;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.JsonNode;
-import org.junit.jupiter.api.Test;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.cli.local.NodeListing;
-import java.net.http.HttpRequest.BodyPublishers;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The page's list of clients, in headless Chromium. Give {@code -Dbaton.chromedriver=PATH}. */
 @EnabledIfSystemProperty(named = "baton.chromedriver", matches = ".+")
@@ -39,7 +39,8 @@ class PageIT {
       }
     }
     int port = TestPorts.nextBlock();
-    try (var chromedriver = Program.start(System.getProperty("baton.chromedriver"), "--port=" + port)) {
+    try (var chromedriver =
+        Program.start(System.getProperty("baton.chromedriver"), "--port=" + port)) {
       chromedriver.awaitOutput("started successfully");
       openBrowser(port);
       post("/url", Map.of("url", "http://" + node.admin() + "/"));

@@ -9,6 +9,7 @@ import dev.baton.core.proto.ClientFinding;
 import dev.baton.core.proto.ClientInquiry;
 import dev.baton.core.proto.ClientRecord;
 import dev.baton.core.proto.ClientRisk;
+import dev.baton.groups.RejoinCheck;
 import dev.baton.kafka.clients.ClientUsage;
 import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.wire.Client;

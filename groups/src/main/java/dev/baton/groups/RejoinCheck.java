@@ -1,4 +1,4 @@
-package dev.baton.kafka.roster;
+package dev.baton.groups;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -10,12 +10,12 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.port.Scheduler;
-import dev.baton.groups.GroupApi;
+import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.AnswerRoom;
 import dev.baton.groups.request.Asker;
 import dev.baton.groups.request.Moment;
+import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.routing.GroupClient;
-import dev.baton.kafka.routing.MetadataCache;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
@@ -54,7 +53,7 @@ public final class RejoinCheck {
   private static final short DESCRIBE_VERSION = 5;
   private static final short OFFSET_FETCH_VERSION = 7;
 
-  record Member(String group, String id) {}
+  public record Member(String group, String id) {}
 
   private final Broker broker;
   private final GroupApi groups;
@@ -68,7 +67,7 @@ public final class RejoinCheck {
     this.groups = groups;
   }
 
-  void findSafe(List<Member> members, Consumer<Set<Member>> done) {
+  public void findSafe(List<Member> members, Consumer<Set<Member>> done) {
     unchecked.addAll(members.stream().collect(groupingBy(Member::group, toSet())).entrySet());
     Scheduler.Timer limit = broker.scheduler().after(PATIENCE_MS, () -> end(done));
     var gather = new Gather();
@@ -151,9 +150,9 @@ public final class RejoinCheck {
     var gather = new Gather();
     uncommitted.forEachRemaining(
         named -> {
-          PartitionId partition =
-              MetadataCache.partition(broker.catalog().topic(named.topic()), named.partition());
-          if (partition != null) {
+          Topic topic = broker.catalog().topic(named.topic());
+          if (topic != null && TopicIds.has(topic, named.partition())) {
+            var partition = new PartitionId(topic.getNumber(), named.partition());
             broker.call(
                 partition,
                 Requests.BARRIER,
@@ -188,12 +187,7 @@ public final class RejoinCheck {
     Scheduler clock = broker.scheduler();
     groups.handle(
         new GroupClient(
-            ThreadLocalRandom.current().nextLong(),
-            "",
-            "",
-            GroupClient.Kind.JAVA,
-            new Moment(clock.nowMs(), 0),
-            clock.wallClockMs()),
+            0, "", "", GroupClient.Kind.JAVA, new Moment(clock.nowMs(), 0), clock.wallClockMs()),
         new Asker(Sender.SELF, 0, new AnswerRoom(ANSWER_BYTES, ANSWER_BYTES)),
         new RequestHeader(ApiKeys.forId(request.apiKey()), version, "", 0),
         request,
