@@ -2,6 +2,7 @@ package dev.baton.cli.operate;
 
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.RealmStatus;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.time.Instant;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
  * @param totals for each way that partitions last went
  * @param unmoved for each cluster, the partitions that have always been there
  * @param actions what operators have asked of moves, as far back as the record of changes goes
+ * @param stranded for each cluster that has any, the clients that it has sent on in vain
  */
 public record InspectionReport(
     String madeAt,
@@ -30,6 +32,7 @@ public record InspectionReport(
     List<Total> totals,
     Map<String, Integer> unmoved,
     List<Audit.Action> actions,
+    List<String> stranded,
     List<Inspection.Partition> partitions) {
 
   /** If nothing was lost, {@code target} and {@code expired} add up to {@code source}. */
@@ -77,7 +80,16 @@ public record InspectionReport(
     }
     List<Audit.Action> actions =
         depth == Inspection.Depth.ALL ? List.of() : admin.obtain(AdminClient::audit).actions();
-    return of(depth, partitions, actions.stream().filter(InspectionReport::concernsMoves).toList());
+    List<RealmStatus.Problem> problems =
+        depth == Inspection.Depth.ALL ? List.of() : admin.obtain(AdminClient::status).problems();
+    return of(
+        depth,
+        partitions,
+        actions.stream().filter(InspectionReport::concernsMoves).toList(),
+        problems.stream()
+            .filter(it -> it.partition().equals(RealmStatus.Problem.CLIENTS))
+            .map(it -> it.cause() + "; " + it.remedy())
+            .toList());
   }
 
   static Inspection.Contents sum(Inspection.Contents a, Inspection.Contents b) {
@@ -91,7 +103,10 @@ public record InspectionReport(
   }
 
   private static InspectionReport of(
-      Inspection.Depth depth, List<Inspection.Partition> partitions, List<Audit.Action> actions) {
+      Inspection.Depth depth,
+      List<Inspection.Partition> partitions,
+      List<Audit.Action> actions,
+      List<String> stranded) {
     var totals = new TreeMap<String, Total>();
     var unmoved = new TreeMap<String, Integer>();
     for (Inspection.Partition each : partitions) {
@@ -124,6 +139,7 @@ public record InspectionReport(
         List.copyOf(totals.values()),
         unmoved,
         actions,
+        stranded,
         partitions);
   }
 }

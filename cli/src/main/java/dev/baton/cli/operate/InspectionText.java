@@ -21,6 +21,7 @@ public final class InspectionText {
     text.add(
         "Move report, made at %s: %s%s."
             .formatted(report.madeAt(), verdicts(report), leftBehind(report)));
+    report.stranded().forEach(clients -> text.add("But " + clients + "."));
     report.totals().forEach(total -> text.add(of(total)));
     report
         .unmoved()

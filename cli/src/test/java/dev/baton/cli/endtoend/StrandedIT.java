@@ -93,6 +93,7 @@ class StrandedIT {
     assertThat(realm.baton("clients", "--at-risk")).contains("stranded", "scanner", "tracker");
     assertThatThrownBy(() -> realm.baton("move", "plan", "--from", "old", "--to", "new"))
         .hasMessageContainingAll(NAMES);
+    assertThatThrownBy(() -> realm.baton("move", "report")).hasMessageContainingAll(NAMES);
     assertThatThrownBy(() -> realm.baton("move", "release")).hasMessageContainingAll(NAMES);
   }
 

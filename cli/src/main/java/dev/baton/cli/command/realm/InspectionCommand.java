@@ -49,6 +49,9 @@ public abstract class InspectionCommand extends RealmCommand {
     if (report.verdict() != Inspection.Verdict.INTACT) {
       throw new Failure(InspectionText.verdicts(report));
     }
+    if (!report.stranded().isEmpty()) {
+      throw new Failure(report.stranded().getFirst());
+    }
     return ExitCode.OK;
   }
 
