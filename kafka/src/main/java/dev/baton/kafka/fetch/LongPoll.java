@@ -429,7 +429,7 @@ final class LongPoll {
     if (cursor.failedAtLeader || route.getRecovered() || !tail.reachesLeader()) {
       return false;
     }
-    return redirects.keepsStranded(exchange.client(), route.getLeader())
+    return redirects.keepsStranded(exchange.client(), route)
         || (!session.isLasting()
             && cursor.leaderEpoch < 0
             && context.rejoins().keepsFetcher(exchange));
@@ -496,7 +496,8 @@ final class LongPoll {
       cursor.endOffset = -1;
       share.redirect = redirect;
       if (redirect != null) {
-        redirects.sent(exchange.client(), redirect);
+        redirects.sent(
+            exchange.client(), cursor.tail == null ? null : cursor.tail.route(), redirect);
       }
     }
     share.complete = true;

@@ -104,7 +104,7 @@ public final class GroupHandler {
     }
     noteMembership(profile.usage(), request, nowMs);
     Route elsewhere = routeElsewhere(request);
-    boolean isStranded = elsewhere != null && detours.keeps(client, elsewhere.getLeader());
+    boolean isStranded = elsewhere != null && detours.keeps(client, elsewhere);
     long sparedMs = isStranded ? Asker.FOR_GOOD : sparedMs(client, request, nowMs);
     AnswerRoom room = AnswerRooms.small();
     var asker = askerOf(exchange, request, sparedMs, room);
@@ -177,7 +177,7 @@ public final class GroupHandler {
     client.profile().usage().left();
     Route elsewhere = routeElsewhere(request);
     if (elsewhere != null) {
-      detours.refused(client, elsewhere.getLeader());
+      detours.refused(client, elsewhere);
     }
   }
 
@@ -189,11 +189,13 @@ public final class GroupHandler {
       }
       return;
     }
-    if (standIns.apply(found.nodeId()) instanceof Endpoint node) {
-      found.setHost(node.host()).setPort(node.port());
+    Endpoint sole = standIns.apply(found.nodeId());
+    if (sole != null) {
+      found.setHost(sole.host()).setPort(sole.port());
     }
     for (var coordinator : found.coordinators()) {
-      if (standIns.apply(coordinator.nodeId()) instanceof Endpoint node) {
+      Endpoint node = standIns.apply(coordinator.nodeId());
+      if (node != null) {
         coordinator.setHost(node.host()).setPort(node.port());
       }
     }

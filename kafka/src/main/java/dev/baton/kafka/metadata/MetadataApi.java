@@ -263,9 +263,10 @@ public final class MetadataApi {
     if (profile.has(Trait.ADMIN_CREATES_NO_TOPICS)
         && profile.keepsLookingUp(mirror.scheduler().nowMs())) {
       response.topics().stream()
-          .flatMap(topic -> topic.partitions().stream().limit(1))
+          .flatMap(shown -> Stream.ofNullable(metadataCache.topic(shown.name(), shown.topicId())))
+          .flatMap(topic -> Stream.ofNullable(mirror.route(new PartitionId(topic.getNumber(), 0))))
           .findFirst()
-          .ifPresent(partition -> detours.expect(client, partition.leaderId(), false));
+          .ifPresent(route -> detours.expect(client, route, false));
     }
   }
 

@@ -407,7 +407,7 @@ public final class ProduceApi {
     private boolean shed(PartitionWrite write, PartitionId partition) {
       Redirect redirect = redirects.of(mirror.route(partition));
       if (redirect == null
-          || redirects.keepsStranded(exchange.client(), redirect.leader().id())
+          || redirects.keepsStranded(exchange.client(), mirror.route(partition))
           || !traffic.refuses(
               exchange.client(), partition, write.records(), !message.isSentOnce())) {
         return false;
@@ -524,7 +524,7 @@ public final class ProduceApi {
     }
 
     private void hint(PartitionWrite write, PartitionId partition, Redirect redirect) {
-      redirects.sent(exchange.client(), redirect);
+      redirects.sent(exchange.client(), mirror.route(partition), redirect);
       write.redirect = redirects.forProducer(partition, exchange.client(), redirect);
     }
 

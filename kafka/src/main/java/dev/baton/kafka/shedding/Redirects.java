@@ -63,15 +63,15 @@ public final class Redirects {
   /**
    * For a request whose partition is led elsewhere: whether its client does not reach that node.
    */
-  public boolean keepsStranded(Client client, int leader) {
-    return detours.keeps(client, leader);
+  public boolean keepsStranded(Client client, @Nullable Route route) {
+    return route != null && detours.keeps(client, route);
   }
 
   /** The producer is about to be closed, so that it turns to the partition's leader. */
   public void closing(Client client, PartitionId partition) {
     Route route = mirror.route(partition);
     if (route != null) {
-      detours.expect(client, route.getLeader(), true);
+      detours.expect(client, route, true);
     }
   }
 
@@ -104,9 +104,9 @@ public final class Redirects {
   }
 
   /** A client that is refused and sent on refreshes its metadata, if only from another node. */
-  public void sent(Client client, Redirect redirect) {
-    if (redirect.leader().id() != self) {
-      detours.refused(client, redirect.leader().id());
+  public void sent(Client client, @Nullable Route route, Redirect redirect) {
+    if (route != null && redirect.leader().id() != self) {
+      detours.refused(client, route);
     }
     if (mirror.isSuccessor(redirect.leader().id())) {
       client.profile().toldOfSuccessor();
@@ -129,7 +129,7 @@ public final class Redirects {
       client.profile().served(mirror.scheduler().nowMs());
       return false;
     }
-    sent(client, redirect);
+    sent(client, mirror.route(partition), redirect);
     return true;
   }
 

@@ -1,11 +1,13 @@
 package dev.baton.kafka.stranding;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.ClientFinding;
 import dev.baton.core.proto.ClientInquiry;
 import dev.baton.core.proto.Detour;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.StrandedClients;
 import dev.baton.kafka.roster.Roster;
 import dev.baton.kafka.stranding.SentClients.Expected;
@@ -84,7 +86,9 @@ public final class ArrivalWatch implements AutoCloseable {
     Map<Integer, List<Search>> searches = new HashMap<>();
     Map<Integer, List<Integer>> clusters = new HashMap<>();
     for (Expected expected : sent.due(nowMs)) {
-      if (repeats || !expected.overdue()) {
+      if (!isStillNeeded(expected.verdict())) {
+        sent.arrived(expected, nowMs);
+      } else if (repeats || !expected.overdue()) {
         // A client that follows in its own time may have had no work for that very node yet.
         Detour verdict = expected.verdict();
         List<Integer> nodes =
@@ -104,6 +108,13 @@ public final class ArrivalWatch implements AutoCloseable {
     timer = broker.scheduler().after(TICK_MS, this::tick);
   }
 
+  private boolean isStillNeeded(Detour detour) {
+    Route route = broker.route(PartitionId.unpack(detour.getPartition()));
+    return route != null
+        && route.getLeader() == detour.getNode()
+        && broker.broker(detour.getNode()) != null;
+  }
+
   private List<Integer> brokersBeside(int id) {
     NodeInfo node = broker.node(id);
     return broker.brokers().stream()
@@ -113,11 +124,7 @@ public final class ArrivalWatch implements AutoCloseable {
   }
 
   private void ask(int node, List<Search> searches, long askedAtMs) {
-    if (broker.broker(node) == null) {
-      // Its partitions have other leaders by now, so nobody need arrive there.
-      searches.forEach(it -> giveUpOn(node, it.expected, askedAtMs));
-      return;
-    }
+
     if (!beingAsked.add(node)) {
       return;
     }

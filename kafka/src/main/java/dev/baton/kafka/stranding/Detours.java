@@ -4,6 +4,7 @@ import static dev.baton.kafka.clients.ClientProfile.NEVER;
 
 import dev.baton.core.proto.Detour;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
 import dev.baton.kafka.clients.ClientLibrary.Redirection;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.clients.KnownClient;
@@ -44,15 +45,15 @@ public final class Detours {
   }
 
   /** For each request that belongs at another node. True if its client must not be sent there. */
-  public boolean keeps(Client client, int leader) {
+  public boolean keeps(Client client, Route route) {
     KnownClient name = client.name();
-    if (name == null || !isAbroad(leader)) {
+    if (name == null || !isAbroad(route.getLeader())) {
       return false;
     }
     long nowMs = mirror.scheduler().nowMs();
     Heard heard = detourOf(client, name);
     if (heard == null || !heard.isTaken() || !toStandIn.contains(client)) {
-      expect(client, leader, false);
+      expect(client, route, false);
       return false;
     }
     ClientProfile profile = client.profile();
@@ -60,7 +61,7 @@ public final class Detours {
         profile.redirection() != Redirection.NONE
             && profile.redirection() != Redirection.REFUSE_IN_LULL;
     profile.kept(nowMs);
-    return sent.worksByDetour(name, heard, leader, canBeDismissed, nowMs)
+    return sent.worksByDetour(name, heard, route, canBeDismissed, nowMs)
         && !mirror.isDraining()
         && !mirror.isAboutToStop();
   }
@@ -72,14 +73,16 @@ public final class Detours {
     return heard != null && heard.isTaken() && toStandIn.contains(client);
   }
 
-  /** The client has work for that node. {@code dismissed} says that it is being made to go. */
-  public void expect(Client client, int leader, boolean dismissed) {
+  /**
+   * The client has work for the route's leader. {@code dismissed} says that it is being made to go.
+   */
+  public void expect(Client client, Route route, boolean dismissed) {
     KnownClient name = client.name();
-    if (name != null && isAbroad(leader)) {
+    if (name != null && isAbroad(route.getLeader())) {
       long gapMs = dismissed ? 0 : Math.min(client.profile().usage().writeGapMs(), LONGEST_GAP_MS);
       sent.expect(
           name.key(),
-          leader,
+          route,
           dismissed,
           SentClients.DIALLING_MS + 2 * gapMs,
           mirror.scheduler().nowMs());
@@ -87,11 +90,11 @@ public final class Detours {
   }
 
   /**
-   * A request has been refused, to send its client to that node. Java keeps a connection by node
-   * id, whatever the address becomes, so only a close takes it off a stand-in.
+   * A request has been refused, to send its client to the route's leader. Java keeps a connection
+   * by node id, whatever the address becomes, so only a close takes it off a stand-in.
    */
-  public void refused(Client client, int leader) {
-    expect(client, leader, true);
+  public void refused(Client client, Route route) {
+    expect(client, route, true);
     KnownClient name = client.name();
     if (name != null) {
       var _ = detourOf(client, name);

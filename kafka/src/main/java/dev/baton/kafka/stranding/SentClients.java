@@ -6,6 +6,7 @@ import dev.baton.core.api.ClientStatus;
 import dev.baton.core.proto.ClientRisk;
 import dev.baton.core.proto.Detour;
 import dev.baton.core.proto.Detour.State;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.StrandedClients;
 import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.wire.Client;
@@ -110,18 +111,20 @@ public final class SentClients {
   }
 
   /**
-   * The client has work that belongs at that node.
+   * The client has work that belongs at the route's leader.
    *
    * @param dismissed whether it has been made to go, and will not just follow in its own time
    * @param patienceMs how long it may take from a lookup to that node
    */
-  void expect(long client, int node, boolean dismissed, long patienceMs, long nowMs) {
+  void expect(long client, Route route, boolean dismissed, long patienceMs, long nowMs) {
+    int node = route.getLeader();
     Expected known = expected.get(new Trip(client, node));
     if (known == null || (dismissed && !known.verdict().getDismissed())) {
       Detour.Builder verdict =
           Detour.newBuilder()
               .setClient(client)
               .setNode(node)
+              .setPartition(route.getPartition())
               .setVia(cluster)
               .setState(State.MISSING)
               .setDismissed(dismissed)
@@ -157,12 +160,13 @@ public final class SentClients {
   }
 
   /**
-   * The client has come by a detour with work for that node.
+   * The client has come by a detour with work for the route's leader.
    *
    * @return whether to forward it. If not, it is the client's turn to try that node again
    */
   synchronized boolean worksByDetour(
-      KnownClient client, Heard heard, int node, boolean canBeDismissed, long nowMs) {
+      KnownClient client, Heard heard, Route route, boolean canBeDismissed, long nowMs) {
+    int node = route.getLeader();
     Stranded known = stranded.get(client.key());
     if (known == null) {
       known = new Stranded(client, nowMs);
@@ -175,7 +179,8 @@ public final class SentClients {
       known.node = detour.getNode();
       known.probeAtMs = nowMs + restMs;
       if (detour.getClient() == client.key()) {
-        Detour.Builder forHost = detour.toBuilder().setClient(client.hostKey()).setState(State.ON);
+        Detour.Builder forHost =
+            detour.toBuilder().setClient(client.hostKey()).setState(State.ON).clearDismissed();
         await(forHost, heard.atMs() - detour.getAgeMs(), nowMs);
       }
     }
@@ -192,6 +197,7 @@ public final class SentClients {
           detour.toBuilder()
               .setClient(client.key())
               .setNode(node)
+              .setPartition(route.getPartition())
               .setState(State.PROBING)
               .setDismissed(canBeDismissed)
               .clearAgeMs()
