@@ -15,8 +15,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's settings, which {@code docs/reference.md} describes.
@@ -84,7 +86,16 @@ public record NodeConfig(
 
   /** Reads a properties file. */
   public static NodeConfig load(Path file) throws StartupException {
-    var settings = Settings.read(file, KEYS);
+    return load(file, Map.of());
+  }
+
+  /**
+   * Reads a properties file, if there is one, and then the environment's {@code BATON_CFG_}
+   * variables.
+   */
+  public static NodeConfig load(@Nullable Path file, Map<String, String> environment)
+      throws StartupException {
+    var settings = Settings.read(file, environment, KEYS);
     var kafka = endpoint(settings, "kafka", 9092);
     var peer = endpoint(settings, "peer", 9192);
     var admin = endpoint(settings, "admin", 9292);
@@ -95,7 +106,7 @@ public record NodeConfig(
             settings.required("cluster", NodeConfig::name),
             settings.optional("zone", NodeConfig::name).orElse("default"),
             settings.optional("host", NodeConfig::name).orElse(peer.advertise().host()),
-            settings.required("data.dir", settings::path),
+            settings.required("data.dir", settings::folder),
             settings.optional("store", either("segments", "packs", s -> s)).orElse("segments"),
             kafka,
             peer,

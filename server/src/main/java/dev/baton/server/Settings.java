@@ -3,17 +3,24 @@ package dev.baton.server;
 import dev.baton.server.net.SmallFiles;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The settings in a properties file, read so that every mistake is an error that names one. */
+/**
+ * The settings in a properties file and the environment, read so that every mistake is an error
+ * that names one.
+ */
 final class Settings {
   /** Converts a value, or throws with a message that says what is wrong with it. */
   interface Parser<T> {
@@ -23,22 +30,56 @@ final class Settings {
   /** The format would take these as part of the value, which nobody means. */
   private static final Pattern QUOTE_OR_COMMENT = Pattern.compile("^[\"']|(^|\\s)#");
 
-  private final Path file;
+  /**
+   * {@code BATON_} alone is taken: by the commands' own variables, and by Kubernetes for a service.
+   */
+  private static final String VARIABLE_PREFIX = "BATON_CFG_";
+
+  private final @Nullable Path file;
+  private final Map<String, String> variablesByKey = new HashMap<>();
   private final Map<String, String> values = new LinkedHashMap<>();
 
-  private Settings(Path file) {
+  private Settings(@Nullable Path file) {
     this.file = file;
   }
 
-  static Settings read(Path file, Set<String> knownKeys) throws StartupException {
+  /** A variable of the environment overrides the file. */
+  static Settings read(@Nullable Path file, Map<String, String> environment, Set<String> knownKeys)
+      throws StartupException {
     var settings = new Settings(file);
+    if (file != null) {
+      settings.addFile(file, knownKeys);
+    }
+    for (var variable : new TreeMap<>(environment).entrySet()) {
+      if (variable.getKey().toUpperCase(Locale.ROOT).startsWith(VARIABLE_PREFIX)) {
+        settings.addVariable(variable.getKey(), variable.getValue().strip(), knownKeys);
+      }
+    }
+    return settings;
+  }
+
+  private void addVariable(String name, String value, Set<String> knownKeys)
+      throws StartupException {
+    String key =
+        name.substring(VARIABLE_PREFIX.length()).toLowerCase(Locale.ROOT).replace('_', '.');
+    if (variablesByKey.put(key, name) == null) {
+      values.remove(key);
+    }
+    try {
+      add(key, value, knownKeys);
+    } catch (IllegalArgumentException e) {
+      throw new StartupException(name, e);
+    }
+  }
+
+  private void addFile(Path file, Set<String> knownKeys) throws StartupException {
     // Properties would keep only the last of a repeated key, so entries are taken as they are put.
     @SuppressWarnings("serial")
     var reader =
         new Properties() {
           @Override
           public synchronized Object put(Object key, Object value) {
-            settings.add(key.toString(), value.toString().strip(), knownKeys);
+            add(key.toString(), value.toString().strip(), knownKeys);
             return value;
           }
         };
@@ -49,7 +90,6 @@ final class Settings {
     } catch (IllegalArgumentException e) {
       throw new StartupException(file.toString(), e);
     }
-    return settings;
   }
 
   private void add(String spelling, String value, Set<String> knownKeys) {
@@ -76,7 +116,7 @@ final class Settings {
     try {
       return value.isEmpty() ? Optional.empty() : Optional.of(parser.parse(value));
     } catch (IOException | IllegalArgumentException e) {
-      throw new StartupException(file + ": " + key, e);
+      throw new StartupException(variablesByKey.getOrDefault(key, file + ": " + key), e);
     }
   }
 
@@ -90,15 +130,31 @@ final class Settings {
   }
 
   StartupException error(String problem) {
-    return new StartupException(file + ": " + problem);
+    String variables = "the " + VARIABLE_PREFIX + " variables";
+    String source =
+        file == null ? variables : file + (variablesByKey.isEmpty() ? "" : " and " + variables);
+    return new StartupException(source + ": " + problem);
   }
 
-  /** A path that is relative to the file's folder, unless it is absolute. */
+  /** A relative path starts at the file's folder, or with no file at the working directory. */
   Path path(String value) {
     if (value.startsWith("~")) {
       throw new IllegalArgumentException("'~' is not expanded, so write the whole path");
     }
-    return file.toAbsolutePath().resolveSibling(value).normalize();
+    return (file == null ? Path.of(value) : file.resolveSibling(value))
+        .toAbsolutePath()
+        .normalize();
+  }
+
+  /** Kafka's {@code log.dirs} is a list, which would be taken for one oddly named folder. */
+  Path folder(String value) {
+    if (value.contains(",") && !Files.isDirectory(path(value))) {
+      throw new IllegalArgumentException(
+          "'"
+              + value
+              + "' is a list, and a node has one folder: join the disks with RAID, or run a node on each");
+    }
+    return path(value);
   }
 
   static Parser<Long> number(long min, long max) {

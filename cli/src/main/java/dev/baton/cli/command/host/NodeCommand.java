@@ -14,8 +14,11 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "node", description = "Run one node in the foreground.")
 public final class NodeCommand implements Callable<Integer> {
-  @Option(names = "--config", required = true, paramLabel = "FILE", description = "Its settings.")
-  Path config = Path.of("");
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Its settings. Variables override them, as BATON_CFG_NODE_ID does node.id.")
+  @Nullable Path config;
 
   @Option(names = "--check", description = "Only check the settings and the files that they name.")
   boolean check;
@@ -24,7 +27,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    NodeConfig settings = NodeConfig.load(config);
+    NodeConfig settings = NodeConfig.load(config, System.getenv());
     if (check) {
       BatonServer.check(settings);
       Objects.requireNonNull(command)

@@ -48,7 +48,7 @@ public final class TrainCommand implements Callable<Integer> {
       // Nodes that all stop at once have nobody to drain to, and would wait in vain.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(0)));
       for (Path config : configs) {
-        NodeConfig settings = NodeConfig.load(config);
+        NodeConfig settings = NodeConfig.load(config, System.getenv());
         Thread.ofPlatform().start(() -> run(settings));
       }
       Thread.currentThread().join();
