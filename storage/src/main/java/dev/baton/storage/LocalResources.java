@@ -26,6 +26,13 @@ import java.util.function.LongConsumer;
 final class LocalResources implements Closeable {
   private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
+  /**
+   * A sync costs about 100 µs of CPU whatever it holds, and waking the writer costs the protocol
+   * loop a quarter of that. A writer that keeps a beat needs no waking. See
+   * journal/a-cheaper-batch.md.
+   */
+  private static final long BUSY_SYNC_PERIOD_NANOS = MILLISECONDS.toNanos(2);
+
   private final FileChannel lock;
   private final ExecutorService journalWriter = pool("journal", 1);
 
@@ -38,6 +45,9 @@ final class LocalResources implements Closeable {
   private final ExecutorService readers = pool("reader", 4);
 
   private volatile LongConsumer journalSyncNanos = _ -> {};
+
+  /** Belongs to the journal's writer. */
+  private boolean journalIsBusy;
 
   private LocalResources(FileChannel lock) {
     this.lock = lock;
@@ -59,6 +69,7 @@ final class LocalResources implements Closeable {
     return new StorageHost(
         protocolLoop,
         this::writeJournal,
+        () -> journalIsBusy = true,
         background,
         readers,
         delay,
@@ -96,6 +107,10 @@ final class LocalResources implements Closeable {
           long startNanos = System.nanoTime();
           task.run();
           journalSyncNanos.accept(System.nanoTime() - startNanos);
+          if (journalIsBusy) {
+            journalIsBusy = false;
+            LockSupport.parkNanos(startNanos + BUSY_SYNC_PERIOD_NANOS - System.nanoTime());
+          }
         });
   }
 

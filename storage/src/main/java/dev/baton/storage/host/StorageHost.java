@@ -12,6 +12,8 @@ import java.util.random.RandomGenerator;
  *
  * @param protocolLoop the one thread that calls the journal and the store, and gets their callbacks
  * @param journalWriter writes and syncs the journal
+ * @param onJournalBusy told by that writer of a sync that many records shared. The host may then put
+ *     off its next task a little, so that more share the next
  * @param background writes and merges the store's files, and prepares the journal's
  * @param readers read the store's files
  * @param sleep holds a background thread for some milliseconds, or returns at once
@@ -21,12 +23,26 @@ import java.util.random.RandomGenerator;
 public record StorageHost(
     Executor protocolLoop,
     Executor journalWriter,
+    Runnable onJournalBusy,
     Executor background,
     Executor readers,
     Delay delay,
     LongConsumer sleep,
     RandomGenerator random,
     Consumer<Throwable> fatal) {
+  /** A host whose journal writer never waits. */
+  public StorageHost(
+      Executor protocolLoop,
+      Executor journalWriter,
+      Executor background,
+      Executor readers,
+      Delay delay,
+      LongConsumer sleep,
+      RandomGenerator random,
+      Consumer<Throwable> fatal) {
+    this(protocolLoop, journalWriter, () -> {}, background, readers, delay, sleep, random, fatal);
+  }
+
   /** Runs an action later, on any thread. */
   public interface Delay {
     void after(long delayMs, Runnable action);

@@ -34,6 +34,10 @@ public final class Workers {
     submit(host.journalWriter(), task);
   }
 
+  public void onJournalBusy() {
+    host.onJournalBusy().run();
+  }
+
   public void inBackground(Task task) {
     submit(host.background(), task);
   }

@@ -56,6 +56,8 @@ public final class FileJournal implements Journal, Closeable {
   /** The records since the submitted position, as a frame's body has them. */
   private ProtoWriter lingering = new ProtoWriter(0);
 
+  private int lingeringRecords;
+
   // startPosition <= durablePosition <= submittedPosition <= position
   private long startPosition;
   private long durablePosition;
@@ -117,6 +119,7 @@ public final class FileJournal implements Journal, Closeable {
     int bytes = Frame.addRecord(lingering, record);
     Invariants.check(bytes <= MAX_RECORD_BYTES, "a journal record is at most 512 MiB");
     position += bytes;
+    lingeringRecords++;
     if (position - submittedPosition >= Math.min(LINGER_BYTES, folder.maxFrameBytes() / 2)) {
       submit();
     } else if (!lingerScheduled) {
@@ -252,7 +255,8 @@ public final class FileJournal implements Journal, Closeable {
 
   private void submit() {
     if (position > submittedPosition) {
-      lingering = Objects.requireNonNull(writer).exchange(lingering);
+      lingering = Objects.requireNonNull(writer).exchange(lingering, lingeringRecords);
+      lingeringRecords = 0;
       submittedPosition = position;
     }
   }

@@ -22,6 +22,9 @@ final class JournalWriter implements Closeable {
 
   private static final int MIN_USUAL_BYTES = 64 << 10;
 
+  /** So many in one sync come from many producers, and not from a few that each await an answer. */
+  private static final int BUSY_RECORDS = 16;
+
   private final JournalFolder folder;
   private final Workers workers;
   private final LongConsumer onDurable;
@@ -30,6 +33,7 @@ final class JournalWriter implements Closeable {
   // Shared with the protocol loop, under this object's lock.
   private final Queue<ProtoWriter> queue = new ArrayDeque<>();
   private final WriterPool buffers = new WriterPool(MAX_SPARE_BYTES);
+  private int queuedRecords;
   private int usualBytes;
   private boolean writing;
   private boolean awaitingFile;
@@ -60,11 +64,12 @@ final class JournalWriter implements Closeable {
   }
 
   /** Takes whole records to write, and gives an empty buffer for the next. */
-  ProtoWriter exchange(ProtoWriter records) {
+  ProtoWriter exchange(ProtoWriter records, int count) {
     ProtoWriter next;
     boolean wasWriting;
     synchronized (this) {
       queue.add(records);
+      queuedRecords += count;
       // One burst, such as a checkpoint, must not make all later buffers as large.
       int bytes = Math.min(records.size(), Math.max(2 * usualBytes, MIN_USUAL_BYTES));
       usualBytes = Math.min(Math.max(bytes, usualBytes - usualBytes / 16), folder.maxFrameBytes());
@@ -163,6 +168,11 @@ final class JournalWriter implements Closeable {
       }
       parts.add(queue.remove());
     }
+    // A writer that is behind must not rest.
+    if (queuedRecords >= BUSY_RECORDS && queue.isEmpty()) {
+      workers.onJournalBusy();
+    }
+    queuedRecords = 0;
     return parts;
   }
 
