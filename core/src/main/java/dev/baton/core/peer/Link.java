@@ -29,6 +29,7 @@ public final class Link {
 
   final HeartbeatTimer heartbeatTimer = new HeartbeatTimer();
   public final Throttle throttle = new Throttle();
+  final SendPace pace = new SendPace();
   final PeerClock clock = new PeerClock();
   final JournalWitness witness = new JournalWitness();
 
@@ -53,6 +54,9 @@ public final class Link {
   final Outbox outbox;
   final Reassembler pieces = new Reassembler();
   boolean flushDue;
+
+  /** Whether that flush must not wait for the link's {@link SendPace}. */
+  boolean flushIsUrgent;
 
   Link(NodeInfo info, long nowMs, WriterPool buffers) {
     this.outbox = new Outbox(buffers);
@@ -95,5 +99,6 @@ public final class Link {
     receivedSequence = received;
     peerResets = 0;
     outbox.clear();
+    pace.onPeerRestarted();
   }
 }

@@ -26,6 +26,7 @@ final class Outbox {
   static final int MAX_ENVELOPE_BYTES = 256 << 10;
 
   private static final int LIVE_WINDOW_BYTES = 16 << 20;
+  private static final int PACKET_FILLING_BYTES = 48 << 10;
   private static final int BULK_WINDOW_BYTES = 2 << 20;
   private static final int MAX_FIRST_BUFFER_BYTES = 3 << 19;
 
@@ -94,6 +95,11 @@ final class Outbox {
   /** Whether live messages fill the window, or will once they are sent. */
   boolean isBackedUp(long comingBytes) {
     return liveInFlight + waitingLiveBytes() + comingBytes >= LIVE_WINDOW_BYTES;
+  }
+
+  /** Whether so much waits that gathering more would save hardly a packet. */
+  boolean fillsPackets() {
+    return waitingLiveBytes() >= PACKET_FILLING_BYTES || isBulkReady();
   }
 
   /** Whether something waits, and there is room for it. */

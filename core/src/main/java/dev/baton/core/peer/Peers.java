@@ -74,6 +74,7 @@ public final class Peers {
   private final Scheduler scheduler;
   private final NodeDirectory directory;
   private final Introductions introductions;
+  private final BusyLinks busyLinks = new BusyLinks();
   private final LoopLoad loopLoad = new LoopLoad();
   private final Stripes stripes;
   private final MessageSorter sorter;
@@ -87,6 +88,8 @@ public final class Peers {
   private LongConsumer onEarlierPosition = _ -> {};
 
   private boolean aside;
+  private boolean flushScheduled;
+  private boolean retryScheduled;
 
   public Peers(
       NodeDirectory directory,
@@ -139,6 +142,10 @@ public final class Peers {
     Outbox outbox = outboxInUse(node);
     if (outbox != null) {
       outbox.add(message);
+      // Probes look for slow nodes. Behind a gap they would count a queue twice.
+      if (message.hasProbe() || message.hasProbeReply()) {
+        flushSoon(requireNonNull(directory.link(node)));
+      }
     }
   }
 
@@ -190,7 +197,7 @@ public final class Peers {
     if (link != null && link.up && !news.isEmpty()) {
       news.forEach(link.outbox::add);
       if (urgent || !link.heartbeatTimer.isResting()) {
-        flushSoon(link);
+        flushAtPace(link);
       }
     }
   }
@@ -264,6 +271,7 @@ public final class Peers {
     link.receivedSequence = envelope.getSequence();
     link.peerResets = envelope.getResets();
     link.hearsUs = envelope.getHearsYou();
+    link.pace.onReceived(envelope, scheduler.nowMs());
     link.clock.onTold(envelope.getWallClockMs(), scheduler);
     directory.setNodeState(link, envelope.getNodeState());
     link.witness.note(from, envelope.getNodeState());
@@ -272,8 +280,10 @@ public final class Peers {
     link.outbox.confirm(envelope.getConfirmsSequence());
     publishLoadIfOverdue();
     deliver(link, encoded);
-    if (link.outbox.isReady() || link.unconfirmedBytes >= Outbox.MAX_ENVELOPE_BYTES) {
+    if (link.unconfirmedBytes >= Outbox.MAX_ENVELOPE_BYTES) {
       flushSoon(link);
+    } else if (link.outbox.isReady()) {
+      flushAtPace(link);
     }
   }
 
@@ -338,7 +348,7 @@ public final class Peers {
       return null;
     }
     link.heartbeatTimer.use();
-    flushSoon(link);
+    flushAtPace(link);
     return link.outbox;
   }
 
@@ -448,13 +458,23 @@ public final class Peers {
   }
 
   private void flushSoon(Link link) {
+    flushAtPace(link);
+    link.flushIsUrgent = true;
+  }
+
+  private void flushAtPace(Link link) {
     stripes.checkNotForked();
     if (!link.flushDue) {
       link.flushDue = true;
-      if (unflushed.isEmpty()) {
-        scheduler.soon(this::flush);
-      }
       unflushed.add(link);
+    }
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      scheduler.soon(this::flush);
     }
   }
 
@@ -462,14 +482,32 @@ public final class Peers {
     // What the queued steps send then shares these envelopes.
     stripes.runQueued();
     publishLoadIfOverdue();
+    flushScheduled = false;
     List<Link> links = List.copyOf(unflushed);
     unflushed.clear();
+    long nowMs = scheduler.nowMs();
     for (Link link : links) {
+      if (!link.flushIsUrgent
+          && !link.outbox.fillsPackets()
+          && !link.pace.takeTurn(nowMs, busyLinks)) {
+        unflushed.add(link);
+        continue;
+      }
+      link.flushIsUrgent = false;
       link.flushDue = false;
       link.unconfirmedBytes = 0;
       do {
         transmit(link);
       } while (link.outbox.isReady());
+    }
+    if (!unflushed.isEmpty() && !retryScheduled) {
+      retryScheduled = true;
+      scheduler.after(
+          1,
+          () -> {
+            retryScheduled = false;
+            scheduleFlush();
+          });
     }
   }
 
@@ -489,6 +527,7 @@ public final class Peers {
             .setConfirmsSequence(link.receivedSequence)
             .setHearsYou(link.isHeard() && !aside)
             .setWantsIntroductions(introductions.areWantedFrom(link));
+    link.pace.onSending(envelope, scheduler.nowMs(), busyLinks);
     link.heartbeatTimer.sending(envelope, link.isHeard() && !link.up ? 0 : restBeats(link));
     return link.up ? envelope : envelope.setHello(directory.selfInfo());
   }

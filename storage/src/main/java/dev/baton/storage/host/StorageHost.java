@@ -12,8 +12,8 @@ import java.util.random.RandomGenerator;
  *
  * @param protocolLoop the one thread that calls the journal and the store, and gets their callbacks
  * @param journalWriter writes and syncs the journal
- * @param onJournalBusy told by that writer of a sync that many records shared. The host may then put
- *     off its next task a little, so that more share the next
+ * @param onJournalBusy told by that writer of a sync that many records shared. The host may then
+ *     put off its next task a little, so that more share the next
  * @param background writes and merges the store's files, and prepares the journal's
  * @param readers read the store's files
  * @param sleep holds a background thread for some milliseconds, or returns at once
