@@ -62,6 +62,11 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     return loops.stream().mapToLong(loop -> loop.admission().deferrals()).sum();
   }
 
+  /** See {@link Admission#takeLongestWaitMs}. */
+  public long takeLongestWaitMs() {
+    return loops.stream().mapToLong(loop -> loop.admission().takeLongestWaitMs()).max().orElse(0);
+  }
+
   /** See {@link ConnectionQuotas#usedPercent}. Any loop may ask. */
   public int connectionsPercent() {
     return room.quotas.usedPercent();

@@ -41,6 +41,7 @@ final class Admission {
     private final LongSupplier quietMs;
     private TurnQueue.@Nullable Place @Nullable [] places;
     private long requests;
+    private long queuedAtMs;
     private boolean queued;
 
     /** {@code quietMs} gives the time since the connection's last answer. */
@@ -108,6 +109,8 @@ final class Admission {
   private final Lane commits = new Lane(1);
   private final Lane writes = new Lane(2);
   private final Lane[] lanes = {others, commits, writes};
+  private final LongSupplier nowMs;
+  private final AtomicLong longestWaitMs = new AtomicLong();
   private final AtomicLong deferrals = new AtomicLong();
 
   /** Handed to the protocol loop, with no receipt yet. */
@@ -129,7 +132,9 @@ final class Admission {
       Executor afterProtocol,
       int maxQueuedWork,
       int maxWritingWork,
-      WritePace pace) {
+      WritePace pace,
+      LongSupplier nowMs) {
+    this.nowMs = nowMs;
     this.pace = pace;
     this.loop = loop;
     this.afterProtocol = afterProtocol;
@@ -140,6 +145,11 @@ final class Admission {
   /** How often a connection has had to wait. Any loop may ask. */
   long deferrals() {
     return deferrals.get();
+  }
+
+  /** The longest that a write has waited for its turn since the last call. Any loop may ask. */
+  long takeLongestWaitMs() {
+    return longestWaitMs.getAndSet(0);
   }
 
   static int workOf(int requestBytes, int fields) {
@@ -162,6 +172,7 @@ final class Admission {
     }
     if (!flow.queued) {
       flow.queued = true;
+      flow.queuedAtMs = nowMs.getAsLong();
       deferrals.incrementAndGet();
       if (lane.queue.isEmpty()) {
         lane.servedWork = Math.max(lane.servedWork, turnLane.servedWork);
@@ -230,6 +241,9 @@ final class Admission {
     for (Lane lane; queuedWork < maxQueuedWork && (lane = nextLane()) != null; ) {
       TurnQueue.Place next = lane.queue.take();
       next.flow.queued = false;
+      if (lane == writes) {
+        longestWaitMs.accumulateAndGet(nowMs.getAsLong() - next.flow.queuedAtMs, Math::max);
+      }
       turn = next;
       turnLane = lane;
       turnWorkLeft = TURN_WORK;

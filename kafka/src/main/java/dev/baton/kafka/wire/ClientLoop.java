@@ -46,7 +46,8 @@ record ClientLoop(
             task -> toHandlers.execute(() -> mirror.afterRoundTrip(task)),
             maxQueuedWork,
             Limits.WRITING_WORK / shares,
-            new WritePace(mirror.scheduler(), mirror::backlog, shares));
+            new WritePace(mirror.scheduler(), mirror::backlog, shares),
+ mirror.scheduler()::nowMs);
     return new ClientLoop(
         loop,
         new SocketLoop((IoEventLoop) loop),

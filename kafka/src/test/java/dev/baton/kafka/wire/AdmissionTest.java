@@ -30,7 +30,8 @@ class AdmissionTest {
           task -> protocolLoop.add(() -> clientLoop.add(task)),
           QUEUED,
           WRITING,
-          new WritePace(clock, () -> backlog, 1));
+          new WritePace(clock, () -> backlog, 1),
+ clock::nowMs);
   private long quietMs = 1_000;
   private int started;
 
@@ -152,6 +153,16 @@ class AdmissionTest {
     turn();
 
     assertThat(writer.served).isBetween(WRITING + 20, WRITING + 25);
+  }
+
+  @Test
+  void theWaitOfAWriteForItsTurnIsReportedOnce() {
+    new Sender(Kind.PRODUCE, 1).send(QUEUED + 1);
+    clock.nowMs += 700;
+    turn();
+
+    assertThat(admission.takeLongestWaitMs()).isEqualTo(700);
+    assertThat(admission.takeLongestWaitMs()).isZero();
   }
 
   @ParameterizedTest
