@@ -61,7 +61,11 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
   private static final int WRITABLE_BACKLOG_BYTES = 64 << 10;
   private static final int HANDSHAKE_MS = 10_000;
   private static final int TCP_ESTABLISHED = 1;
+  private static final int TCP_QUICKACK = 12;
   private static final int TCP_THIN_LINEAR_TIMEOUTS = 16;
+
+  /** Linux waits this long for an answer that could carry its acknowledgement of a request. */
+  private static final long DELAYED_ACK_NANOS = MILLISECONDS.toNanos(40);
 
   private final SocketLoop loop;
   private final Owner owner;
@@ -83,6 +87,9 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
   private boolean mute;
 
   private boolean resetsOnClose;
+
+  /** When it first read after its last send, or zero. */
+  private long unansweredSinceNanos;
 
   public ClientSocket(int fd, SocketLoop loop, Owner owner) {
     super(fd);
@@ -270,6 +277,7 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     int count = recvAddress(loop.incoming.address(), 0, SocketLoop.READ_BYTES);
     readable = count == SocketLoop.READ_BYTES || (hungUp && count > 0);
     if (count > 0) {
+      unansweredSinceNanos = unansweredSinceNanos == 0 ? System.nanoTime() : unansweredSinceNanos;
       ByteBuffer bytes = loop.incoming.bytes().limit(count).position(0);
       if (!pastIntroductions && takeIntroduction(bytes)) {
         return;
@@ -331,11 +339,23 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
         sent = sendAddress(out.address(), bytes.position(), bytes.limit());
         bytes.position(bytes.position() + sent);
       }
+      keepDelayingAcks();
       return !bytes.hasRemaining();
     } catch (IOException _) {
       cannotSend();
       return true;
     }
+  }
+
+  /**
+   * After one late answer, Linux acknowledges the next request at once, in a packet of its own.
+   * Answers are late just when packets are scarce. See journal/spacing-fetches.md.
+   */
+  private void keepDelayingAcks() throws IOException {
+    if (unansweredSinceNanos != 0 && System.nanoTime() - unansweredSinceNanos > DELAYED_ACK_NANOS) {
+      setIntOpt(IPPROTO_TCP, TCP_QUICKACK, 0);
+    }
+    unansweredSinceNanos = 0;
   }
 
   private void sendBacklog() {
