@@ -47,7 +47,7 @@ record ClientLoop(
             maxQueuedWork,
             Limits.WRITING_WORK / shares,
             new WritePace(mirror.scheduler(), mirror::backlog, shares),
- mirror.scheduler()::nowMs);
+            mirror.scheduler()::nowMs);
     return new ClientLoop(
         loop,
         new SocketLoop((IoEventLoop) loop),

@@ -67,22 +67,14 @@ final class Connection implements ClientSocket.Owner {
   private final TaskQueue toHandlers;
   private final Admission admission;
   private final Runnable resume = this::startRequests;
-  private final Runnable resumeAnswers = this::writeAnswers;
+  private final AnswerQueue answers;
   private final Admission.Flow flow;
   private final Client client;
   private final Arrivals arrivals;
   private State state = State.OPEN;
 
-  /** The ends of the list of requests in flight. */
-  private @Nullable Exchange oldest;
-
-  private @Nullable Exchange newest;
-
   /** What has been read, and could not start at once. */
   private @Nullable ByteBuf unread;
-
-  /** The oldest request's answer, while it waits for the node to have room for it. */
-  private @Nullable Response heldAnswer;
 
   /** Most connections never need it. */
   private @Nullable SlowTransfers slowTransfers;
@@ -90,9 +82,6 @@ final class Connection implements ClientSocket.Owner {
   private String clientId = "";
   private long requestsStarted;
   private boolean resting;
-
-  /** So many bytes of the next answer have been sent, and its request has yet to come. */
-  private int prompts;
 
   /** The size of the next request, once the budget has granted it. */
   private int reservedBytes;
@@ -104,6 +93,7 @@ final class Connection implements ClientSocket.Owner {
     this.apis = loop.apis();
     this.room = loop.room();
     this.budget = new ConnectionBudget(room, loop, resume);
+    this.answers = new AnswerQueue(this, socket, loop, budget);
     this.clients = loop.clients();
     this.toHandlers = loop.toHandlers();
     this.admission = loop.admission();
@@ -162,34 +152,19 @@ final class Connection implements ClientSocket.Owner {
     }
   }
 
-  /** Writes every answer whose turn has come, with one flush. */
   void writeAnswers() {
-    if (oldest == null || !oldest.isFinished()) {
+    if (!answers.writeFinished()) {
       return;
     }
-    while (oldest != null && oldest.isFinished() && write(oldest)) {
-      Exchange exchange = oldest;
-      oldest = exchange.next;
-      exchange.next = null;
-      newest = oldest == null ? null : newest;
-      if (oldest != null) {
-        oldest.becomeNextToBeAnswered();
-      }
-      budget.answered(exchange);
-      budget.release(exchange.requestBytes);
-      if (exchange.writingWork > 0) {
-        admission.answered(exchange.writingWork, Kind.of(exchange.header().apiKey().id));
-      }
-      if (exchange.response() instanceof Response own) {
-        own.release();
-      }
-    }
-    socket.flush();
     countUnsent();
-    if (state == State.FINISHING && oldest == null) {
+    if (state == State.FINISHING && answers.isEmpty()) {
       shutOutput();
     }
     startRequests();
+  }
+
+  boolean takesAnswers() {
+    return state == State.OPEN || state == State.FINISHING;
   }
 
   boolean hasBacklog() {
@@ -220,30 +195,12 @@ final class Connection implements ClientSocket.Owner {
 
   ClientLivenessCheck newProbe(Exchange exchange, Runnable done) {
     return new ClientLivenessCheck(
-        socket, loop.events(), () -> beginAnswer(exchange), () -> toHandlers.execute(done));
-  }
-
-  private boolean beginAnswer(Exchange exchange) {
-    if (exchange.isNextToBeAnswered() && !exchange.isFinished() && exchange.bytesSentAhead == 0) {
-      exchange.bytesSentAhead = 1;
-      sendByteAhead();
-    }
-    return exchange.bytesSentAhead > 0 && socket.unsentBytes() == 0;
-  }
-
-  /**
-   * An answer begins with its size, whose first byte is zero below 16 MiB, and its second below 64
-   * KiB.
-   */
-  private void sendByteAhead() {
-    socket.outgoing(1).put((byte) 0);
-    socket.flush();
+        socket, loop.events(), () -> answers.begin(exchange), () -> toHandlers.execute(done));
   }
 
   void promptIfQuiet(long requestsSeen, int earlierPrompts) {
-    if (state == State.OPEN && prompts == earlierPrompts && isQuiet(requestsSeen)) {
-      prompts++;
-      sendByteAhead();
+    if (state == State.OPEN && isQuiet(requestsSeen)) {
+      answers.prompt(earlierPrompts);
     }
   }
 
@@ -254,13 +211,13 @@ final class Connection implements ClientSocket.Owner {
   }
 
   private boolean isQuiet(long requestsSeen) {
-    return requestsSeen == requestsStarted && oldest == null && unread == null;
+    return requestsSeen == requestsStarted && answers.isEmpty() && unread == null;
   }
 
   void closeAfterAnswers() {
     if (state == State.OPEN) {
       state = State.FINISHING;
-      if (oldest == null) {
+      if (answers.isEmpty()) {
         shutOutput();
         startRequests();
       }
@@ -290,9 +247,7 @@ final class Connection implements ClientSocket.Owner {
   private void forget() {
     state = State.GONE;
     budget.skipNext();
-    if (heldAnswer != null) {
-      loop.toSockets().execute(resumeAnswers);
-    }
+    answers.stopWaiting();
     if (reservedBytes > 0) {
       budget.release(takeReservation());
     }
@@ -316,11 +271,11 @@ final class Connection implements ClientSocket.Owner {
       int size = bytes.getInt(bytes.position());
       short apiKey = bytes.getShort(bytes.position() + RequestCodec.PREFIX_BYTES);
       ConnectionPhase phase = client.phase();
-      if (resting || (phase != ConnectionPhase.OPEN && oldest != null)) {
+      if (resting || (phase != ConnectionPhase.OPEN && !answers.isEmpty())) {
         wantsBytes = false;
         break;
       } else if (size <= 0 || size > phase.requestBytes(apiKey)) {
-        if (oldest != null) {
+        if (!answers.isEmpty()) {
           // Its client would send again what has been stored, were the answers lost.
           wantsBytes = false;
           break;
@@ -414,7 +369,7 @@ final class Connection implements ClientSocket.Owner {
     return slowTransfers;
   }
 
-  private void countUnsent() {
+  void countUnsent() {
     if (slowTransfers != null || socket.unsentBytes() > 0) {
       slowTransfers().countUnsent();
     }
@@ -459,8 +414,7 @@ final class Connection implements ClientSocket.Owner {
       if (request.isSentOnce() && request.header().apiKey() == ApiKeys.PRODUCE) {
         socket.resetOnClose();
       } else {
-        exchange.bytesSentAhead = prompts;
-        prompts = 0;
+        exchange.bytesSentAhead = answers.takePrompts();
       }
       exchange.arrivedAfterMs = arrivals.afterMs();
       exchange.work = request.api().handler().prepare(exchange, request.body());
@@ -479,13 +433,7 @@ final class Connection implements ClientSocket.Owner {
       budget.overdraw(exchange.requestBytes - size);
     }
     budget.expectAnswer(exchange);
-    if (newest == null) {
-      oldest = exchange;
-      exchange.becomeNextToBeAnswered();
-    } else {
-      newest.next = exchange;
-    }
-    newest = exchange;
+    answers.add(exchange);
     requestsStarted++;
     toHandlers.execute(() -> client.received(exchange));
     // A commit that queues behind a join would hold the writes' room without writing.
@@ -495,43 +443,6 @@ final class Connection implements ClientSocket.Owner {
     if (takesTurns(apiKey)) {
       admission.started(work, kind);
     }
-  }
-
-  /** False if the answer must wait, as clients have too much unread. It is then tried again. */
-  private boolean write(Exchange exchange) {
-    Object response = exchange.response();
-    Response layout = heldAnswer;
-    heldAnswer = null;
-    if (response != null && state != State.MUTE && state != State.GONE) {
-      try {
-        if (layout == null) {
-          layout = RequestCodec.layOut(exchange.header(), exchange.layOut(response));
-        }
-        int bytes = RequestCodec.maxBytes(layout);
-        boolean large = bytes > Limits.SMALL_ANSWER_BYTES;
-        if (large && (room.unsent.isFull() || !loop.forAnswerRoom().claimFront())) {
-          heldAnswer = layout;
-          loop.forAnswerRoom().join(resumeAnswers);
-          return false;
-        }
-        if (exchange.bytesSentAhead > 0) {
-          RequestCodec.encodeRest(
-              exchange.header(), layout, exchange.bytesSentAhead, socket.outgoing(bytes));
-        } else {
-          RequestCodec.encode(exchange.header(), layout, socket.outgoing(bytes));
-        }
-        if (large) {
-          socket.flush();
-          countUnsent();
-        }
-      } catch (RuntimeException | Error e) {
-        drop("cannot encode the answer to " + exchange.header().apiKey().name + ": " + e);
-      }
-    } else if (exchange.bytesSentAhead > 0 && state != State.MUTE) {
-      closeNow();
-    }
-    loop.forAnswerRoom().leave(resumeAnswers);
-    return true;
   }
 
   private void shutOutput() {
@@ -553,7 +464,7 @@ final class Connection implements ClientSocket.Owner {
     }
   }
 
-  private void drop(String cause) {
+  void drop(String cause) {
     logClose(cause);
     closeNow();
   }

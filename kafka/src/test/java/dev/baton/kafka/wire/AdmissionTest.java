@@ -31,7 +31,7 @@ class AdmissionTest {
           QUEUED,
           WRITING,
           new WritePace(clock, () -> backlog, 1),
- clock::nowMs);
+          clock::nowMs);
   private long quietMs = 1_000;
   private int started;
 
