@@ -35,7 +35,10 @@ public record InspectionReport(
     List<String> stranded,
     List<Inspection.Partition> partitions) {
 
-  /** If nothing was lost, {@code target} and {@code expired} add up to {@code source}. */
+  /**
+   * If nothing was lost, {@code target}, {@code expired} and {@code compacted} add up to {@code
+   * source}.
+   */
   public record Total(
       String from,
       String to,
@@ -43,6 +46,7 @@ public record InspectionReport(
       Inspection.Contents source,
       Inspection.Contents target,
       Inspection.Contents expired,
+      Inspection.Contents compacted,
       long scheduledAtSeals,
       long scheduledNow) {
 
@@ -54,6 +58,7 @@ public record InspectionReport(
           sum(source, other.source),
           sum(target, other.target),
           sum(expired, other.expired),
+          sum(compacted, other.compacted),
           scheduledAtSeals + other.scheduledAtSeals,
           scheduledNow + other.scheduledNow);
     }
@@ -98,6 +103,11 @@ public record InspectionReport(
         a.records() + b.records(), a.bytes() + b.bytes(), "%016x".formatted(digest));
   }
 
+  static Inspection.Contents sum(
+      Inspection.Contents a, Inspection.Contents b, Inspection.Contents c) {
+    return sum(sum(a, b), c);
+  }
+
   private static boolean concernsMoves(Audit.Action action) {
     return action.request().matches("/v1/(move/.*|retire|abandon)");
   }
@@ -121,6 +131,7 @@ public record InspectionReport(
                 last.source(),
                 each.target(),
                 each.expired(),
+                each.compacted(),
                 last.scheduled(),
                 each.scheduled()),
             Total::plus);

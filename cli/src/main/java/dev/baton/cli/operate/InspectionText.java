@@ -102,7 +102,11 @@ public final class InspectionText {
     add(table, "On " + total.from() + " at the seals", total.source());
     add(table, "Of those, on " + total.to() + " now", total.target());
     add(table, "Of those, expired since", total.expired());
-    Inspection.Contents found = InspectionReport.sum(total.target(), total.expired());
+    if (!total.compacted().equals(Inspection.Contents.NONE)) {
+      add(table, "Of those, compacted since", total.compacted());
+    }
+    Inspection.Contents found =
+        InspectionReport.sum(total.target(), total.expired(), total.compacted());
     table.add(
         "Not accounted for",
         "%,d".formatted(total.source().records() - found.records()),
@@ -138,6 +142,7 @@ public final class InspectionText {
             "SOURCE",
             "TARGET",
             "EXPIRED",
+            "COMPACTED",
             "SCHEDULED",
             "SOURCE DIGEST",
             "TARGET DIGEST",
@@ -152,9 +157,12 @@ public final class InspectionText {
           last == null ? "-" : last.source().records(),
           last == null ? "-" : each.target().records(),
           last == null ? "-" : each.expired().records(),
+          last == null ? "-" : each.compacted().records(),
           (last == null ? "" : last.scheduled() + ">") + each.scheduled(),
           last == null ? "-" : last.source().digest(),
-          last == null ? "-" : InspectionReport.sum(each.target(), each.expired()).digest(),
+          last == null
+              ? "-"
+              : InspectionReport.sum(each.target(), each.expired(), each.compacted()).digest(),
           label(each.verdict()));
     }
     return table.toString();

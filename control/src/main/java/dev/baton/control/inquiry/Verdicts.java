@@ -66,6 +66,7 @@ final class Verdicts {
         first.getCrossingsList().stream().map(Verdicts::handover).toList(),
         contents(first.getHeld()),
         contents(first.getExpired()),
+        contents(first.getCompacted()),
         groups(first),
         found.values().stream().mapToLong(Examination::getBytesRead).sum(),
         List.copyOf(verdicts.flaws));
@@ -98,13 +99,19 @@ final class Verdicts {
     Contents sealed = latest(found).getSealed();
     Contents held = found.getHeld();
     Contents expired = found.getExpired();
+    Contents compacted = found.getCompacted();
     Contents lost = latest(found).getLost();
     long missing =
-        sealed.getRecords() - held.getRecords() - expired.getRecords() - lost.getRecords();
+        sealed.getRecords()
+            - held.getRecords()
+            - expired.getRecords()
+            - lost.getRecords()
+            - compacted.getRecords();
     if (found.getFlawsCount() == 0 && missing != 0) {
       note(ifShort, "node %s lacks %s of the records that were sealed".formatted(node, missing));
     } else if (found.getFlawsCount() == 0
-        && held.getDigest() + expired.getDigest() + lost.getDigest() != sealed.getDigest()) {
+        && held.getDigest() + expired.getDigest() + lost.getDigest() + compacted.getDigest()
+            != sealed.getDigest()) {
       note(Verdict.DAMAGED, "node " + node + " has another digest than was sealed");
     }
   }

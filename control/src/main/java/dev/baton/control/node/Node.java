@@ -38,6 +38,9 @@ import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.codec.ReplicaMessage;
+import dev.baton.core.compaction.Compactions;
+import dev.baton.core.compaction.Offers;
+import dev.baton.core.compaction.Resources;
 import dev.baton.core.health.DiskWatch;
 import dev.baton.core.health.PeerLatencyProbes;
 import dev.baton.core.history.BackgroundPacer;
@@ -45,6 +48,7 @@ import dev.baton.core.history.EarlyCopies;
 import dev.baton.core.history.HistoryPeers;
 import dev.baton.core.history.HistoryRepair;
 import dev.baton.core.history.Leftovers;
+import dev.baton.core.history.ReadLeases;
 import dev.baton.core.history.Reader;
 import dev.baton.core.history.Releases;
 import dev.baton.core.history.ReplicaInspector;
@@ -150,6 +154,9 @@ public final class Node {
   private final DataFolder folder;
   private final Scrubber scrubber;
   private final Leftovers leftovers;
+  private final Resources compaction;
+  private final Compactions compactions;
+  private final Offers offers;
   private final EarlyCopies earlyCopies = new EarlyCopies();
   private final NodeCounter counter;
   private final UsageCollector usage;
@@ -221,6 +228,17 @@ public final class Node {
     scrubber =
         new Scrubber(
             host, replicas, historyRepair, ports.folder(), pacer, config.scrubPeriodHours());
+    var reader =
+        new Reader(
+            host,
+            replicas,
+            calls,
+            historyPeers,
+            historyRepair,
+            new ReadLeases(scheduler, calls, catalog::topic));
+    compaction = new Resources(host, reader, ports.cleaner(), pacer);
+    compactions = new Compactions(compaction);
+    offers = new Offers(compaction, historyPeers, compactions);
     leftovers = new Leftovers(host, replicas, calls, ports.folder());
     counter = new NodeCounter(host, replicas, catalog, calls, historyRepair.copied());
     usage = new UsageCollector(host, replicas, catalog);
@@ -231,7 +249,7 @@ public final class Node {
             new DiskReporter(host, replicas, catalog, counter),
             new ReplicaInspector(host, replicas, historyRepair, pacer),
             new StatsCollector(host, replicas, calls, usage, counter),
-            new Salvager(host, replicas, checkpointer, ports.folder()),
+            new Salvager(host, replicas, checkpointer, ports.folder(), compaction),
             new CensusAnswer(host, replicas));
 
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
@@ -252,7 +270,7 @@ public final class Node {
     lifecycle = new Lifecycle(host, replicas, shared, catalog, this::onServing);
     ownLineage = new OwnLineage(host, replicas);
     lineage = new LineageGate(host, ownLineage, stamps, lifecycle::onSuperseded);
-    var reader = new Reader(host, replicas, calls, historyPeers, historyRepair);
+
     broker =
         new NodeBroker(
             host,
@@ -274,6 +292,7 @@ public final class Node {
             host,
             replicas,
             reader,
+            compactions,
             calls,
             catalog,
             broker,
@@ -374,6 +393,7 @@ public final class Node {
     lowDiskLeaders.reconsider();
     counter.setDiskSpace(space);
     historyRepair.setDiskSpace(space);
+    compaction.setDiskSpace(space);
   }
 
   private long pacedCopyBytesPerSecond() {
@@ -445,6 +465,7 @@ public final class Node {
     @Override
     public void onChanged(Replica replica) {
       historyRepair.reconsider(replica);
+      offers.reconsider(replica);
     }
 
     @Override
@@ -458,6 +479,7 @@ public final class Node {
     @Override
     public void onDropped(PartitionId partition) {
       historyRepair.onDropped(partition);
+      offers.onDropped(partition);
     }
   }
 
@@ -493,6 +515,7 @@ public final class Node {
         case HISTORY_HELD -> releases.onHeld(from, partition, message.getLeg());
         case HISTORY_COPIED ->
             earlyCopies.onCopied(host, from, partition, message.getHistoryCopied());
+        case OFFER_REPORT -> compactions.onReport(from, partition, message.getOfferReport());
         case INTRODUCTION -> host.peers().introduce(message.getIntroduction());
         case PROBE -> probes.onProbe(from, message.getProbe());
         case PROBE_REPLY -> probes.onReply(from, message.getProbeReply());

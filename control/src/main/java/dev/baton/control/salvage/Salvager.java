@@ -1,5 +1,6 @@
 package dev.baton.control.salvage;
 
+import dev.baton.core.compaction.Resources;
 import dev.baton.core.leg.Checkpointer;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
@@ -47,11 +48,16 @@ public final class Salvager {
   private Inquiry.Round claim = Inquiry.Round.getDefaultInstance();
   private long priorityUntilMs = Long.MIN_VALUE;
 
-  public Salvager(Host host, Replicas replicas, Checkpointer checkpointer, DataFolder folder) {
+  public Salvager(
+      Host host,
+      Replicas replicas,
+      Checkpointer checkpointer,
+      DataFolder folder,
+      Resources compaction) {
     this.host = host;
     this.replicas = replicas;
     this.checkpointer = checkpointer;
-    this.strays = new Strays(host, replicas, folder);
+    this.strays = new Strays(host, replicas, folder, compaction);
   }
 
   public Finding.Builder claim(Inquiry.Round round) {
@@ -75,11 +81,12 @@ public final class Salvager {
       done.accept(complied(false));
       return;
     }
-    var finding =
-        Finding.newBuilder()
-            .setHoldings(
-                new HoldingsCollector(host, replicas).take().putAllStrayEnds(strays.ends()));
-    host.store().flush(() -> done.accept(finding));
+    Holdings.Builder holdings = new HoldingsCollector(host, replicas).take();
+    strays.ends(
+        ends -> {
+          var finding = Finding.newBuilder().setHoldings(holdings.putAllStrayEnds(ends));
+          host.store().flush(() -> done.accept(finding));
+        });
   }
 
   /**
@@ -116,13 +123,20 @@ public final class Salvager {
   }
 
   public void readStrays(PartitionId partition, long offset, Consumer<Finding.Builder> done) {
-    strays.read(
+    strays.cleanedBeyond(
         partition,
         offset,
-        batches ->
-            done.accept(
-                Finding.newBuilder()
-                    .setStrays(Finding.Strays.newBuilder().addAllBatches(batches))));
+        cleaned ->
+            strays.read(
+                partition,
+                offset,
+                batches ->
+                    done.accept(
+                        Finding.newBuilder()
+                            .setStrays(
+                                Finding.Strays.newBuilder()
+                                    .addAllBatches(batches)
+                                    .setCleaned(cleaned)))));
   }
 
   /** Goes on from this node's copy, unless that has changed since the copies were compared. */

@@ -1,21 +1,29 @@
 package dev.baton.control.salvage;
 
+import dev.baton.core.compaction.Resources;
+import dev.baton.core.compaction.SlotSurvey;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.CleanedState;
+import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -26,32 +34,56 @@ import java.util.stream.Stream;
 final class Strays {
   private static final int READ_BYTES = 1 << 20;
 
+  private record Place(RecordStore store, PartitionId partition) {}
+
   private record Outcome(SurvivingLog asked, SurvivingLog sound, StoreSurvey.Beyond beyond) {}
 
   private final Host host;
   private final Replicas replicas;
   private final DataFolder folder;
+  private final Resources compaction;
+  private final Map<Place, SlotSurvey> slots = new HashMap<>();
   private final Set<PartitionId> reading = new HashSet<>();
 
   /** Reading a large store outlasts the round that asked, so a later one finds the result here. */
   private final Map<PartitionId, Outcome> read = new HashMap<>();
 
-  Strays(Host host, Replicas replicas, DataFolder folder) {
+  Strays(Host host, Replicas replicas, DataFolder folder, Resources compaction) {
+    this.compaction = compaction;
     this.host = host;
     this.replicas = replicas;
     this.folder = folder;
   }
 
   /** By packed partition. */
-  Map<Long, Long> ends() {
-    var ends = new HashMap<Long, Long>();
+  void ends(Consumer<Map<Long, Long>> done) {
+    var places = new LinkedHashSet<Place>();
     for (RecordStore store : stores().toList()) {
       store.partitions().stream()
-          .filter(key -> key.equals(key.owner()))
+          .filter(key -> !key.isScheduleLane())
+          .map(PartitionId::owner)
           .filter(key -> !store.equals(host.store()) || replicas.state(key) == null)
-          .forEach(key -> ends.merge(key.packed(), end(store, key), Math::max));
+          .forEach(key -> places.add(new Place(store, key)));
     }
-    return ends;
+    slots.keySet().retainAll(places);
+    var located = new Gather();
+    for (Place place : places) {
+      if (!slots.containsKey(place)
+          && place.store().firstHeld(place.partition().cleaned(), 0) < Long.MAX_VALUE) {
+        var survey = new SlotSurvey(compaction, place.store(), place.partition());
+        Consumer<SlotSurvey> keep = located.part(it -> slots.putIfAbsent(place, it));
+        survey.locate(() -> keep.accept(survey));
+      }
+    }
+    located.then(
+        () ->
+            done.accept(
+                places.stream()
+                    .collect(
+                        Collectors.toMap(
+                            it -> it.partition().packed(),
+                            it -> end(it.store(), it.partition()),
+                            Math::max))));
   }
 
   /** Describes the store that goes furthest, for a partition of which no log is left. */
@@ -59,7 +91,12 @@ final class Strays {
       PartitionId partition,
       SurvivingLog blank,
       BiConsumer<SurvivingLog, StoreSurvey.Beyond> done) {
-    surveyOnce(partition, furthest(partition), blank, done).ifPresent(StoreSurvey::run);
+    cleanedBeyond(
+        partition,
+        0,
+        cleaned ->
+            surveyOnce(partition, furthest(partition), blank.skippedTo(cleaned), done)
+                .ifPresent(StoreSurvey::run));
   }
 
   /** Describes what lies beyond a log in this node's store, and then among another's strays. */
@@ -69,7 +106,7 @@ final class Strays {
       PartitionId partition,
       SurvivingLog log,
       BiConsumer<SurvivingLog, StoreSurvey.Beyond> done) {
-    StoreSurvey.Sequel sequel =
+    BiConsumer<Long, Consumer<Finding.Strays>> ask =
         (offset, next) ->
             asker.ask(
                 node,
@@ -77,12 +114,28 @@ final class Strays {
                 Inquiry.newBuilder().setStraysFrom(offset),
                 finding -> {
                   if (finding.hasStrays()) {
-                    next.accept(finding.getStrays().getBatchesList());
+                    next.accept(finding.getStrays());
                   } else {
                     reading.remove(partition);
                   }
                 });
-    surveyOnce(partition, host.store(), log, done).ifPresent(it -> it.runWith(sequel));
+    StoreSurvey.Sequel sequel =
+        (offset, next) -> ask.accept(offset, it -> next.accept(it.getBatchesList()));
+    ask.accept(
+        log.fold(BatchSink.NONE).data().records().nextOffset(),
+        first ->
+            surveyOnce(partition, host.store(), log.skippedTo(first.getCleaned()), done)
+                .ifPresent(it -> it.runWith(sequel)));
+  }
+
+  /** Gives the cleaned chunks of the store that goes furthest, if they go beyond an offset. */
+  void cleanedBeyond(PartitionId partition, long offset, Consumer<CleanedState> done) {
+    SlotSurvey survey = slots.get(new Place(furthest(partition), partition));
+    if (survey == null || survey.cleanedTo() <= offset) {
+      done.accept(CleanedState.getDefaultInstance());
+    } else {
+      survey.describe(done);
+    }
   }
 
   /** Gives the next batches of the store that goes furthest, or none at its end. */
@@ -146,13 +199,14 @@ final class Strays {
             .map(DataFolder.SetAside::store));
   }
 
-  private static long end(RecordStore store, PartitionId key) {
+  private long end(RecordStore store, PartitionId key) {
     long end = 0;
     for (long from = store.firstHeld(key, 0);
         from < Long.MAX_VALUE;
         from = store.firstHeld(key, end)) {
       end = store.firstMissing(key, from);
     }
-    return end;
+    SlotSurvey cleaned = slots.get(new Place(store, key));
+    return cleaned == null ? end : Math.max(end, cleaned.endOffset());
   }
 }

@@ -2,6 +2,7 @@ package dev.baton.control.salvage;
 
 import dev.baton.core.leg.Replica;
 import dev.baton.core.port.BatchSink;
+import dev.baton.core.proto.CleanedState;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
@@ -65,6 +66,16 @@ public record SurvivingLog(Snapshot committed, List<Entry> tail) {
     var state = new PartitionState(committed);
     tail.forEach(entry -> state.apply(entry, store));
     return state;
+  }
+
+  /** A store that has gone further may have compacted the records that would continue this log. */
+  SurvivingLog skippedTo(CleanedState found) {
+    if (found.getChunksCount() == 0) {
+      return this;
+    }
+    var state = new PartitionState(committed);
+    state.data().skipTo(found);
+    return new SurvivingLog(state.snapshot(), List.of());
   }
 
   SurvivingLog first(int entries) {

@@ -1,6 +1,7 @@
 package dev.baton.core.api;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * One page of an inspection of the users' partitions.
@@ -57,7 +58,8 @@ public record Inspection(
    *
    * @param handovers its latest changes of cluster, oldest first
    * @param target the last handover's records that are held now
-   * @param expired those that retention has removed since; with the target they add up to the
+   * @param expired those that retention has removed since
+   * @param compacted what compaction has taken from them; with the last two it adds up to the
    *     handover's {@code source}
    * @param flaws in words, for any verdict but {@code INTACT}
    */
@@ -73,9 +75,15 @@ public record Inspection(
       List<Handover> handovers,
       Contents target,
       Contents expired,
+      Contents compacted,
       List<Group> groups,
       long bytesRead,
-      List<String> flaws) {}
+      List<String> flaws) {
+    /** The nodes of earlier releases leave {@code compacted} out. */
+    public Partition {
+      compacted = Objects.requireNonNullElse(compacted, Contents.NONE);
+    }
+  }
 
   /**
    * A seal that took the partition from {@code leg} to the next, on another cluster.
@@ -94,7 +102,9 @@ public record Inspection(
       long scheduled) {}
 
   /** Some records. Digests are 16 hexadecimal digits, and add up modulo 2^64. */
-  public record Contents(long records, long bytes, String digest) {}
+  public record Contents(long records, long bytes, String digest) {
+    public static final Contents NONE = new Contents(0, 0, "0".repeat(16));
+  }
 
   /** A group's committed offset at the last handover and now, or -1 where it had none. */
   public record Group(String name, long atSeal, long now) {}

@@ -250,7 +250,7 @@ final class Copier {
     return job.replica().state().content().histories().stream()
         .filter(current -> current.key().equals(hole.history().key()))
         .findFirst()
-        .orElseThrow();
+        .orElse(hole.history());
   }
 
   private void store(Job job, Verifier.Hole hole, PackedBatches batches) {
@@ -278,7 +278,8 @@ final class Copier {
     host.observer().on(Observer.Event.HISTORY_COPIED, job.replica().id());
     if (!job.replica().isDropped()) {
       // What lies beyond the state comes with its entries, unless its cluster is abandoned first.
-      host.store().addCopied(history.key(), batches, history.retainedFrom(), hole.endOffset());
+      long from = Math.max(history.retainedFrom(), history.skipGaps(hole.offset()));
+      host.store().addCopied(history.key(), batches, from, hole.endOffset());
     }
     host.observer().copied(batches.payloadBytes());
     copied.add(batches.payloadBytes(), host.scheduler().nowMs());

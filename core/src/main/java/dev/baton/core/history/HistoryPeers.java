@@ -61,6 +61,7 @@ public final class HistoryPeers {
 
   private PeerReads.Source searcher = (_, _, _, done) -> done.accept(HistoryReply.newBuilder());
   private Predicate<PartitionId> isWhole = _ -> false;
+  private Predicate<PartitionId> isCompacted = _ -> false;
   private final PendingReplies<HistoryReply> replies = new PendingReplies<>(NOTHING);
   private final PendingReplies<PackedBatches> transferred = new PendingReplies<>(NO_BATCHES);
 
@@ -80,12 +81,17 @@ public final class HistoryPeers {
   /** Asks the partition's other holders in turn, and gives nothing if none has the offset. */
   void fetch(
       Replica replica, PartitionId key, long offset, int maxBytes, Consumer<List<Batch>> done) {
-    fetchFrom(holders(replica), key, offset, maxBytes, !key.equals(replica.id()), done);
+    var request = HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes);
+    fetchFrom(
+        holders(replica),
+        key,
+        request.setUrgent(key.isScheduleLane()),
+        reply -> done.accept(reply.getBatchesList()));
   }
 
   /** The same for a node with no replica, which asks the leader and then the other members. */
   void fetchFromLeader(
-      PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done) {
+      PartitionId partition, long offset, int maxBytes, Consumer<HistoryReply> done) {
     Route route = host.routes().get(partition);
     var members = new LinkedHashSet<Integer>();
     if (route != null) {
@@ -94,18 +100,15 @@ public final class HistoryPeers {
       members.addAll(Routes.formerNodes(route));
       members.remove(host.node());
     }
-    fetchFrom(members, partition, offset, maxBytes, /* urgent= */ false, done);
+    var request = HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes);
+    fetchFrom(members, partition, request.setForConsumer(true), done);
   }
 
   private void fetchFrom(
       Set<Integer> holders,
       PartitionId key,
-      long offset,
-      int maxBytes,
-      boolean urgent,
-      Consumer<List<Batch>> done) {
-    var request =
-        HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes).setUrgent(urgent);
+      HistoryRequest.Builder request,
+      Consumer<HistoryReply> done) {
     askInTurn(
         holders.iterator(),
         (node, answer) ->
@@ -113,9 +116,14 @@ public final class HistoryPeers {
                 node,
                 key,
                 request,
-                reply -> answer.accept(Digests.intactPrefix(reply.getBatchesList()))),
-        batches -> !batches.isEmpty(),
-        List.of(),
+                reply ->
+                    answer.accept(
+                        reply.toBuilder()
+                            .clearBatches()
+                            .addAllBatches(Digests.intactPrefix(reply.getBatchesList()))
+                            .build())),
+        reply -> reply.getBatchesCount() > 0,
+        NOTHING,
         done);
   }
 
@@ -178,9 +186,20 @@ public final class HistoryPeers {
           done.accept(
               reply.hasStartOffset() && found.size() == reply.getBatchesCount()
                   ? new Broker.Reading(
-                      Status.OK, found, reply.getStartOffset(), reply.getEndOffset())
+                      Status.OK,
+                      found,
+                      reply.getStartOffset(),
+                      reply.getEndOffset(),
+                      reply.getCleanedTo())
                   : Reader.failure(Status.NO_LEADER));
         });
+  }
+
+  /**
+   * Names the partitions for which other nodes' {@link #fetchFromLeader} is served like a search.
+   */
+  void onAskedIfCompacted(Predicate<PartitionId> answer) {
+    isCompacted = answer;
   }
 
   /** Names what serves other nodes' {@link #searchAtLeader}. */
@@ -264,7 +283,9 @@ public final class HistoryPeers {
               request.getDigestTo(),
               digest -> send(from, reply.setDigest(digest)));
     } else {
-      (request.hasTimestamp() ? searches : reads).add(from, key, request);
+      boolean needsState =
+          request.hasTimestamp() || (request.getForConsumer() && isCompacted.test(key));
+      (needsState ? searches : reads).add(from, key, request);
     }
   }
 

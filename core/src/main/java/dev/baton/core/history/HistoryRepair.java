@@ -16,6 +16,7 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
+import dev.baton.core.state.Slots;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -45,7 +46,12 @@ public final class HistoryRepair {
   private static final long REPORT_AGAIN_MS = 500;
 
   /** One chunk of one history. */
-  record Piece(PartitionId key, Chunk chunk) {}
+  record Piece(PartitionId key, Chunk chunk) {
+    /** The true one, though a cleaned chunk is given by address. */
+    long endOffset() {
+      return Slots.offset(chunk, chunk.getEndOffset());
+    }
+  }
 
   private static final class Progress {
     boolean busy;
@@ -283,8 +289,8 @@ public final class HistoryRepair {
   private static boolean precedesLoan(Replica replica, Piece piece) {
     Route route = replica.route();
     return route.hasLoan()
-        && piece.key().equals(replica.id())
-        && piece.chunk().getEndOffset() <= route.getLoan().getFromOffset()
+        && !piece.key().isScheduleLane()
+        && piece.endOffset() <= route.getLoan().getFromOffset()
         && Collections.disjoint(Routes.formerNodes(route), route.getLoan().getOwnersList());
   }
 

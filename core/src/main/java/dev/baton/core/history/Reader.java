@@ -11,10 +11,13 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.HistoryReply;
 import dev.baton.core.proto.HistoryRequest;
 import dev.baton.core.proto.Status;
+import dev.baton.core.state.CleanedChunks;
 import dev.baton.core.state.DataContent;
+import dev.baton.core.state.Slots;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -29,15 +32,23 @@ public final class Reader {
   private final Calls calls;
   private final HistoryPeers peers;
   private final HistoryRepair repair;
+  private final ReadLeases leases;
 
   public Reader(
-      Host host, Replicas replicas, Calls calls, HistoryPeers peers, HistoryRepair repair) {
+      Host host,
+      Replicas replicas,
+      Calls calls,
+      HistoryPeers peers,
+      HistoryRepair repair,
+      ReadLeases leases) {
+    this.leases = leases;
     this.host = host;
     this.replicas = replicas;
     this.calls = calls;
     this.peers = peers;
     this.repair = repair;
     peers.onSearch(this::searchForPeer);
+    peers.onAskedIfCompacted(this::isCompacted);
   }
 
   public void read(
@@ -54,6 +65,11 @@ public final class Reader {
     DataContent data = replica.state().data();
     if (offset < data.startOffset()) {
       done.accept(reading(replica, Status.OFFSET_OUT_OF_RANGE, List.of()));
+    } else if (offset < data.endOffset() && leases.needsRenewal(replica)) {
+      leases.renew(
+          replica,
+          () -> read(partition, offset, maxBytes, memory, done),
+          () -> done.accept(failure(Status.NO_LEADER)));
     } else if (data.records().skipGaps(offset) < data.endOffset()) {
       fetch(
           replica,
@@ -103,7 +119,8 @@ public final class Reader {
                 partition,
                 offset,
                 maxBytes,
-                got -> {
+                reply -> {
+                  List<Batch> got = reply.getBatchesList();
                   memory.reuse();
                   done.accept(
                       got.isEmpty()
@@ -112,7 +129,8 @@ public final class Reader {
                               Status.OK,
                               memory.copy(got),
                               start,
-                              Math.max(bounds.getOffset(), endOf(got))));
+                              Math.max(bounds.getOffset(), endOf(got)),
+                              reply.getCleanedTo()));
                 });
           }
         });
@@ -140,18 +158,30 @@ public final class Reader {
       ReadMemory memory,
       Consumer<HistoryReply.Builder> done) {
     HistoryReply.Builder reply = HistoryReply.newBuilder();
-    search(
-        partition,
-        request.getOffset(),
-        request.getTimestamp(),
-        memory,
+    Consumer<Broker.Reading> answer =
         found -> {
           if (found.status() == Status.OK) {
             reply.setStartOffset(found.startOffset()).setEndOffset(found.endOffset());
           }
-          done.accept(reply.addAllBatches(found.batches()));
-        },
-        () -> done.accept(reply));
+          done.accept(reply.addAllBatches(found.batches()).setCleanedTo(found.cleanedTo()));
+        };
+    if (request.hasTimestamp()) {
+      search(
+          partition,
+          request.getOffset(),
+          request.getTimestamp(),
+          memory,
+          answer,
+          () -> done.accept(reply));
+    } else {
+      read(partition, request.getOffset(), request.getMaxBytes(), memory, answer);
+    }
+  }
+
+  private boolean isCompacted(PartitionId partition) {
+    Replica replica = replicas.get(partition);
+    return leases.appliesTo(partition)
+        || (replica != null && replica.state().data().cleaned().exists());
   }
 
   private void search(
@@ -204,7 +234,59 @@ public final class Reader {
       int maxBytes,
       ReadMemory memory,
       Consumer<List<Batch>> done) {
-    long offset = key.equals(replica.id()) ? replica.state().data().records().skipGaps(from) : from;
+    if (!key.equals(replica.id())) {
+      fetchStored(replica, key, from, maxBytes, memory, done);
+      return;
+    }
+    DataContent data = replica.state().data();
+    CleanedChunks cleaned = data.cleaned();
+    Consumer<List<Batch>> unlessReplaced =
+        batches -> {
+          if (batches.isEmpty() && !cleaned.equals(replica.state().data().cleaned())) {
+            fetch(replica, key, from, maxBytes, memory, done);
+          } else {
+            done.accept(batches);
+          }
+        };
+    Chunk chunk = cleaned.chunkAfter(from);
+    if (chunk != null) {
+      fetch(
+          replica, chunk, Math.max(from, chunk.getFirstOffset()), maxBytes, memory, unlessReplaced);
+    } else {
+      long offset = data.records().skipGaps(Math.max(from, cleaned.cleanedTo()));
+      fetchStored(replica, key, offset, maxBytes, memory, unlessReplaced);
+    }
+  }
+
+  /** The same within one chunk of the records, cleaned or not. */
+  public void fetch(
+      Replica replica,
+      Chunk chunk,
+      long offset,
+      int maxBytes,
+      ReadMemory memory,
+      Consumer<List<Batch>> done) {
+    fetchStored(
+        replica,
+        Slots.key(replica.id(), chunk),
+        Slots.address(chunk, offset),
+        maxBytes,
+        memory,
+        stored -> done.accept(Slots.toOffsets(chunk, stored)));
+  }
+
+  /** Has a chunk of the records checked, as a read of it did not match its digest. */
+  public void repair(Replica replica, Chunk chunk) {
+    repairAt(replica, Slots.key(replica.id(), chunk), Slots.address(chunk, chunk.getFirstOffset()));
+  }
+
+  private void fetchStored(
+      Replica replica,
+      PartitionId key,
+      long offset,
+      int maxBytes,
+      ReadMemory memory,
+      Consumer<List<Batch>> done) {
     memory.reuse();
     host.store()
         .readIntact(
@@ -263,7 +345,7 @@ public final class Reader {
   static Broker.Reading reading(Replica replica, Status status, List<Batch> batches) {
     DataContent data = replica.state().data();
     long end = batches.isEmpty() ? data.endOffset() : Math.max(data.endOffset(), endOf(batches));
-    return new Broker.Reading(status, batches, data.startOffset(), end);
+    return new Broker.Reading(status, batches, data.startOffset(), end, data.cleaned().cleanedTo());
   }
 
   static long endOf(List<Batch> batches) {

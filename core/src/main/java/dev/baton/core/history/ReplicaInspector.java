@@ -11,6 +11,7 @@ import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry.Examine;
 import dev.baton.core.state.Crossings;
 import dev.baton.core.state.DataContent;
+import dev.baton.core.state.Slots;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -245,7 +246,7 @@ public final class ReplicaInspector {
           found.getCrossingsCount() == 0
               ? Crossing.getDefaultInstance()
               : found.getCrossingsList().getLast();
-      found.setExpired(latest.getExpired());
+      found.setExpired(latest.getExpired()).setCompacted(latest.getCompacted());
       pieces =
           HistoryRepair.pieces(replica)
               .filter(piece -> reading == Examine.Reading.EVERYTHING || wasMoved(piece))
@@ -264,11 +265,16 @@ public final class ReplicaInspector {
       }
     }
 
-    /** Notes a chunk that is not there as it should be. Returns false if it has merely expired. */
+    /**
+     * Notes a chunk that is not there as it should be. Returns false if it has expired, or been
+     * compacted.
+     */
     boolean lacks(HistoryRepair.Piece piece, boolean absent) {
       Chunk chunk = piece.chunk();
       if (Verifier.isExpired(replica, piece.key(), chunk)) {
-        if (wasMoved(piece)) {
+        if (wasMoved(piece) && piece.endOffset() > replica.state().data().startOffset()) {
+          found.setCompacted(Crossings.plus(found.getCompacted(), chunk));
+        } else if (wasMoved(piece)) {
           found.setExpired(Crossings.plus(found.getExpired(), chunk));
         }
         return false;
@@ -277,9 +283,9 @@ public final class ReplicaInspector {
       if (found.getFlawsCount() < (absent ? MAX_FLAWS / 2 : MAX_FLAWS)) {
         found
             .addFlawsBuilder()
-            .setFirstOffset(chunk.getFirstOffset())
-            .setEndOffset(chunk.getEndOffset())
-            .setScheduled(!piece.key().equals(replica.id()))
+            .setFirstOffset(Slots.offset(chunk, chunk.getFirstOffset()))
+            .setEndOffset(piece.endOffset())
+            .setScheduled(piece.key().isScheduleLane())
             .setAbsent(absent);
       }
       return true;
@@ -291,8 +297,7 @@ public final class ReplicaInspector {
     }
 
     private boolean wasMoved(HistoryRepair.Piece piece) {
-      return piece.key().equals(replica.id())
-          && piece.chunk().getEndOffset() <= latest.getSealOffset();
+      return !piece.key().isScheduleLane() && piece.endOffset() <= latest.getSealOffset();
     }
   }
 }

@@ -112,6 +112,7 @@ final class Verifier {
 
   static boolean isExpired(Replica replica, PartitionId key, Chunk chunk) {
     return replica.isDropped()
+        || replica.state().data().hasReplaced(key, chunk)
         || replica.state().content().histories().stream()
             .anyMatch(
                 history ->

@@ -4,6 +4,8 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
+import dev.baton.core.compaction.Compaction;
+import dev.baton.core.compaction.Compactions;
 import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
@@ -18,7 +20,29 @@ import java.util.Map;
 
 /** Starts the right service whenever this node begins to lead a partition. */
 public final class LeaderServices {
-  private record Led(Retention retention, DataService service) {}
+  private record Led(
+      Replica replica,
+      Leadership term,
+      MemberClocks clocks,
+      RetentionChecks checks,
+      Retention retention,
+      DataService service)
+      implements Compaction.Leader {
+    @Override
+    public long passedMs() {
+      return clocks.passedMs();
+    }
+
+    @Override
+    public long appendMs() {
+      return clocks.appendMs();
+    }
+
+    @Override
+    public void whenConfigIsConfirmed(Runnable action) {
+      checks.whenConfirmed(action);
+    }
+  }
 
   private final Host host;
   private final Reader reader;
@@ -28,6 +52,7 @@ public final class LeaderServices {
   private final WriteBudget writes;
   private final WriteBudget deliveries;
   private final RetentionChecks retentionChecks;
+  private final Compactions compactions;
   private final Calls calls;
   private final CatalogCopy catalog;
   private final Broker broker;
@@ -40,6 +65,7 @@ public final class LeaderServices {
       Host host,
       Replicas replicas,
       Reader reader,
+      Compactions compactions,
       Calls calls,
       CatalogCopy catalog,
       Broker broker,
@@ -54,6 +80,7 @@ public final class LeaderServices {
     this.producerBudget = new ProducerBudget(host, replicas, producerLimits);
     this.groupBudget = new GroupBudget(host, replicas, heapBytes);
     this.retentionChecks = new RetentionChecks(host, catalog);
+    this.compactions = compactions;
     this.calls = calls;
     this.catalog = catalog;
     this.broker = broker;
@@ -76,6 +103,10 @@ public final class LeaderServices {
               deliveries.open(replica.route().getLeg(), term));
       var parts =
           new Led(
+              replica,
+              term,
+              clocks,
+              retentionChecks,
               retention,
               new DataService(
                   host,
@@ -90,7 +121,11 @@ public final class LeaderServices {
                   producerBudget,
                   groupBudget));
       led.put(partition, parts);
-      term.whenEnded(() -> led.remove(partition));
+      term.whenEnded(
+          () -> {
+            led.remove(partition);
+            compactions.stop(partition);
+          });
       configure(partition, parts);
       calls.serve(partition, term, parts.service());
     } else if (partition.equals(PartitionId.CATALOG)) {
@@ -123,6 +158,7 @@ public final class LeaderServices {
     }
     parts.service().configure(topic);
     parts.retention().configure(topic);
+    compactions.configure(parts.replica(), parts.term(), parts, topic);
   }
 
   private void openShard(Replica replica, Leadership term) {

@@ -1,0 +1,95 @@
+package dev.baton.core.compaction;
+
+import dev.baton.core.history.ReadLeases;
+import dev.baton.core.model.CleanupPolicy;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.Compact;
+import dev.baton.core.state.DataContent;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a partition's policy asks to have cleaned at one moment.
+ *
+ * @param nowMs a time that has passed by most members' clocks
+ */
+record Window(DataContent data, CleanupPolicy policy, long nowMs) {
+  /** Kafka's 1 GiB would leave most of a table's bytes to superseded values. */
+  private static final long MAX_SEGMENT_BYTES = 64 << 20;
+
+  /** A record waits for the youngest of its chunk, so it lags by up to this share more. */
+  private static final int CHUNKS_PER_LAG = 4;
+
+  /** Where a pass should end, or zero if none is due. */
+  long end() {
+    List<Chunk> cleanable = cleanable();
+    if (isWorthCleaning(cleanable)) {
+      return cleanable.getLast().getEndOffset();
+    }
+    long horizon = tombstonesBefore();
+    List<Chunk> cleaned = data.cleaned().chunks();
+    return cleaned.stream().anyMatch(chunk -> hasTombstoneBefore(chunk, horizon))
+        ? cleaned.getLast().getEndOffset()
+        : 0;
+  }
+
+  /** The open chunk, if no pass is due until it is closed. */
+  @Nullable Chunk chunkToClose() {
+    Chunk open = data.records().open();
+    return open != null
+            && ageMs(open.getFirstAppendMs()) >= policy.minLagMs() / CHUNKS_PER_LAG
+            && isWorthCleaning(data.records().chunks())
+            && !isWorthCleaning(cleanable())
+        ? open
+        : null;
+  }
+
+  /**
+   * Tombstones below this offset may go. Their time counts from when they were first cleaned, as a
+   * consumer may have read an older value until then. The last record always stays, or a consumer
+   * that waits to reach the end never would.
+   */
+  long tombstonesBefore() {
+    long leaseMs = ReadLeases.lengthMs(policy);
+    return data.cleaned().marks().stream()
+        .filter(mark -> nowMs - mark.getAtMs() - leaseMs >= policy.tombstoneMs())
+        .mapToLong(mark -> Math.min(mark.getOffset(), data.endOffset() - 1))
+        .reduce(0, Math::max);
+  }
+
+  /** Whether some cleaned tombstones have yet to be given a time. */
+  boolean needsMark() {
+    List<Compact.Mark> marks = data.cleaned().marks();
+    long markedTo = marks.isEmpty() ? 0 : marks.getLast().getOffset();
+    return data.cleaned().chunks().stream()
+        .anyMatch(chunk -> chunk.hasFirstTombstone() && chunk.getEndOffset() > markedTo);
+  }
+
+  static boolean hasTombstoneBefore(Chunk cleaned, long offset) {
+    return cleaned.hasFirstTombstone() && cleaned.getFirstTombstone() < offset;
+  }
+
+  /** The chunks that may be cleaned for the first time. Every bound on a window belongs here. */
+  private List<Chunk> cleanable() {
+    return data.records().chunks().stream()
+        .takeWhile(
+            chunk -> chunk.getClosed() && ageMs(chunk.getLastAppendMs()) >= policy.minLagMs())
+        .toList();
+  }
+
+  private boolean isWorthCleaning(List<Chunk> dirty) {
+    if (dirty.isEmpty()) {
+      return false;
+    }
+    long ageMs = ageMs(dirty.getFirst().getFirstAppendMs());
+    long bytes = dirty.stream().mapToLong(Chunk::getBytes).sum();
+    boolean rolled =
+        ageMs >= policy.segmentMs() || bytes >= Math.min(policy.segmentBytes(), MAX_SEGMENT_BYTES);
+    return ageMs >= policy.maxLagMs()
+        || (rolled && bytes >= policy.dirtyRatio() * (bytes + data.cleaned().bytes()));
+  }
+
+  private long ageMs(long timeMs) {
+    return Math.max(0, nowMs - timeMs);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.baton.core.history;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.call.Calls;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.model.CleanupPolicy;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Topic;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a replica that is far behind from serving a compacted topic. One that was away, or has an
+ * old disk, still lists values whose tombstones the others have since removed. A consumer that read
+ * those and went on elsewhere would keep a deleted key for good.
+ *
+ * <p>So a replica serves only while it has all that had committed a short time ago, and tombstones
+ * are kept for that time longer.
+ */
+public final class ReadLeases {
+  private static final long MIN_MS = 1_000;
+  private static final long MAX_MS = 60_000;
+
+  /** A sound replica hears of a commit a moment after its leader. */
+  private static final long CATCH_UP_MS = 100;
+
+  private final Scheduler scheduler;
+  private final Calls calls;
+  private final IntFunction<@Nullable Topic> topics;
+
+  /** When each replica was last known to be up to date, oldest first. */
+  private final SequencedMap<PartitionId, Long> currentAtMs = new LinkedHashMap<>();
+
+  public ReadLeases(Scheduler scheduler, Calls calls, IntFunction<@Nullable Topic> topics) {
+    this.scheduler = scheduler;
+    this.calls = calls;
+    this.topics = topics;
+  }
+
+  public static long lengthMs(CleanupPolicy policy) {
+    return Math.clamp(policy.tombstoneMs() / 8, MIN_MS, MAX_MS);
+  }
+
+  boolean appliesTo(PartitionId partition) {
+    Topic topic = topics.apply(partition.topic());
+    return topic != null && CleanupPolicy.compacts(topic);
+  }
+
+  boolean needsRenewal(Replica replica) {
+    if (!appliesTo(replica.id())) {
+      return false;
+    }
+    Topic topic = requireNonNull(topics.apply(replica.id().topic()));
+    Long atMs = currentAtMs.get(replica.id());
+    return atMs == null || nowMs() - atMs >= lengthMs(CleanupPolicy.of(topic));
+  }
+
+  void renew(Replica replica, Runnable renewed, Runnable refused) {
+    long askedAtMs = nowMs();
+    calls.call(
+        replica.id(),
+        Requests.BARRIER,
+        reply -> {
+          Runnable judge =
+              () -> {
+                if (Replies.isOk(reply) && replica.state().index() >= reply.getIndex()) {
+                  grant(replica.id(), askedAtMs);
+                }
+                (needsRenewal(replica) ? refused : renewed).run();
+              };
+          if (replica.state().index() < reply.getIndex()) {
+            scheduler.after(CATCH_UP_MS, judge);
+          } else {
+            judge.run();
+          }
+        });
+  }
+
+  private void grant(PartitionId partition, long atMs) {
+    currentAtMs.putLast(partition, atMs);
+    while (atMs - currentAtMs.firstEntry().getValue() > MAX_MS) {
+      currentAtMs.pollFirstEntry();
+    }
+  }
+
+  private long nowMs() {
+    return scheduler.nowMs() + scheduler.lostMs();
+  }
+}

@@ -1,0 +1,56 @@
+package dev.baton.core.state;
+
+import dev.baton.core.model.Digests;
+import dev.baton.core.port.Cleaner;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.ChunkOrBuilder;
+
+/** Sums up batches, which have their true offsets, as closed chunks. */
+public final class Chunks {
+  private Chunks() {}
+
+  public static boolean isEmpty(ChunkOrBuilder chunk) {
+    return chunk.getEndOffset() == 0;
+  }
+
+  public static long end(Batch batch) {
+    return batch.getBaseOffset() + batch.getCount();
+  }
+
+  /** A batch's share of its chunk's digest. */
+  public static long digest(ChunkOrBuilder chunk, Batch batch) {
+    return Digests.of(
+        Slots.address(chunk, batch.getBaseOffset()),
+        batch.getCount(),
+        batch.getLeaderEpoch(),
+        batch.getMaxTimestamp(),
+        batch.getChecksum());
+  }
+
+  /** Adds the next batch. Only the chunk that it comes from knows when it was appended. */
+  public static void add(Chunk.Builder chunk, Batch batch, ChunkOrBuilder source) {
+    if (isEmpty(chunk)) {
+      chunk
+          .setFirstOffset(batch.getBaseOffset())
+          .setMaxTimestamp(batch.getMaxTimestamp())
+          .setFirstAppendMs(source.getFirstAppendMs())
+          .setClosed(true);
+    }
+    chunk
+        .setEndOffset(end(batch))
+        .setBytes(chunk.getBytes() + batch.getPayload().size())
+        .setMaxTimestamp(Math.max(chunk.getMaxTimestamp(), batch.getMaxTimestamp()))
+        .setLastAppendMs(Math.max(chunk.getLastAppendMs(), source.getLastAppendMs()))
+        .setDigest(chunk.getDigest() + digest(chunk, batch));
+  }
+
+  /** Completes a cleaned chunk with what only the cleaner can count. */
+  public static Chunk counted(Chunk.Builder cleaned, Cleaner.Tally tally) {
+    cleaned.setRecords(tally.kept()).clearFirstTombstone();
+    if (tally.firstTombstone() != Long.MAX_VALUE) {
+      cleaned.setFirstTombstone(tally.firstTombstone());
+    }
+    return cleaned.build();
+  }
+}

@@ -1,0 +1,190 @@
+package dev.baton.sim;
+
+import static dev.baton.core.model.CleanupPolicy.CLEANUP_POLICY;
+import static dev.baton.core.model.CleanupPolicy.DELETE_RETENTION_MS;
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.Losses;
+import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.state.Chunks;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A compacted topic goes on after the loss of most disks, or of a cluster. */
+class CompactionRecoveryStoriesTest extends CompactionStories {
+  @Test
+  void theLastDiskKeepsTheTableAndLaterSlotsPassAnyThatLostDisksHave() {
+    begin(3, 0);
+    write("a,b", "a");
+    compact();
+    awaitRecords("b@1", "a@2");
+    Wires.Mend muted = mute(realm.machines());
+    write("b");
+    long lostSlot = awaitOffer().getFirstSlot();
+    allowLosses();
+
+    List.of(leader(), follower(0)).forEach(Machine::wipe);
+    muted.mend();
+    recover();
+
+    assertThat(awaitOffer().getFirstSlot()).isGreaterThan(lostSlot + 1_000_000);
+    scenario.runFor(3_000);
+    assertThat(survivors()).containsExactly("a@2", "b@3");
+    demandThatAllVerifies();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cleanedChunksOutliveEveryJournal(boolean withUncleaned) {
+    begin(7, 0);
+    write("a,b", "a,c");
+    compact(DELETE_RETENTION_MS, 3_600_000);
+    awaitRecords("b@1", "a@2", "c@3");
+    write("-c,d");
+    awaitRecords("b@1", "a@2", "-c@4", "d@5");
+    compact(CLEANUP_POLICY, "delete");
+    // Blank disks get only what is listed, so no crash can bring the inputs back.
+    for (Machine member : members()) {
+      member.wipe();
+      scenario.recover();
+    }
+    if (withUncleaned) {
+      write("a");
+    }
+    List<String> before = records();
+    allowLosses();
+
+    loseJournals(members());
+    recover();
+
+    assertThat(survivors()).isEqualTo(before);
+    demandThatAllVerifies();
+  }
+
+  @Test
+  void storesThatHaveCompactedPastTheLastLogAreKept() {
+    begin(7, 0);
+    write("a,b");
+    scenario.runFor(1_000);
+    Machine early = follower(0);
+    early.powerOff();
+    realm.demand("it is replaced", 120_000, () -> members().contains(early) ? route() : null);
+    write("-a,c", "c");
+    compact();
+    awaitRecords("b@1", "c@4");
+    allowLosses();
+
+    // As if their files had been rewritten since, so that no start brings the inputs back.
+    members().forEach(it -> it.process().run(() -> it.process().store().erase(partition, 0)));
+    loseJournals(members());
+    recover();
+
+    assertThat(survivors()).containsExactly("b@1", "c@4");
+    demandThatAllVerifies();
+  }
+
+  @Test
+  void aHeldSourceHasTheWholeTableIfTheTargetIsLostAtASwap() {
+    begin(3, 3);
+    write("a,b");
+    move(true);
+    write("a");
+    compact();
+    scenario.runUntil(
+        "a standby frees the inputs",
+        () -> !realm.cluster(OLD).stream().allMatch(this::holdsInputs));
+    allowLosses();
+
+    realm.cluster(NEW).forEach(Machine::powerOff);
+    scenario.runFor(11_000);
+    var rounds = new ArrayList<Losses>();
+    while (rounds.isEmpty() || !rounds.getLast().abandoned()) {
+      Incarnation server = realm.machine(1).process();
+      server.run(
+          () -> server.operator().abandon(scenario.abandonment(NEW, true), rounds::add, _ -> {}));
+      scenario.runFor(500);
+      assertThat(realm.timeline().nowMs()).isLessThan(120_000);
+    }
+
+    assertThat(rounds)
+        .flatMap(Losses::partitions)
+        .noneMatch(it -> it.kind() == Losses.Kind.HISTORY);
+    assertThat(survivors()).containsExactly("b@1", "a@2");
+  }
+
+  @Test
+  void aCleanedBatchThatNoDiskHoldsIsWrittenOffByItsTrueOffsets() {
+    begin(3, 0);
+    write("a", "b", "c", "a");
+    compact();
+    awaitRecords("b@1", "c@2", "a@3");
+    allowLosses();
+
+    for (Machine member : members()) {
+      long first = slotsOf(member).getFirst();
+      member
+          .process()
+          .run(() -> member.process().store().remove(partition.cleaned(), first + 2, first + 3));
+    }
+
+    assertThat(scenario.recoverLostDisks())
+        .containsOnly(
+            new RecoveryPlan.Partition(
+                "orders-0", 0, 2, 3, "offsets 2 to 2, which no disk holds", true));
+    assertThat(survivors()).containsExactly("b@1", "a@3");
+    demandThatAllVerifies();
+    write("b");
+    scenario.runFor(5_000);
+    assertThat(survivors()).containsExactly("a@3", "b@4");
+  }
+
+  private void allowLosses() {
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+  }
+
+  private void loseJournals(List<Machine> machines) {
+    machines.forEach(it -> it.process().run(() -> it.process().store().flush(() -> {})));
+    scenario.runFor(1_000);
+    for (Machine machine : machines) {
+      machine.kill();
+      machine.drive().damageJournal();
+    }
+  }
+
+  private void recover() {
+    realm.heal();
+    scenario.runFor(3_000);
+    scenario.recoverLostDisks();
+    awaitRelease();
+  }
+
+  private List<String> survivors() {
+    var batches = new ArrayList<Batch>();
+    Broker.Reading reading;
+    do {
+      long offset = batches.isEmpty() ? 0 : Chunks.end(batches.getLast());
+      reading =
+          scenario.insist(
+              "a read",
+              (via, next) ->
+                  via.ask(
+                      "read",
+                      (server, done) -> server.broker().read(partition, offset, 10_000, done),
+                      _ -> {},
+                      next),
+              (Broker.Reading it) -> !it.batches().isEmpty());
+      batches.addAll(reading.batches());
+    } while (Chunks.end(batches.getLast()) < reading.endOffset());
+    return KeyedTopics.records(batches);
+  }
+}
