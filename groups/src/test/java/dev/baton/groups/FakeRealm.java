@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 final class FakeRealm {
   final FakeClock clock = new FakeClock();
   final Map<String, Topic> topics = new LinkedHashMap<>();
+  final Map<String, String> configs = new LinkedHashMap<>();
   final FakeNode one = new FakeNode(this, 1, "old");
   final FakeNode two = new FakeNode(this, 2, "old");
   final FakeNode three = new FakeNode(this, 3, "new");

@@ -1,5 +1,6 @@
 package dev.baton.groups;
 
+import dev.baton.core.model.RealmSettings;
 import static dev.baton.groups.Connection.GROUP;
 import static dev.baton.groups.Connection.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -161,6 +162,18 @@ final class MembershipTest extends RealmFixture {
 
     realm.clock.advance(46_000);
 
+    assertThat(beat(staying(member)).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+  }
+
+  @Test
+  void aKip848MemberHasItsGroupsOwnSessionTimeout() {
+    realm.configs.put(RealmSettings.sessionTimeoutOf(joining().groupId()), "60000");
+    realm.topic("other", 1);
+    var member = beat(joining().setSubscribedTopicNames(List.of("later")));
+
+    realm.clock.advance(59_000);
+    assertThat(beat(staying(member)).errorCode()).isZero();
+    realm.clock.advance(61_000);
     assertThat(beat(staying(member)).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
   }
 

@@ -147,7 +147,7 @@ class AdminTest extends OnFakeRealm {
     var results = admin.incrementalAlterConfigs(Map.of(topic, change, group, change)).values();
 
     results.get(topic).get();
-    assertThatThrownBy(results.get(group)::get).hasCauseInstanceOf(InvalidRequestException.class);
+    assertThatThrownBy(results.get(group)::get).hasCauseInstanceOf(InvalidConfigurationException.class);
     assertThat(config(TOPIC, "retention.ms").value()).isEqualTo("5");
   }
 
@@ -163,7 +163,7 @@ class AdminTest extends OnFakeRealm {
 
     assertThat(client.call(request, 2, AlterConfigsResponseData.class).responses())
         .extracting(result -> Errors.forCode(result.errorCode()))
-        .containsExactly(Errors.NONE, Errors.INVALID_REQUEST);
+        .containsExactly(Errors.NONE, Errors.INVALID_CONFIG);
     assertThat(config(TOPIC, "retention.ms").value()).isEqualTo("5");
     assertThat(config(TOPIC, "max.message.bytes").isDefault()).isTrue();
   }
@@ -173,7 +173,6 @@ class AdminTest extends OnFakeRealm {
     "BROKER, '', NONE",
     "BROKER, 9, INVALID_REQUEST",
     "BROKER, one, INVALID_REQUEST",
-    "GROUP, any, NONE",
     "GROUP, '', INVALID_REQUEST",
     "BROKER_LOGGER, 1, INVALID_REQUEST"
   })

@@ -113,6 +113,18 @@ class ConfigsTest extends OnFakeRealm {
   }
 
   @Test
+  void aGroupHasASessionTimeoutOfItsOwn() throws Exception {
+    String timeout = "consumer.session.timeout.ms";
+    var group = new ConfigResource(ConfigResource.Type.GROUP, "a/b");
+    alter(group, SET, timeout, "50000");
+
+    assertThat(config(group, timeout).value()).isEqualTo("50000");
+    assertThat(config(new ConfigResource(ConfigResource.Type.GROUP, "a"), timeout).isDefault()).isTrue();
+    assertThat(admin.listConfigResources().all().get()).contains(group, ORDERS, NODE);
+    assertThatThrownBy(() -> alter(group, SET, timeout, "1")).hasCauseInstanceOf(InvalidConfigurationException.class);
+  }
+
+  @Test
   void aListIsAppendedToAndSubtractedFrom() throws Exception {
     String list = "follower.replication.throttled.replicas";
     alter(ORDERS, APPEND, list, "0:1, 0:2");

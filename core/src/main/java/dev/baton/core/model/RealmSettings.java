@@ -1,5 +1,6 @@
 package dev.baton.core.model;
 
+import java.util.stream.Stream;
 import java.util.Map;
 
 /** The names of the realm's configs in the catalog, besides those of topics' defaults. */
@@ -7,6 +8,11 @@ public final class RealmSettings {
   public static final String AUTO_CREATE_TOPICS = "auto.create.topics.enable";
   public static final String PARTITIONS = "num.partitions";
   public static final String REPLICATION_FACTOR = "default.replication.factor";
+
+  /** The one config of a group. It binds the members that use KIP-848. */
+  public static final String SESSION_TIMEOUT = "consumer.session.timeout.ms";
+
+  private static final String OF_GROUP = "group/" + SESSION_TIMEOUT + "/";
 
   private RealmSettings() {}
 
@@ -25,7 +31,18 @@ public final class RealmSettings {
     return "node/" + node + "/" + name;
   }
 
-  /** False for the configs of a single node, which no topic need carry. */
+  public static String sessionTimeoutOf(String group) {
+    return OF_GROUP + group;
+  }
+
+  /** Those that have a config. */
+  public static Stream<String> groups(Map<String, String> configs) {
+    return configs.keySet().stream()
+        .filter(name -> name.startsWith(OF_GROUP))
+        .map(name -> name.substring(OF_GROUP.length()));
+  }
+
+  /** False for the configs of a single node or group, which no topic need carry. */
   public static boolean isRealmWide(String name) {
     return !name.contains("/");
   }

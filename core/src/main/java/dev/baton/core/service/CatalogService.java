@@ -1,5 +1,6 @@
 package dev.baton.core.service;
 
+import dev.baton.core.model.RealmSettings;
 import dev.baton.core.call.Service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
@@ -48,6 +49,7 @@ final class CatalogService implements Service {
   private static final int HEAP_BYTES_PER_PARTITION = 10 << 10;
 
   private static final int MIN_PARTITIONS = 5_000;
+  private static final int SHORT_CONFIG_CHARS = 100;
 
   private final Replica replica;
   private final Leadership term;
@@ -241,12 +243,20 @@ final class CatalogService implements Service {
     return change.getCreateTopic().getFirstLegsCount() + change.getGrowTopic().getFirstLegsCount();
   }
 
-  /** New passwords and configs replace others, and a full catalog must still take them. */
+  /** Lists of throttled replicas can be long, and any number of groups can be given a config. */
+  private static boolean addsConfigs(CatalogContent catalog, CatalogChange change) {
+    return change.getConfigureTopic().getSetMap().values().stream().anyMatch(value -> value.length() > SHORT_CONFIG_CHARS)
+        || change.getConfigureRealm().getSetMap().keySet().stream()
+            .anyMatch(name -> !RealmSettings.isRealmWide(name) && !catalog.topics().realmConfigs().containsKey(name));
+  }
+
+  /** New passwords and most configs replace others, and a full catalog must still take them. */
   private static long growth(CatalogContent catalog, CatalogChange change) {
     AccessChange access = change.getAccess();
     boolean adds =
         change.hasCreateTopic()
             || change.hasGrowTopic()
+ || addsConfigs(catalog, change)
             || access.getAddAclsCount() > 0
             || access.getUsersList().stream()
                 .anyMatch(

@@ -46,6 +46,7 @@ public final class TopicTable {
   private int partitions;
   private int growths;
   private long bytes;
+  private long realmConfigBytes;
 
   TopicTable(CatalogState state) {
     setRealmConfigs(state.getRealmConfigsMap(), List.of());
@@ -98,7 +99,7 @@ public final class TopicTable {
   }
 
   long bytes() {
-    return bytes;
+    return bytes + realmConfigBytes;
   }
 
   Reply create(Topic topic) {
@@ -229,6 +230,7 @@ public final class TopicTable {
   private void setRealmConfigs(Map<String, String> set, List<String> unset) {
     realmConfigs.putAll(set);
     unset.forEach(realmConfigs::remove);
+    realmConfigBytes = realmConfigs.entrySet().stream().mapToLong(it -> it.getKey().length() + it.getValue().length()).sum();
     inherited.clear();
     inherited.putAll(realmConfigs);
     inherited.keySet().removeIf(name -> !RealmSettings.isRealmWide(name));

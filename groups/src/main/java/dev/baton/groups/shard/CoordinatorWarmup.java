@@ -1,5 +1,6 @@
 package dev.baton.groups.shard;
 
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
@@ -94,7 +95,7 @@ public final class CoordinatorWarmup {
 
   public static void run() {
     var scheduler = new Stopped();
-    var groups = KafkaShard.build(0, scheduler, new LoopTasks(scheduler, _ -> {}), new Idle());
+    var groups = KafkaShard.build(0, Map::of, scheduler, new LoopTasks(scheduler, _ -> {}), new Idle());
     var topic = Topic.newBuilder().setName(TOPIC).addFirstLegs(Leg.getDefaultInstance()).build();
     groups.onLoaded(new CatalogImage(() -> new OneTopic(1, 1, topic), _ -> true));
 

@@ -36,7 +36,7 @@ final class DeferredLeaves {
   private static final long SILENCE_MS =
       2L * GroupSettings.KAFKA.consumerGroupHeartbeatIntervalMs();
 
-  private static final long SESSION_MS = GroupSettings.KAFKA.consumerGroupSessionTimeoutMs();
+  private static final long SESSION_MS = GroupSettings.KAFKA.consumerGroupMaxSessionTimeoutMs();
 
   /** Longer than a handoff takes, so that a planned one holds up no leave. */
   private static final long OVERDUE_MS = 1_000;

@@ -1,5 +1,10 @@
 package dev.baton.groups.shard;
 
+import org.apache.kafka.coordinator.group.GroupConfig;
+import dev.baton.core.model.RealmSettings;
+import java.util.function.Supplier;
+import java.util.Optional;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
@@ -21,9 +26,21 @@ final class GroupSettings {
                   GroupCoordinatorConfig.CONSUMER_GROUP_MAX_SIZE_CONFIG, 10_000),
               false));
 
-  /** No group has settings of its own. */
-  static final GroupConfigManager PER_GROUP =
-      new GroupConfigManager(KAFKA, ShareGroupConfig.fromProps(Map.of()));
+  private static final ShareGroupConfig SHARE_GROUPS = ShareGroupConfig.fromProps(Map.of());
 
   private GroupSettings() {}
+
+  /** Reads each group's own config from the realm's, as they are at that moment. */
+  static GroupConfigManager perGroup(Supplier<Map<String, String>> realmConfigs) {
+    return new GroupConfigManager(KAFKA, SHARE_GROUPS) {
+      /** By value, of which the config's range allows few. Parsing costs more than a heartbeat. */
+      private final Map<String, GroupConfig> parsed = new HashMap<>();
+
+      @Override
+      public Optional<GroupConfig> groupConfig(String group) {
+        return Optional.ofNullable(realmConfigs.get().get(RealmSettings.sessionTimeoutOf(group)))
+            .map(ms -> parsed.computeIfAbsent(ms, _ -> new GroupConfig(Map.of(RealmSettings.SESSION_TIMEOUT, ms))));
+      }
+    };
+  }
 }

@@ -1,5 +1,6 @@
 package dev.baton.groups.shard;
 
+import java.util.function.Supplier;
 import static org.apache.kafka.coordinator.group.classic.ClassicGroupState.PREPARING_REBALANCE;
 import static org.apache.kafka.coordinator.group.classic.ClassicGroupState.STABLE;
 
@@ -123,7 +124,7 @@ public final class KafkaShard {
     budget = new ShardBudget(shard, tasks);
     regexes = new RegexResolver(broker, tasks, budget, this::group);
     rosters = new Rosters(log, budget, this::group);
-    groups = build(shard.index(), broker.scheduler(), tasks, regexes);
+    groups = build(shard.index(), () -> broker.catalog().realmConfigs(), broker.scheduler(), tasks, regexes);
     members = managerOf(groups);
     image =
         new CatalogImage(broker::catalog, name -> !members.groupsSubscribedToTopic(name).isEmpty());
@@ -170,12 +171,13 @@ public final class KafkaShard {
 
   static GroupCoordinatorShard build(
       int index,
+      Supplier<Map<String, String>> realmConfigs,
       Scheduler scheduler,
       LoopTasks tasks,
       CoordinatorExecutor<CoordinatorRecord> executor) {
     var time = new LoopTime(scheduler);
     var logContext = new LogContext("[groups-" + index + "] ");
-    var builder = new GroupCoordinatorShard.Builder(GroupSettings.KAFKA, GroupSettings.PER_GROUP);
+    var builder = new GroupCoordinatorShard.Builder(GroupSettings.KAFKA, GroupSettings.perGroup(realmConfigs));
     builder.withAuthorizerPlugin(Optional.empty());
     return builder
         .withLogContext(logContext)

@@ -1,5 +1,6 @@
 package dev.baton.kafka.admin;
 
+import dev.baton.core.model.RealmSettings;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Exchange;
@@ -24,7 +25,7 @@ public final class ConfigResourcesApi {
     }
     List<ConfigResource.Type> types =
         request.resourceTypes().isEmpty() && exchange.version() > 0
-            ? List.of(ConfigResource.Type.TOPIC, ConfigResource.Type.BROKER)
+            ? List.of(ConfigResource.Type.TOPIC, ConfigResource.Type.BROKER, ConfigResource.Type.GROUP)
             : request.resourceTypes().stream().map(ConfigResource.Type::forId).distinct().toList();
     Errors error =
         types.contains(ConfigResource.Type.UNKNOWN)
@@ -47,6 +48,7 @@ public final class ConfigResourcesApi {
     return switch (type) {
       case TOPIC -> mirror.catalog().topics().stream().map(Topic::getName);
       case BROKER -> mirror.brokers().stream().map(node -> Integer.toString(node.getId()));
+      case GROUP -> RealmSettings.groups(mirror.catalog().realmConfigs());
       default -> Stream.empty();
     };
   }

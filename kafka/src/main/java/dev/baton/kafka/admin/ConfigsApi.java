@@ -39,7 +39,7 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * DescribeConfigs, IncrementalAlterConfigs and AlterConfigs. Topics, nodes and the realm have
+ * DescribeConfigs, IncrementalAlterConfigs and AlterConfigs. Topics, groups, nodes and the realm have
  * configs.
  */
 public final class ConfigsApi {
@@ -76,14 +76,8 @@ public final class ConfigsApi {
       outcomes.attempt(
           asked,
           done -> {
-            // Tools ask for a group's in passing, and cope better with none than with an error.
-            if (asked.resourceType() == ConfigResource.Type.GROUP.id()) {
-              require(!asked.resourceName().isEmpty(), "A group's name must not be empty");
-            } else {
-              Configs configs =
-                  configsOf(outcomes, asked.resourceType(), asked.resourceName(), nodes);
-              result.setConfigs(entries(configs, asked, request.includeSynonyms()));
-            }
+Configs configs = configsOf(outcomes, asked.resourceType(), asked.resourceName(), nodes);
+result.setConfigs(entries(configs, asked, request.includeSynonyms()));
             done.accept(Replies.OK);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
@@ -260,8 +254,11 @@ public final class ConfigsApi {
       var realm = new RealmConfigs(mirror.catalog(), nodes);
       return name.isEmpty() ? realm : new NodeConfigs(mirror.catalog(), realm, node(name));
     }
-    require(
-        type == ConfigResource.Type.TOPIC.id(), "In Baton only topics and brokers have configs");
+    if (type == ConfigResource.Type.GROUP.id()) {
+      require(!name.isEmpty(), "A group's name must not be empty");
+      return new GroupConfigs(mirror.catalog(), new RealmConfigs(mirror.catalog(), nodes), name);
+    }
+    require(type == ConfigResource.Type.TOPIC.id(), "In Baton only topics, brokers and groups have configs");
     org.apache.kafka.common.internals.Topic.validate(name);
     Topic topic = outcomes.existing(name, Uuid.ZERO_UUID);
     return new TopicConfigs(mirror.catalog(), topic, ReplicationFactor.members(topic, mirror));

@@ -1,5 +1,6 @@
 package dev.baton.kafka.admin;
 
+import dev.baton.core.model.Routes;
 import dev.baton.core.model.Assignments;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
@@ -29,7 +30,7 @@ public final class ElectionsApi {
   private static final long POLL_MS = 50;
   private static final long MAX_WAIT_MS = 30_000;
 
-  private record Awaited(PartitionId partition, int leader, PartitionResult result) {}
+  private record Awaited(PartitionId partition, PartitionResult result) {}
 
   private final Mirror mirror;
   private final MetadataCache metadataCache;
@@ -53,6 +54,14 @@ public final class ElectionsApi {
       request.topicPartitions().forEach(asked -> elections.add(asked.topic(), asked.partitions()));
     }
     elections.hold();
+  }
+
+  private List<Integer> shownReplicas(Topic topic, Route route) {
+    return ReplicationFactor.shownReplicas(
+        topic.getReplicas(),
+        Assignments.ordered(topic, Routes.partition(route).index(), route.getLeg()),
+        route.getLeader(),
+        node -> mirror.broker(node) != null);
   }
 
   /** Those of one request. */
@@ -104,12 +113,7 @@ public final class ElectionsApi {
       if (request.electionType() != ElectionType.PREFERRED.value) {
         return Errors.INVALID_REQUEST;
       }
-      List<Integer> replicas =
-          ReplicationFactor.shownReplicas(
-              topic.getReplicas(),
-              Assignments.ordered(topic, index, route.getLeg()),
-              route.getLeader(),
-              node -> mirror.broker(node) != null);
+      List<Integer> replicas = shownReplicas(topic, route);
       if (mirror.broker(replicas.getFirst()) == null) {
         return Errors.PREFERRED_LEADER_NOT_AVAILABLE;
       }
@@ -125,7 +129,7 @@ public final class ElectionsApi {
       if (asked == null || asked.getState() == Assignment.State.DONE) {
         wishes.add(topic, index, replicas, error -> result.setErrorMessage(error.message()));
       }
-      awaited.add(new Awaited(partition, replicas.getFirst(), result));
+      awaited.add(new Awaited(partition, result));
       return Errors.PREFERRED_LEADER_NOT_AVAILABLE;
     }
 
@@ -140,7 +144,9 @@ public final class ElectionsApi {
 
     private boolean isSettled(Awaited one) {
       Route route = mirror.route(one.partition);
-      if (route != null && route.getLeader() == one.leader) {
+      Topic topic = mirror.catalog().topic(one.partition.topic());
+      // A move may have given the partition other replicas meanwhile.
+      if (route != null && topic != null && shownReplicas(topic, route).getFirst() == route.getLeader()) {
         one.result.setErrorCode(Errors.NONE.code()).setErrorMessage(null);
         return true;
       }

@@ -70,7 +70,7 @@ final class RealmConfigs implements Configs {
     return synonyms;
   }
 
-  private void checkLevel(Map<String, String> set) {
+  void checkLevel(Map<String, String> set) {
     if (!set.isEmpty() && catalog.featureLevel() < FeatureLevel.TOPIC_CONFIGS) {
       throw new InvalidRequestException(TopicConfigs.needsLevel("Setting " + set.keySet()));
     }

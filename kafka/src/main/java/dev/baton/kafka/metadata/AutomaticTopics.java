@@ -1,5 +1,7 @@
 package dev.baton.kafka.metadata;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
@@ -23,11 +25,15 @@ public final class AutomaticTopics {
   /** For one client loop. Further topics stay missing until their clients ask again. */
   private static final int MAX_CREATIONS = 100;
 
+  /** Each try places partitions on the protocol loop, and clients ask again without pause. */
+  private static final long REST_AFTER_FAILURE_MS = 1_000;
+
   private static final MissingTopicLog LOG = new MissingTopicLog();
 
   private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Map<String, List<Runnable>> creations = new HashMap<>();
+  private final Set<String> resting = new HashSet<>();
 
   AutomaticTopics(Mirror mirror, MetadataCache metadataCache) {
     this.mirror = mirror;
@@ -61,13 +67,17 @@ public final class AutomaticTopics {
         LOG.note(name, exchange.client(), "the client does not ask for it to be created");
       } else if (!metadataCache.createsTopics()) {
         LOG.note(name, exchange.client(), RealmSettings.AUTO_CREATE_TOPICS + " is false");
-      } else if (creations.size() < MAX_CREATIONS || creations.containsKey(name)) {
+      } else if (creations.containsKey(name) || mayStart(name)) {
         var part = gather.<String>part(_ -> {});
         create(exchange, name, () -> part.accept(name));
         waits = true;
       }
     }
     gather.then(waits ? afterCreations : atOnce);
+  }
+
+  private boolean mayStart(String name) {
+    return !resting.contains(name) && creations.size() + resting.size() < MAX_CREATIONS;
   }
 
   private void create(Exchange exchange, String name, Runnable done) {
@@ -90,6 +100,8 @@ public final class AutomaticTopics {
           if (Replies.isOk(reply)) {
             LOG.created(name, exchange.client());
           } else if (metadataCache.topic(name) == null) {
+resting.add(name);
+mirror.scheduler().after(REST_AFTER_FAILURE_MS, () -> resting.remove(name));
             LOG.note(
                 name,
                 exchange.client(),

@@ -23,6 +23,11 @@ import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
  */
 record Recompressor(CompressionType codec, int level) {
   private static final int PIECE_BYTES = 64 << 10;
+
+  // The highest levels of zstd would otherwise take most of a GB for a large batch.
+  private static final int FIRST_ULTRA_LEVEL = 20;
+  private static final int ULTRA_WINDOW_LOG = 23;
+
   private static final byte MAGIC = RecordBatch.MAGIC_VALUE_V2;
   private static final ThreadLocal<Tools> TOOLS = ThreadLocal.withInitial(Tools::new);
 
@@ -105,7 +110,8 @@ record Recompressor(CompressionType codec, int level) {
     Tools tools = TOOLS.get();
     long left = expandedBytes(sent);
     tools.zstd.reset();
-    tools.zstd.setLevel(level).setPledgedSrcSize(left);
+    tools.zstd.setLevel(level).setWindowLog(level < FIRST_ULTRA_LEVEL ? 0 : ULTRA_WINDOW_LOG);
+    tools.zstd.setPledgedSrcSize(left);
     try (InputStream in = recordsOf(sent)) {
       while (left > 0) {
         int read = in.readNBytes(tools.piece, 0, PIECE_BYTES);
