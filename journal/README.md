@@ -21,6 +21,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Refusals in the fold](refusals-in-the-fold.md): a final refusal bars the copies that are still on their way.
 - [Forgetting producers](forgetting-producers.md): bounding the table without storing a retry twice.
 - [Offsets live in the data partition](commits-in-the-partition.md): so that they move at its seal.
+- [Topic configs](topic-configs.md): recompression, `LogAppendTime`, the realm's defaults and automatic topics.
+- [Reassignments](reassignments.md): Kafka's tools place a partition, and a handoff takes it there.
 - [Kafka's coordinator classes](group-coordinator.md): running them on one thread and our log.
 - [Members that must rejoin](forced-rejoins.md): true answers, forwarding, and what still skips.
 - [Seeks and repeats](seeks-and-repeats.md): when a lower commit is stored.

@@ -61,7 +61,9 @@ final class FakeNode implements Broker {
   private final AccessTable access = new AccessTable(AccessState.getDefaultInstance());
   private Catalog catalog = new Copy(Map.of(), 0, Map.of(), access);
 
-  private record Copy(Map<String, String> realmConfigs, long version, Map<String, Topic> byName, Access access) implements Catalog {
+  private record Copy(
+      Map<String, String> realmConfigs, long version, Map<String, Topic> byName, Access access)
+      implements Catalog {
     @Override
     public long realmId() {
       return 77;
@@ -95,7 +97,8 @@ final class FakeNode implements Broker {
   }
 
   void catchUp() {
-    catalog = new Copy(Map.copyOf(realm.configs), realm.catalogVersion, Map.copyOf(realm.topics), access);
+    catalog =
+        new Copy(Map.copyOf(realm.configs), realm.catalogVersion, Map.copyOf(realm.topics), access);
   }
 
   @Override

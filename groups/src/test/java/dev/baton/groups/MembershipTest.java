@@ -1,11 +1,11 @@
 package dev.baton.groups;
 
-import dev.baton.core.model.RealmSettings;
 import static dev.baton.groups.Connection.GROUP;
 import static dev.baton.groups.Connection.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.model.RealmSettings;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.routing.RequestQueue;
 import dev.baton.groups.shard.ShardBudget;

@@ -23,7 +23,6 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
-import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -147,7 +146,8 @@ class AdminTest extends OnFakeRealm {
     var results = admin.incrementalAlterConfigs(Map.of(topic, change, group, change)).values();
 
     results.get(topic).get();
-    assertThatThrownBy(results.get(group)::get).hasCauseInstanceOf(InvalidConfigurationException.class);
+    assertThatThrownBy(results.get(group)::get)
+        .hasCauseInstanceOf(InvalidConfigurationException.class);
     assertThat(config(TOPIC, "retention.ms").value()).isEqualTo("5");
   }
 

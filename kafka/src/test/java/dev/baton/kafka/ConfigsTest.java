@@ -119,9 +119,11 @@ class ConfigsTest extends OnFakeRealm {
     alter(group, SET, timeout, "50000");
 
     assertThat(config(group, timeout).value()).isEqualTo("50000");
-    assertThat(config(new ConfigResource(ConfigResource.Type.GROUP, "a"), timeout).isDefault()).isTrue();
+    assertThat(config(new ConfigResource(ConfigResource.Type.GROUP, "a"), timeout).isDefault())
+        .isTrue();
     assertThat(admin.listConfigResources().all().get()).contains(group, ORDERS, NODE);
-    assertThatThrownBy(() -> alter(group, SET, timeout, "1")).hasCauseInstanceOf(InvalidConfigurationException.class);
+    assertThatThrownBy(() -> alter(group, SET, timeout, "1"))
+        .hasCauseInstanceOf(InvalidConfigurationException.class);
   }
 
   @Test

@@ -1,7 +1,7 @@
 package dev.baton.core.model;
 
-import java.util.stream.Stream;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The names of the realm's configs in the catalog, besides those of topics' defaults. */
 public final class RealmSettings {

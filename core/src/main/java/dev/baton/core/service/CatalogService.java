@@ -1,11 +1,11 @@
 package dev.baton.core.service;
 
-import dev.baton.core.model.RealmSettings;
 import dev.baton.core.call.Service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.AccessChange;
@@ -245,9 +245,13 @@ final class CatalogService implements Service {
 
   /** Lists of throttled replicas can be long, and any number of groups can be given a config. */
   private static boolean addsConfigs(CatalogContent catalog, CatalogChange change) {
-    return change.getConfigureTopic().getSetMap().values().stream().anyMatch(value -> value.length() > SHORT_CONFIG_CHARS)
+    return change.getConfigureTopic().getSetMap().values().stream()
+            .anyMatch(value -> value.length() > SHORT_CONFIG_CHARS)
         || change.getConfigureRealm().getSetMap().keySet().stream()
-            .anyMatch(name -> !RealmSettings.isRealmWide(name) && !catalog.topics().realmConfigs().containsKey(name));
+            .anyMatch(
+                name ->
+                    !RealmSettings.isRealmWide(name)
+                        && !catalog.topics().realmConfigs().containsKey(name));
   }
 
   /** New passwords and most configs replace others, and a full catalog must still take them. */
@@ -256,7 +260,7 @@ final class CatalogService implements Service {
     boolean adds =
         change.hasCreateTopic()
             || change.hasGrowTopic()
- || addsConfigs(catalog, change)
+            || addsConfigs(catalog, change)
             || access.getAddAclsCount() > 0
             || access.getUsersList().stream()
                 .anyMatch(

@@ -230,7 +230,10 @@ public final class TopicTable {
   private void setRealmConfigs(Map<String, String> set, List<String> unset) {
     realmConfigs.putAll(set);
     unset.forEach(realmConfigs::remove);
-    realmConfigBytes = realmConfigs.entrySet().stream().mapToLong(it -> it.getKey().length() + it.getValue().length()).sum();
+    realmConfigBytes =
+        realmConfigs.entrySet().stream()
+            .mapToLong(it -> it.getKey().length() + it.getValue().length())
+            .sum();
     inherited.clear();
     inherited.putAll(realmConfigs);
     inherited.keySet().removeIf(name -> !RealmSettings.isRealmWide(name));

@@ -1,6 +1,5 @@
 package dev.baton.groups.shard;
 
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
@@ -14,6 +13,7 @@ import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.RequestContext;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -95,7 +95,8 @@ public final class CoordinatorWarmup {
 
   public static void run() {
     var scheduler = new Stopped();
-    var groups = KafkaShard.build(0, Map::of, scheduler, new LoopTasks(scheduler, _ -> {}), new Idle());
+    var groups =
+        KafkaShard.build(0, Map::of, scheduler, new LoopTasks(scheduler, _ -> {}), new Idle());
     var topic = Topic.newBuilder().setName(TOPIC).addFirstLegs(Leg.getDefaultInstance()).build();
     groups.onLoaded(new CatalogImage(() -> new OneTopic(1, 1, topic), _ -> true));
 

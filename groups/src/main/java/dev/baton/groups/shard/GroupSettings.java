@@ -1,12 +1,12 @@
 package dev.baton.groups.shard;
 
-import org.apache.kafka.coordinator.group.GroupConfig;
 import dev.baton.core.model.RealmSettings;
-import java.util.function.Supplier;
-import java.util.Optional;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.coordinator.group.GroupConfig;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
@@ -33,13 +33,16 @@ final class GroupSettings {
   /** Reads each group's own config from the realm's, as they are at that moment. */
   static GroupConfigManager perGroup(Supplier<Map<String, String>> realmConfigs) {
     return new GroupConfigManager(KAFKA, SHARE_GROUPS) {
-      /** By value, of which the config's range allows few. Parsing costs more than a heartbeat. */
+      // By value, as parsing one costs more than a heartbeat does.
       private final Map<String, GroupConfig> parsed = new HashMap<>();
 
       @Override
       public Optional<GroupConfig> groupConfig(String group) {
         return Optional.ofNullable(realmConfigs.get().get(RealmSettings.sessionTimeoutOf(group)))
-            .map(ms -> parsed.computeIfAbsent(ms, _ -> new GroupConfig(Map.of(RealmSettings.SESSION_TIMEOUT, ms))));
+            .map(
+                ms ->
+                    parsed.computeIfAbsent(
+                        ms, _ -> new GroupConfig(Map.of(RealmSettings.SESSION_TIMEOUT, ms))));
       }
     };
   }

@@ -1,6 +1,5 @@
 package dev.baton.groups.shard;
 
-import java.util.function.Supplier;
 import static org.apache.kafka.coordinator.group.classic.ClassicGroupState.PREPARING_REBALANCE;
 import static org.apache.kafka.coordinator.group.classic.ClassicGroupState.STABLE;
 
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
@@ -124,7 +124,13 @@ public final class KafkaShard {
     budget = new ShardBudget(shard, tasks);
     regexes = new RegexResolver(broker, tasks, budget, this::group);
     rosters = new Rosters(log, budget, this::group);
-    groups = build(shard.index(), () -> broker.catalog().realmConfigs(), broker.scheduler(), tasks, regexes);
+    groups =
+        build(
+            shard.index(),
+            () -> broker.catalog().realmConfigs(),
+            broker.scheduler(),
+            tasks,
+            regexes);
     members = managerOf(groups);
     image =
         new CatalogImage(broker::catalog, name -> !members.groupsSubscribedToTopic(name).isEmpty());
@@ -177,7 +183,9 @@ public final class KafkaShard {
       CoordinatorExecutor<CoordinatorRecord> executor) {
     var time = new LoopTime(scheduler);
     var logContext = new LogContext("[groups-" + index + "] ");
-    var builder = new GroupCoordinatorShard.Builder(GroupSettings.KAFKA, GroupSettings.perGroup(realmConfigs));
+    var builder =
+        new GroupCoordinatorShard.Builder(
+            GroupSettings.KAFKA, GroupSettings.perGroup(realmConfigs));
     builder.withAuthorizerPlugin(Optional.empty());
     return builder
         .withLogContext(logContext)

@@ -25,7 +25,8 @@ public final class ConfigResourcesApi {
     }
     List<ConfigResource.Type> types =
         request.resourceTypes().isEmpty() && exchange.version() > 0
-            ? List.of(ConfigResource.Type.TOPIC, ConfigResource.Type.BROKER, ConfigResource.Type.GROUP)
+            ? List.of(
+                ConfigResource.Type.TOPIC, ConfigResource.Type.BROKER, ConfigResource.Type.GROUP)
             : request.resourceTypes().stream().map(ConfigResource.Type::forId).distinct().toList();
     Errors error =
         types.contains(ConfigResource.Type.UNKNOWN)

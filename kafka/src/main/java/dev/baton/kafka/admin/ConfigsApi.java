@@ -39,8 +39,8 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * DescribeConfigs, IncrementalAlterConfigs and AlterConfigs. Topics, groups, nodes and the realm have
- * configs.
+ * DescribeConfigs, IncrementalAlterConfigs and AlterConfigs. Topics, groups, nodes and the realm
+ * have configs.
  */
 public final class ConfigsApi {
   /** A group may have a topic's name, and is another resource all the same. */
@@ -76,8 +76,9 @@ public final class ConfigsApi {
       outcomes.attempt(
           asked,
           done -> {
-Configs configs = configsOf(outcomes, asked.resourceType(), asked.resourceName(), nodes);
-result.setConfigs(entries(configs, asked, request.includeSynonyms()));
+            Configs configs =
+                configsOf(outcomes, asked.resourceType(), asked.resourceName(), nodes);
+            result.setConfigs(entries(configs, asked, request.includeSynonyms()));
             done.accept(Replies.OK);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
@@ -258,7 +259,9 @@ result.setConfigs(entries(configs, asked, request.includeSynonyms()));
       require(!name.isEmpty(), "A group's name must not be empty");
       return new GroupConfigs(mirror.catalog(), new RealmConfigs(mirror.catalog(), nodes), name);
     }
-    require(type == ConfigResource.Type.TOPIC.id(), "In Baton only topics, brokers and groups have configs");
+    require(
+        type == ConfigResource.Type.TOPIC.id(),
+        "In Baton only topics, brokers and groups have configs");
     org.apache.kafka.common.internals.Topic.validate(name);
     Topic topic = outcomes.existing(name, Uuid.ZERO_UUID);
     return new TopicConfigs(mirror.catalog(), topic, ReplicationFactor.members(topic, mirror));

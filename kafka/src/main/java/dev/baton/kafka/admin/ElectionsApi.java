@@ -1,9 +1,9 @@
 package dev.baton.kafka.admin;
 
-import dev.baton.core.model.Routes;
 import dev.baton.core.model.Assignments;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Assignment;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
@@ -146,7 +146,9 @@ public final class ElectionsApi {
       Route route = mirror.route(one.partition);
       Topic topic = mirror.catalog().topic(one.partition.topic());
       // A move may have given the partition other replicas meanwhile.
-      if (route != null && topic != null && shownReplicas(topic, route).getFirst() == route.getLeader()) {
+      if (route != null
+          && topic != null
+          && shownReplicas(topic, route).getFirst() == route.getLeader()) {
         one.result.setErrorCode(Errors.NONE.code()).setErrorMessage(null);
         return true;
       }

@@ -25,7 +25,9 @@ record GroupConfigs(Catalog catalog, RealmConfigs realm, String group) implement
           SESSION_TIMEOUT,
           ConfigDef.Type.INT,
           Integer.toString(CONSUMER_GROUP_SESSION_TIMEOUT_MS_DEFAULT),
-          ConfigDef.Range.between(CONSUMER_GROUP_MIN_SESSION_TIMEOUT_MS_DEFAULT, CONSUMER_GROUP_MAX_SESSION_TIMEOUT_MS_DEFAULT));
+          ConfigDef.Range.between(
+              CONSUMER_GROUP_MIN_SESSION_TIMEOUT_MS_DEFAULT,
+              CONSUMER_GROUP_MAX_SESSION_TIMEOUT_MS_DEFAULT));
 
   @Override
   public List<Config> describe() {
@@ -45,7 +47,8 @@ record GroupConfigs(Catalog catalog, RealmConfigs realm, String group) implement
   @Override
   public ConfigKey key(String name) {
     if (!name.equals(SESSION_TIMEOUT)) {
-      throw new InvalidConfigurationException("In Baton a group's only config is " + SESSION_TIMEOUT + ", not " + name);
+      throw new InvalidConfigurationException(
+          "In Baton a group's only config is " + SESSION_TIMEOUT + ", not " + name);
     }
     return KEY;
   }
@@ -59,9 +62,14 @@ record GroupConfigs(Catalog catalog, RealmConfigs realm, String group) implement
   }
 
   @Override
-  public void store(Broker.Topics topics, Map<String, String> set, List<String> unset, Consumer<Reply> done) {
+  public void store(
+      Broker.Topics topics, Map<String, String> set, List<String> unset, Consumer<Reply> done) {
     String name = RealmSettings.sessionTimeoutOf(group);
     String value = set.get(SESSION_TIMEOUT);
-    realm.write(topics, value == null ? Map.of() : Map.of(name, value), unset.isEmpty() ? List.of() : List.of(name), done);
+    realm.write(
+        topics,
+        value == null ? Map.of() : Map.of(name, value),
+        unset.isEmpty() ? List.of() : List.of(name),
+        done);
   }
 }

@@ -204,7 +204,9 @@ public final class TopicsApi {
     Topic.Builder topic = Topic.newBuilder().setReplicas(factor);
     Map<String, String> own =
         new TopicConfigs(mirror.catalog(), topic.build(), nodes).check(configsOf(asked), List.of());
-    var configs = new TopicConfigs(mirror.catalog(), topic.putAllConfigs(own).build(), nodes);
+    // Kafka answers a creation with the values as they were spelt.
+    var configs =
+        new TopicConfigs(mirror.catalog(), topic.putAllConfigs(configsOf(asked)).build(), nodes);
 
     result.setNumPartitions(partitions);
     result.setReplicationFactor((short) ReplicationFactor.shown(factor, nodes));

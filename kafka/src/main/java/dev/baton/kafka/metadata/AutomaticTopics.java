@@ -1,7 +1,5 @@
 package dev.baton.kafka.metadata;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
@@ -11,8 +9,10 @@ import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Exchange;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -100,8 +100,8 @@ public final class AutomaticTopics {
           if (Replies.isOk(reply)) {
             LOG.created(name, exchange.client());
           } else if (metadataCache.topic(name) == null) {
-resting.add(name);
-mirror.scheduler().after(REST_AFTER_FAILURE_MS, () -> resting.remove(name));
+            resting.add(name);
+            mirror.scheduler().after(REST_AFTER_FAILURE_MS, () -> resting.remove(name));
             LOG.note(
                 name,
                 exchange.client(),

@@ -1,0 +1,25 @@
+# Reassignments
+
+Every reassignment was refused. So Terraform could not change a replication factor, and the calls of Kafbat, Redpanda Console and Cruise Control failed.
+The rival options below were weighed on paper.
+
+## Where the wish is kept
+
+The asked node could send the partition a `Plan` itself. But nothing would then pace the copies, list or cancel them, or keep the balancer from undoing
+them in its next round. So the wish goes into the catalog (`ReassignmentAdmin`), and the controller works towards it (`AssignmentKeeper`), as with a move.
+
+The balancer leaves such a partition alone for a day. For ever would be simpler, but one change of a factor names every partition of its topic, and
+nodes that are added later would get none of them.
+
+## What differs from Kafka
+
+Kafka copies first and switches last. A handoff switches first, so a cancel is a second handoff, back to nodes that still have the history.
+
+Kafka has a factor for each partition, and Baton one for a topic, on which repairs and moves rest. So it changes only for all partitions at once.
+
+A move chooses its own nodes. Another order of the same replicas is taken in mid-move, as it copies nothing. Other nodes are refused.
+
+## Answers that had to be true
+
+Only the catalog's leader knows how far its members are, so DescribeQuorum asks it with a barrier. Giving -1 for them would have made Kafka's tool print
+the whole log as lag. DescribeProducers gives no last timestamp, as producers age by a steady clock.

@@ -1,0 +1,55 @@
+# Topic configs
+
+## The problem
+
+The public Terraform files of `utilitywarehouse/kafka-cluster-config` (47d0f229, `prod-aws`) define 391 topics, and 0.1.0 took 40. Most set
+`compression.type=zstd`. Some ask for messages of 100 MiB, or carry a config that Kafka 4 has removed.
+
+Each definition's configs were sent in a CreateTopics that only validates, before `cleanup.policy=compact` was allowed:
+
+| Sent | Taken | Refused |
+|---|---|---|
+| As they are | 94 | 269 for tiered storage, and 28 for compaction |
+| Without `remote.storage.enable` and `local.retention.ms` | 363 | 28 for compaction |
+
+The rival options below were weighed on paper. None was built or timed.
+
+## Defaults for the realm
+
+A dozen classes read a topic's configs, on several threads. Passing each the realm's too would let a later reader forget them. Copying a default
+into a topic at its creation is not what Kafka does. So the fold gives every topic the realm's configs in a field that snapshots leave out, and
+`TopicSetting` falls back to it. A default `min.insync.replicas` above two must bind before it is acknowledged, as a topic's does, and so must
+resetting a topic to such a default.
+
+## Recompression
+
+It runs on worker threads, and the connection's later requests wait, as they do for a check of the catalog. So no new rule of order was needed.
+On the client loop it would save two wake-ups, but one batch at zstd 22 would stall every connection of that loop. Topics that recompress still
+share the workers.
+
+Records pass through as bytes, so fingerprints hold and a retry is known in any codec. Kafka's zstd stream does not tell the codec its input's size. The
+frame then lacks it, which kafka-python needs above 1 MiB, and the codec sizes its tables for any input. So each worker keeps a context of its own.
+
+A batch can outgrow `max.message.bytes`, and a retry can grow too old for a timestamp bound. Both go the way of any final refusal: the catalog is
+confirmed, and the leader says whether the batch is stored already.
+
+## LogAppendTime
+
+Stamping at the port would have left the core alone. But times would then run backwards between two producers, by seconds if a handoff holds a batch.
+So the leader stamps, at the cost of a copy and two checksums in such topics. The producer table keeps no times, and would grow for every topic if it
+did, so a retry's time is read from its first copy.
+
+The first design missed that the search for a forgotten producer's batch rests on the producer's own timestamps. The entry therefore keeps them in
+`sent_timestamp`, and a search whose miss counts as proof starts at the log's beginning. A scheduled record is stamped with its due time when it is
+accepted, so that its bytes do not change on delivery.
+
+## What is refused
+
+`unclean.leader.election.enable=true` could be kept and ignored, but its owner would count on writes going on with a minority. Kafka's default bound of
+an hour on future timestamps is not taken over, as producers that work today would fail.
+
+## Automatic topics
+
+Kafka answers that the topic is unknown, and creates it meanwhile. Baton answers once it exists, which saves the client's back-off. Rights are checked
+before the handler confirms the catalog, so a topic deleted in between would have been created without the `Create` right. The rule now asks for the
+confirmation itself (`AutomaticTopicsTest`).
