@@ -15,8 +15,10 @@ from pathlib import Path
 from clients.checker.promises import violations
 from clients.checker.record import load
 from clients.checker.report import outcomes_table, waits_table
+from clients.checker.tables import flaws, load_updates
 from clients.harness.roster import ROOT, everyone
 from clients.harness.run import Plan, run
+from clients.harness.tables import run_tables
 
 PLANS = {
     "short": Plan(["steady", "move", "back", "upgrade", "kill"], 3, 20, 2, 4_000),
@@ -55,7 +57,7 @@ def parse_arguments() -> argparse.Namespace:
         description="Runs stock clients, and checks every promise. See docs/testing.md.",
     )
     add = parser.add_argument
-    add("form", choices=[*PLANS, "check", "lint"])
+    add("form", choices=[*PLANS, "compacted", "check", "lint"])
     add("folder", nargs="?", type=Path, help="a new folder to keep the record in, or one to check")
     add(
         "--only",
@@ -119,11 +121,20 @@ def judge(folders: list[Path], *, judge_waits: bool, publish: bool) -> bool:
     return not any(found for _, found in judged)
 
 
-def main() -> int:
-    arguments = parse_arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+def tables_are_kept(arguments: argparse.Namespace, folder: Path) -> bool:
+    kept = True
+    for each in run_tables(arguments.clients, folder, arguments.seed, arguments.baton):
+        record, updates = load(each), load_updates(each)
+        found = list(flaws(record, updates))
+        verdict = f"{'FAIL' if found else 'PASS'} {record.name}"
+        counts = f"{len(record.deliveries):,} read of {len(updates):,} written"
+        print(f"{verdict}: {counts}", *found[:EXAMPLES_SHOWN], sep="\n    ")
+        kept &= not found
+    return kept
+
+
+def promises_are_kept(arguments: argparse.Namespace, folder: Path) -> bool:
     clients = arguments.clients
-    folder = (arguments.folder or Path(tempfile.mkdtemp(prefix="baton-clients-"))).resolve()
     if arguments.form == "check":
         clients = [client for client in clients if (folder / client.name).exists()]
     else:
@@ -137,16 +148,25 @@ def main() -> int:
         if arguments.form in QUICK_FORMS:
             # On two cores, a JVM that lives for a minute is better off with the quick compiler.
             os.environ.setdefault("BATON_JAVA_OPTS", "-XX:TieredStopAtLevel=1")
-        print(f"Recording in {folder}, with --seed {arguments.seed}", flush=True)
-        folder.mkdir(parents=True, exist_ok=not arguments.folder)
         run(plan, clients, folder, arguments.seed, arguments.baton)
     if not clients:
         raise RuntimeError(f"{folder} holds no record")
-    kept = judge(
+    return judge(
         [folder / client.name for client in clients],
         judge_waits=arguments.form not in QUICK_FORMS,
         publish=arguments.publish,
     )
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    folder = (arguments.folder or Path(tempfile.mkdtemp(prefix="baton-clients-"))).resolve()
+    if arguments.form != "check":
+        print(f"Recording in {folder}, with --seed {arguments.seed}", flush=True)
+        folder.mkdir(parents=True, exist_ok=not arguments.folder)
+    test = tables_are_kept if arguments.form == "compacted" else promises_are_kept
+    kept = test(arguments, folder)
     if kept and not arguments.folder:
         shutil.rmtree(folder)
     return 0 if kept else 1

@@ -80,7 +80,7 @@ def consume(bootstrap: str, name: str, member: int, _options: list[str]) -> None
         try:
             # Its iterator now and then gives a record twice, whatever the broker does.
             for got in chain.from_iterable(consumer.poll(timeout_ms=1_000).values()):
-                value = got.value.decode(errors="replace")
+                value = (got.value or b"").decode(errors="replace")
                 emit(
                     "delivered",
                     member=member,

@@ -62,26 +62,26 @@ def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path 
         # A client that never gets there is for the checker to find.
         for application in applications:
             application.stop_sending()
-        _stragglers(applications, Application.is_settled)
+        stragglers(applications, Application.is_settled)
         ends = auditor.read_everything()
-        late = _stragglers(applications, lambda each: each.has_read(ends[each.name]))
+        late = stragglers(applications, lambda each: each.has_read(ends[each.name]))
         if plan.cuts_links:
             slow = [a for a in applications if a.name in late and a.name.startswith("kafka-python")]
             more_s = KAFKA_PYTHON_PATIENCE_S - PATIENCE_S
-            _stragglers(slow, lambda each: each.has_read(ends[each.name]), more_s)
+            stragglers(slow, lambda each: each.has_read(ends[each.name]), more_s)
         auditor.stop_looking()
         auditor.look()
 
 
 def _warm_up(applications: list[Application], plan: Plan, seed: int) -> None:
-    late = _stragglers(applications, Application.has_joined)
+    late = stragglers(applications, Application.has_joined)
     for application in applications:
         application.start_sending(plan.messages_per_second, plan.longest_delay_ms, seed)
-    if late := late or _stragglers(applications, Application.is_flowing):
+    if late := late or stragglers(applications, Application.is_flowing):
         raise RuntimeError(f"these clients did not get going: {', '.join(late)}")
 
 
-def _stragglers(
+def stragglers(
     waiting: list[Application],
     is_done: Callable[[Application], bool],
     patience_s: float = PATIENCE_S,
