@@ -82,6 +82,7 @@ public final class Scenarios {
             "a node whose store has flipped bits leads, on each store format",
             SMALL.with(Storage.BUSY),
             Scenarios::rottenLeader));
+    all.add(compaction());
     all.add(Flood.scenario());
     all.add(slowNodes());
     all.add(Overload.scenario());
@@ -129,6 +130,35 @@ public final class Scenarios {
             trial.heal();
           }
           trial.hurry();
+        });
+  }
+
+  /** A move pauses compaction, so most blows fall between the moves. */
+  private static Scenario compaction() {
+    Duration tombstones = Duration.ofSeconds(10);
+    return new Scenario(
+        "compaction",
+        "compacted topics on each store, with kills, pauses, cuts, and lost and old disks",
+        SMALL.with(Storage.BUSY).withCompaction(tombstones),
+        trial -> {
+          for (Phase phase : List.of(Phase.DRAINING, Phase.SEALED)) {
+            List<Node> home = trial.realm.cluster(trial.settle());
+            trial.backUp(home);
+            trial.watch.sleep(tombstones);
+            for (Fault fault :
+                List.of(Fault.KILL, Fault.FREEZE, Fault.ISOLATE, Fault.RESTORE, Fault.WIPE)) {
+              trial.strike.at(fault, home.get(trial.random.nextInt(home.size())));
+              trial.watch.sleep(OUTAGE);
+              trial.heal();
+              trial.watch.awaitClean();
+              trial.watch.sleep(OUTAGE);
+            }
+            trial.strike.during(phase, Fault.KILL, Aim.BOTH_LEADERS);
+            trial.watch.sleep(OUTAGE);
+            trial.heal();
+            trial.watch.awaitAvailable();
+            trial.hurry();
+          }
         });
   }
 

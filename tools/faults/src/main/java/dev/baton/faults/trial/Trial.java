@@ -1,5 +1,6 @@
 package dev.baton.faults.trial;
 
+import dev.baton.bench.client.Count;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.stream.Collectors.joining;
 
@@ -197,6 +198,9 @@ public final class Trial {
   private void judge(Report found) throws IOException {
     report = found;
     failures.addAll(found.failures(Limits.NONE));
+    if (setup.compacts() && found.counts().getOrDefault(Count.COMPACTED.key, 0L) == 0) {
+      failures.add("no reader found that compaction had removed anything");
+    }
     if (found.traffic().failed() > 0) {
       // No fault lasts as long as a stock producer keeps trying.
       List<String> causes =
