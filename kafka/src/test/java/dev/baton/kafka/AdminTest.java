@@ -114,7 +114,7 @@ class AdminTest extends OnFakeRealm {
 
   @ParameterizedTest
   @CsvSource({
-    "cleanup.policy, compact",
+    "cleanup.policy, shrink",
     "compression.type, none",
     "compression.gzip.level, 0",
     "remote.storage.enable, true",

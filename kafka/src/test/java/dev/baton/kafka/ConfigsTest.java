@@ -158,6 +158,8 @@ class ConfigsTest extends OnFakeRealm {
         .hasMessageContaining("feature level 7");
     assertThatThrownBy(() -> alter(ORDERS, SET, "message.timestamp.type", "LogAppendTime"))
         .hasMessageContaining("feature level 7");
+    assertThatThrownBy(() -> alter(ORDERS, SET, "cleanup.policy", "compact"))
+        .hasMessageContaining("feature level 7");
   }
 
   private void alter(

@@ -25,7 +25,6 @@ record ConfigRequests(Session session, Topics topics) {
       session.mark("unsupported config");
       return session.pick(
           List.of(
-              new Config("cleanup.policy", "compact", true),
               new Config("unclean.leader.election.enable", "true", true),
               new Config("min.insync.replicas", "4", true)));
     }
