@@ -134,11 +134,13 @@ live_heap_kb() {
 
 memory_of() { echo "resident $(($(resident_kb "$1") / 1000)) MB, live heap $(($(live_heap_kb "$1") / 1000)) MB"; }
 
-# The stock admin client, which works on both systems.
-kafka_admin() {
+# stock_java PROGRAM ARGUMENT...: runs one on the stock client, which works on both systems.
+stock_java() {
   taskset -c "$CLIENT_CORES" "$jdk/bin/java" -cp "$(dirname "$(readlink -f "$load_baton")")/../lib/*" \
-    scripts/measuring/KafkaAdmin.java "$bootstrap" "$@"
+    "scripts/measuring/$1.java" "$bootstrap" "${@:2}"
 }
+
+kafka_admin() { stock_java KafkaAdmin "$@"; }
 
 # servers_anew: replaces any servers with empty ones.
 servers_anew() {

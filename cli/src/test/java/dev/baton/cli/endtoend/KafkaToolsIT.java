@@ -77,7 +77,8 @@ class KafkaToolsIT {
         .containsExactly(
             "Dynamic configs for topic orders are:",
             "retention.ms=60000 sensitive=false synonyms={DYNAMIC_TOPIC_CONFIG:retention.ms=60000}");
-    assertThat(tools.refusal("configs --alter --topic orders --add-config remote.storage.enable=true"))
+    assertThat(
+            tools.refusal("configs --alter --topic orders --add-config remote.storage.enable=true"))
         .contains("Baton has no tiered storage");
 
     List<String> described = tools.run("topics --describe");

@@ -37,7 +37,8 @@ record KeyedUpdates(String bootstrap) {
   @SuppressWarnings("FutureReturnValueIgnored") // A lost record would shift all later ones.
   void write(long fromOffset, long toOffset, String codec) {
     var text = new StringSerializer();
-    Map<String, Object> settings = Map.of("bootstrap.servers", bootstrap, "compression.type", codec);
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", bootstrap, "compression.type", codec);
     try (var producer = new KafkaProducer<>(settings, text, text)) {
       for (long offset = fromOffset; offset < toOffset; offset++) {
         producer.send(new ProducerRecord<>(PARTITION.topic(), key(offset), value(offset)));

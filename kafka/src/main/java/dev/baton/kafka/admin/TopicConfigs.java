@@ -135,7 +135,8 @@ final class TopicConfigs implements Configs {
   /** For a value that Kafka allows, and that is not the default. */
   private @Nullable String objectionTo(String name, String value) {
     return switch (name) {
-      case "cleanup.policy" -> catalog.featureLevel() < FeatureLevel.COMPACTION ? needsLevel(name + "=" + value) : null;
+      case "cleanup.policy" ->
+          catalog.featureLevel() < FeatureLevel.COMPACTION ? needsLevel(name + "=" + value) : null;
       case "remote.storage.enable" ->
           "remote.storage.enable must be false, as Baton has no tiered storage";
       case "unclean.leader.election.enable" ->

@@ -1,11 +1,11 @@
 package dev.baton.faults.trial;
 
-import static org.apache.kafka.common.config.TopicConfig.DELETE_RETENTION_MS_CONFIG;
-import static org.apache.kafka.common.config.TopicConfig.MIN_CLEANABLE_DIRTY_RATIO_CONFIG;
-import static org.apache.kafka.common.config.TopicConfig.SEGMENT_MS_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
+import static org.apache.kafka.common.config.TopicConfig.DELETE_RETENTION_MS_CONFIG;
+import static org.apache.kafka.common.config.TopicConfig.MIN_CLEANABLE_DIRTY_RATIO_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.RETENTION_MS_CONFIG;
+import static org.apache.kafka.common.config.TopicConfig.SEGMENT_MS_CONFIG;
 
 import dev.baton.bench.load.Load;
 import dev.baton.bench.load.Preset;
@@ -57,10 +57,14 @@ public record Setup(int oldNodes, int newNodes, int zones, Load load, Storage st
     Load.Topics topics = load.topics();
     var configs =
         Map.of(
-            CLEANUP_POLICY_CONFIG, CLEANUP_POLICY_COMPACT,
-            SEGMENT_MS_CONFIG, "1000",
-            MIN_CLEANABLE_DIRTY_RATIO_CONFIG, "0.01",
-            DELETE_RETENTION_MS_CONFIG, String.valueOf(tombstones.toMillis()));
+            CLEANUP_POLICY_CONFIG,
+            CLEANUP_POLICY_COMPACT,
+            SEGMENT_MS_CONFIG,
+            "1000",
+            MIN_CLEANABLE_DIRTY_RATIO_CONFIG,
+            "0.01",
+            DELETE_RETENTION_MS_CONFIG,
+            String.valueOf(tombstones.toMillis()));
     return with(
         load.with(new Load.Topics(topics.count(), topics.partitions(), topics.replicas(), configs))
             .with(new Load.Keys(5_000, 1, load.keys().probeIntervalMs())));

@@ -1,10 +1,10 @@
 package dev.baton.faults.trial;
 
-import dev.baton.bench.client.Count;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.stream.Collectors.joining;
 
 import ch.qos.logback.classic.LoggerContext;
+import dev.baton.bench.client.Count;
 import dev.baton.bench.report.Limits;
 import dev.baton.bench.report.Report;
 import dev.baton.bench.run.Bench;
