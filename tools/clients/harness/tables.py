@@ -121,7 +121,7 @@ def run_tables(clients: list[Client], folder: Path, seed: int, baton: Path | Non
     for reader in everyone:
         (folder / reader.name).mkdir()
         (folder / reader.name / "audit.jsonl").touch()
-    realm = Realm(folder / "realm", baton, harms_clients=harms_clients)
+    realm = Realm(folder / "realm", baton, harms_clients=any(c.harmed_by_stops for c in versions))
     applications: list[Application] = []
 
     def start_readers(stage: str) -> None:
