@@ -53,3 +53,11 @@ an hour on future timestamps is not taken over, as producers that work today wou
 Kafka answers that the topic is unknown, and creates it meanwhile. Baton answers once it exists, which saves the client's back-off. Rights are checked
 before the handler confirms the catalog, so a topic deleted in between would have been created without the `Create` right. The rule now asks for the
 confirmation itself (`AutomaticTopicsTest`).
+
+## What the comparison with Kafka found
+
+Kafka answers CreateTopics with values as they were spelt, and DescribeConfigs with them as parsed. Baton now does too.
+
+Longer runs also fail on Fetch answers with no records, within one second in many seeds. The first guesses were a stall and the sweep of idle tails. A
+trace showed only `LongPoll.withhold`: the pause of a consumer that is about to be made to rejoin. All seeds share one address and client id, so they
+pause together. Which request began the pause was not traced, and the comparison still fails on it.

@@ -154,6 +154,8 @@ class ConfigsTest extends OnFakeRealm {
           realm.catalogVersion++;
         });
 
+    assertThatThrownBy(() -> alter(ORDERS, SET, "max.message.bytes", "16777217"))
+        .hasMessageContaining("feature level 7");
     assertThatThrownBy(() -> alter(REALM, SET, "log.retention.ms", "-1"))
         .hasMessageContaining("feature level 7");
     assertThatThrownBy(() -> alter(ORDERS, SET, "message.timestamp.type", "LogAppendTime"))

@@ -32,6 +32,9 @@ final class TopicConfigs implements Configs {
           "message.timestamp.after.max.ms",
           "message.timestamp.difference.max.ms");
 
+  /** Earlier builds have no other bound on a batch than this config and their heaps. */
+  private static final int EARLIER_MAX_MESSAGE_BYTES = 16 << 20;
+
   private static final String MIN_LAG = "min.compaction.lag.ms";
   private static final String MAX_LAG = "max.compaction.lag.ms";
 
@@ -137,6 +140,11 @@ final class TopicConfigs implements Configs {
     return switch (name) {
       case "cleanup.policy" ->
           catalog.featureLevel() < FeatureLevel.COMPACTION ? needsLevel(name + "=" + value) : null;
+      case "max.message.bytes" ->
+          Integer.parseInt(value) > EARLIER_MAX_MESSAGE_BYTES
+                  && catalog.featureLevel() < FeatureLevel.TOPIC_CONFIGS
+              ? needsLevel(name + "=" + value)
+              : null;
       case "remote.storage.enable" ->
           "remote.storage.enable must be false, as Baton has no tiered storage";
       case "unclean.leader.election.enable" ->
