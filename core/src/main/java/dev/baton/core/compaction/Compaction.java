@@ -51,7 +51,8 @@ public final class Compaction {
   private final Replica replica;
   private final Leadership term;
   private final Leader leader;
-  private Topic topic;
+  private final Ages ages = new Ages();
+private Topic topic;
   private CleanupPolicy policy;
   private Scheduler.Timer timer;
   private @Nullable Pass pass;
@@ -106,7 +107,8 @@ public final class Compaction {
   }
 
   Window window() {
-    return new Window(replica.state().data(), policy, leader.passedMs());
+    ages.advance(replica.state().data(), leader.passedMs(), scheduler.nowMs());
+ return new Window(replica.state().data(), policy, ages);
   }
 
   RetentionLimits retention() {

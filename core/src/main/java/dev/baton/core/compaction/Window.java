@@ -8,12 +8,8 @@ import dev.baton.core.state.DataContent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a partition's policy asks to have cleaned at one moment.
- *
- * @param nowMs a time that has passed by most members' clocks
- */
-record Window(DataContent data, CleanupPolicy policy, long nowMs) {
+/** What a partition's policy asks to have cleaned at one moment. */
+record Window(DataContent data, CleanupPolicy policy, Ages ages) {
   /** Kafka's 1 GiB would leave most of a table's bytes to superseded values. */
   private static final long MAX_SEGMENT_BYTES = 64 << 20;
 
@@ -37,7 +33,7 @@ record Window(DataContent data, CleanupPolicy policy, long nowMs) {
   @Nullable Chunk chunkToClose() {
     Chunk open = data.records().open();
     return open != null
-            && ageMs(open.getFirstAppendMs()) >= policy.minLagMs() / CHUNKS_PER_LAG
+            && ages.ofOldestMs(open) >= policy.minLagMs() / CHUNKS_PER_LAG
             && isWorthCleaning(data.records().chunks())
             && !isWorthCleaning(cleanable())
         ? open
@@ -52,7 +48,7 @@ record Window(DataContent data, CleanupPolicy policy, long nowMs) {
   long tombstonesBefore() {
     long leaseMs = ReadLeases.lengthMs(policy);
     return data.cleaned().marks().stream()
-        .filter(mark -> nowMs - mark.getAtMs() - leaseMs >= policy.tombstoneMs())
+        .filter(mark -> ages.ofMs(mark) - leaseMs >= policy.tombstoneMs())
         .mapToLong(mark -> Math.min(mark.getOffset(), data.endOffset() - 1))
         .reduce(0, Math::max);
   }
@@ -73,7 +69,7 @@ record Window(DataContent data, CleanupPolicy policy, long nowMs) {
   private List<Chunk> cleanable() {
     return data.records().chunks().stream()
         .takeWhile(
-            chunk -> chunk.getClosed() && ageMs(chunk.getLastAppendMs()) >= policy.minLagMs())
+            chunk -> chunk.getClosed() && ages.ofYoungestMs(chunk) >= policy.minLagMs())
         .toList();
   }
 
@@ -81,7 +77,7 @@ record Window(DataContent data, CleanupPolicy policy, long nowMs) {
     if (dirty.isEmpty()) {
       return false;
     }
-    long ageMs = ageMs(dirty.getFirst().getFirstAppendMs());
+    long ageMs = ages.ofOldestMs(dirty.getFirst());
     long bytes = dirty.stream().mapToLong(Chunk::getBytes).sum();
     boolean rolled =
         ageMs >= policy.segmentMs() || bytes >= Math.min(policy.segmentBytes(), MAX_SEGMENT_BYTES);
@@ -89,7 +85,5 @@ record Window(DataContent data, CleanupPolicy policy, long nowMs) {
         || (rolled && bytes >= policy.dirtyRatio() * (bytes + data.cleaned().bytes()));
   }
 
-  private long ageMs(long timeMs) {
-    return Math.max(0, nowMs - timeMs);
-  }
+  
 }
