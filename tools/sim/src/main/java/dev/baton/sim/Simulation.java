@@ -1,5 +1,7 @@
 package dev.baton.sim;
 
+import dev.baton.core.model.PartitionId;
+import java.util.Optional;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 
@@ -48,12 +50,15 @@ public final class Simulation {
   /** How long a realm that has lost too many disks is watched for a fork. */
   private static final long AFTERMATH_MS = 6_000;
 
+  private static final double COMPACTING_SHARE = 0.3;
+
   private final Dice dice;
   private final Scenario scenario;
   private final Realm realm;
   private final boolean restores;
   private final Dice shortages;
   private final boolean revives;
+  private final Optional<RandomCompaction> compaction;
   private final List<Committer> committers = new ArrayList<>();
 
   private Simulation(long seed, Trace.@Nullable Log log) {
@@ -71,6 +76,10 @@ public final class Simulation {
     shortages = new Dice(Long.reverse(seed));
     restores = crowding.chance(0.03);
     revives = crowding.chance(0.04);
+    compaction =
+        crowding.chance(COMPACTING_SHARE)
+            ? Optional.of(new RandomCompaction(scenario, crowding))
+            : Optional.empty();
   }
 
   public static Outcome run(long seed, Trace.@Nullable Log log) {
@@ -99,7 +108,8 @@ public final class Simulation {
 
   private void play(@Nullable Kind wanted) {
     realm.boot();
-    scenario.createTopic("a", dice.between(1, 3));
+    PartitionId first = scenario.createTopic("a", dice.between(1, 3));
+    compaction.ifPresent(it -> it.begin(first));
     Kind drawn = drawKind();
     switch (wanted == null ? drawn : wanted) {
       case STORMS -> stayWithinTheBound(() -> {});
@@ -162,6 +172,7 @@ public final class Simulation {
     if (soak != null) {
       soak.comeBack();
     }
+    compaction.ifPresent(RandomCompaction::demandCleanTables);
     if (mayRetire && !realm.isRetired(NEW)) {
       retireTheOldCluster();
     }
@@ -182,7 +193,9 @@ public final class Simulation {
     scenario.runFor(dice.spread(1, 1_500));
     scenario.clients().setFlaky(true);
     operators.accept(workload);
-    storm.rage(dice.between(1_000, 10_000));
+    int durationMs = dice.between(1_000, 10_000);
+    compaction.ifPresent(it -> it.meddleFor(durationMs));
+    storm.rage(durationMs);
     scenario.clients().setFlaky(false);
     realm.heal();
     return workload;
