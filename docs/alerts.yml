@@ -118,6 +118,14 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
           action: Shorten retention, or add nodes.
 
+      - alert: BatonCompactionPaused
+        expr: baton_compaction_paused_partitions > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} compacted partitions that {{ $labels.instance }} leads are growing uncleaned"
+          action: Run baton status, which names the cause.
+
       - alert: BatonGroupFallingBehind
         expr: >
           sum by (job, group) (baton_group_lag_records) > 10000

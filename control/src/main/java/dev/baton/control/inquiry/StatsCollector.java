@@ -101,6 +101,8 @@ public final class StatsCollector {
         .setUptimeMs(host.directory().upForMs(host.node()))
         .setHeldRequests(calls.heldCalls())
         .setScheduled(nodeState.getScheduled())
+        .setCompactionPausedPartitions(nodeState.getCompactionPause().getPartitions())
+        .setCompactionPausedBytes(nodeState.getCompactionPause().getDirtyBytes())
         .setLoopLagMs(nodeState.getLagMs())
         .setStrandedClients(nodeState.getStranded().getCount())
         .setDiskFreeBytes(disk.freeBytes())

@@ -1,18 +1,18 @@
 package dev.baton.core.compaction;
 
-import java.util.HashMap;
 import dev.baton.core.proto.Chunk;
-import dev.baton.core.state.DataContent;
-import java.util.Map;
 import dev.baton.core.proto.Compact;
+import dev.baton.core.state.DataContent;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * How old a partition's uncleaned chunks and its marks are at least. Clocks that were wrong may have
- * dated some in the future, which would hold up compaction until then. Those age by monotonic time
- * from when this leader first saw them.
+ * How old a partition's uncleaned chunks and its marks are at least. Clocks that were wrong may
+ * have dated some in the future, which would hold up compaction until then. Those age by monotonic
+ * time from when this leader first saw them.
  */
 final class Ages {
   /** The offset tells apart the things that have one date. */

@@ -52,7 +52,7 @@ public final class Compaction {
   private final Leadership term;
   private final Leader leader;
   private final Ages ages = new Ages();
-private Topic topic;
+  private Topic topic;
   private CleanupPolicy policy;
   private Scheduler.Timer timer;
   private @Nullable Pass pass;
@@ -108,7 +108,7 @@ private Topic topic;
 
   Window window() {
     ages.advance(replica.state().data(), leader.passedMs(), scheduler.nowMs());
- return new Window(replica.state().data(), policy, ages);
+    return new Window(replica.state().data(), policy, ages);
   }
 
   RetentionLimits retention() {

@@ -68,8 +68,7 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages) {
   /** The chunks that may be cleaned for the first time. Every bound on a window belongs here. */
   private List<Chunk> cleanable() {
     return data.records().chunks().stream()
-        .takeWhile(
-            chunk -> chunk.getClosed() && ages.ofYoungestMs(chunk) >= policy.minLagMs())
+        .takeWhile(chunk -> chunk.getClosed() && ages.ofYoungestMs(chunk) >= policy.minLagMs())
         .toList();
   }
 
@@ -84,6 +83,4 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages) {
     return ageMs >= policy.maxLagMs()
         || (rolled && bytes >= policy.dirtyRatio() * (bytes + data.cleaned().bytes()));
   }
-
-  
 }

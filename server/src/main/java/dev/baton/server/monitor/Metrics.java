@@ -137,6 +137,14 @@ final class Metrics {
     stat("fetch.spacing.seconds", "Between small answers", it -> it.getFetchSpacingMs() / 1e3);
     stat("requests.held", "Requests that await a leader", NodeStats::getHeldRequests);
     stat("history.missing.bytes", "History left to copy here", NodeStats::getMissingBytes);
+    stat(
+        "compaction.paused.partitions",
+        "Partitions led here whose compaction cannot go on",
+        NodeStats::getCompactionPausedPartitions);
+    stat(
+        "compaction.paused.bytes",
+        "What those have yet to clean",
+        NodeStats::getCompactionPausedBytes);
     stat("scheduled.pending", "Scheduled messages where this node leads", NodeStats::getScheduled);
     stat(
         "consumer.lag",

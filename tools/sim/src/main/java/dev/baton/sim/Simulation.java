@@ -1,10 +1,9 @@
 package dev.baton.sim;
 
-import dev.baton.core.model.PartitionId;
-import java.util.Optional;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.service.ProducerLimits;
 import dev.baton.sim.client.Committer;
@@ -21,6 +20,7 @@ import dev.baton.sim.world.Trace;
 import dev.baton.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
