@@ -5,12 +5,12 @@
 The public Terraform files of `utilitywarehouse/kafka-cluster-config` (47d0f229, `prod-aws`) define 391 topics, and 0.1.0 took 40. Most set
 `compression.type=zstd`. Some ask for messages of 100 MiB, or carry a config that Kafka 4 has removed.
 
-Each definition's configs were sent in a CreateTopics that only validates, before `cleanup.policy=compact` was allowed:
+Each definition's configs were sent in a CreateTopics that only validates:
 
 | Sent | Taken | Refused |
 |---|---|---|
-| As they are | 94 | 269 for tiered storage, and 28 for compaction |
-| Without `remote.storage.enable` and `local.retention.ms` | 363 | 28 for compaction |
+| As they are | 122 | 269, for tiered storage |
+| Without `remote.storage.enable` and `local.retention.ms` | 391, of which 28 need compaction | None |
 
 The rival options below were weighed on paper. None was built or timed.
 
