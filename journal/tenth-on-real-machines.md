@@ -22,3 +22,8 @@ The machines' hosts took 1 to 41% of their CPU.
   On a node that was profiled, most samples of the store's threads were in `unlink`, which held the store's lock. So the writer fell behind, and acknowledgements were withheld. Segments are now deleted outside the lock (`SegmentThreadsTest`).
 - The verdicts made it worse. With two places for slow nodes and three nodes behind, 1002 and 1006 replaced each other twice in five seconds, and each time clients were sent to the other. A node that is still accused now keeps its place (`SlowNodesTest`).
 - `baton train` failed on one machine of 15, whose outgoing connections use ports from 16,384. Its realm now listens below those.
+
+## With fewer packets
+
+**Question.** Fetch answers and links' envelopes are now spaced by the network's queues, which one machine does not have. Do six nodes now carry
+150,000 a second, and move them to nine under storms? And what do a kill and an upgrade by zones cost at that rate? The cluster is the same.
