@@ -124,7 +124,7 @@ public final class KafkaListener implements AutoCloseable {
     try {
       var port = new Port(broker, server, bind);
       protocolLoop.execute(() -> publisher.onStarved(port::pause));
-      protocolLoop.execute(() -> port.keepReporting(acceptor::connectionsPercent));
+      protocolLoop.execute(() -> port.keepReporting(acceptor));
       protocolLoop.execute(
           () ->
               broker.setIntake(

@@ -1,5 +1,6 @@
 package dev.baton.kafka;
 
+import dev.baton.kafka.wire.Acceptor;
 import dev.baton.core.api.Broker;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
@@ -7,7 +8,6 @@ import io.netty.channel.ChannelFutureListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,10 +51,11 @@ final class Port {
   }
 
   /** For the protocol loop. Tells the realm from now on how full the port is. */
-  synchronized void keepReporting(IntSupplier connectionsPercent) {
-    broker.setConnectionsPercent(closed ? 0 : connectionsPercent.getAsInt());
+  synchronized void keepReporting(Acceptor acceptor) {
+    broker.setConnectionsPercent(closed ? 0 : acceptor.connectionsPercent());
+    broker.noteWriteWait(acceptor.takeLongestWaitMs());
     if (!closed) {
-      broker.scheduler().after(CHECK_MS, () -> keepReporting(connectionsPercent));
+      broker.scheduler().after(CHECK_MS, () -> keepReporting(acceptor));
     }
   }
 

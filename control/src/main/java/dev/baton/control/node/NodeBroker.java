@@ -344,6 +344,11 @@ record NodeBroker(
   }
 
   @Override
+  public void noteWriteWait(long waitMs) {
+    calls.noteWriteWait(waitMs);
+  }
+
+  @Override
   public double backlog() {
     return Math.max(
         host.journal().backlog(),

@@ -245,6 +245,9 @@ public interface Broker extends RealmView {
   /** Reports how full the Kafka port is, so that a full one is given no more leaders. */
   default void setConnectionsPercent(int percent) {}
 
+  /** Reports how long a write has waited at the Kafka port, so that moves and copies yield. */
+  default void noteWriteWait(long waitMs) {}
+
   /**
    * How far behind the stores are that this node's writes need: its own, or most of its
    * neighbours'. See {@link dev.baton.core.port.Journal#backlog}.

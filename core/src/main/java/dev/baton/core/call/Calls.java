@@ -181,6 +181,11 @@ public final class Calls {
     return ms;
   }
 
+  /** Counts a wait that came before the call. */
+  public void noteWriteWait(long waitMs) {
+    longestWriteMs = Math.max(longestWriteMs, waitMs);
+  }
+
   public int heldCalls() {
     return heldCalls;
   }
