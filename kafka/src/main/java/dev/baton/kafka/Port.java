@@ -1,7 +1,7 @@
 package dev.baton.kafka;
 
-import dev.baton.kafka.wire.Acceptor;
 import dev.baton.core.api.Broker;
+import dev.baton.kafka.wire.Acceptor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;

@@ -23,12 +23,16 @@ public final class ReactionBudget {
   /** Nodes that share their CPUs run by turns, so a full one may seem to have room for a moment. */
   private static final long MEMORY_MS = 1_000;
 
+  /** A loop that is full, and yet runs less than this, has no CPU to give to a rescue. */
+  private static final int STARVED_CPU_PERCENT = 10;
+
   /** A node stands out only if it is this many times as slow as most others. */
   public static final int TIMES_THE_USUAL = 4;
 
   private final NodeDirectory directory;
   private final Scheduler scheduler;
   private final Map<Integer, Long> fullAtMs = new HashMap<>();
+  private final Map<Integer, Long> starvedAtMs = new HashMap<>();
 
   ReactionBudget(NodeDirectory directory, Scheduler scheduler) {
     this.directory = directory;
@@ -39,15 +43,16 @@ public final class ReactionBudget {
   public boolean allowsEvacuating(int node) {
     List<Integer> heirs = heirsOf(node);
     return 2 * heirs.stream().filter(this::hasBeenFull).count() < heirs.size()
-        && connectionsFit(node, heirs);
+        && mayInherit(node, heirs);
   }
 
   /**
    * The same for a node that serves nobody, so that even full heirs do better. They are given only
-   * one such node's work at a time.
+   * one such node's work at a time, and none if they are starved of CPU themselves.
    */
   public boolean allowsRescuing(int node) {
-    return !directory.nodeState().getHeir() && connectionsFit(node, heirsOf(node));
+    List<Integer> heirs = heirsOf(node);
+    return !directory.nodeState().getHeir() && mayInherit(node, heirs);
   }
 
   /** Whether this node's disk has stalled by itself. Storage that many share stalls for all. */
@@ -81,6 +86,18 @@ public final class ReactionBudget {
     neighbourhood()
         .filter(node -> roomOf(node).isFull())
         .forEach(node -> fullAtMs.put(node, nowMs));
+    starvedAtMs.values().removeIf(atMs -> nowMs - atMs > MEMORY_MS);
+    neighbourhood().filter(this::isStarved).forEach(node -> starvedAtMs.put(node, nowMs));
+  }
+
+  private boolean mayInherit(int node, List<Integer> heirs) {
+    long starved =
+        heirs.stream().filter(it -> starvedAtMs.containsKey(it) || isStarved(it)).count();
+    return (starved == 0 || 2 * starved < heirs.size()) && connectionsFit(node, heirs);
+  }
+
+  private boolean isStarved(int node) {
+    return roomOf(node).cpu() == 0 && stateOf(node).getBusyPercent() < STARVED_CPU_PERCENT;
   }
 
   private boolean hasBeenFull(int node) {

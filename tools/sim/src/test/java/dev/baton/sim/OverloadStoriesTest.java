@@ -76,6 +76,27 @@ class OverloadStoriesTest extends Stories {
   }
 
   @Test
+  void nodesThatAllStarveByTurnsKeepTheirClients() {
+    startLoad();
+    overloadAll(Shortage.SHARED_CPU);
+    realm.machines().forEach(machine -> machine.limitCpu(new Cpu(500, 7)));
+    // Until it has read its peers' reports, a node cannot know that they have lost their CPUs too.
+    scenario.runFor(5_000);
+    watchForReactions();
+
+    // Each now and then catches up, and for a moment seems to have all the CPU that it wants.
+    for (int turn = 0; turn < 15; turn++) {
+      for (Machine machine : realm.machines()) {
+        boolean catchesUp = (machine.id() + turn) % 3 == 0;
+        machine.limitCpu(catchesUp ? new Cpu(10, 100) : new Cpu(500, 7));
+      }
+      scenario.runFor(700);
+    }
+
+    assertThat(reactions).doesNotContainKeys("hangs up on its clients", "found slow");
+  }
+
+  @Test
   void disksThatAllStallAtOnceTakeNoNodeOffItsLinks() {
     startLoad();
     watchForReactions();
