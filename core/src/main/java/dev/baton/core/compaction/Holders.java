@@ -3,6 +3,7 @@ package dev.baton.core.compaction;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Route;
+import dev.baton.core.state.CleanedChunks;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -39,8 +40,6 @@ final class Holders {
     if (!down.isEmpty()) {
       return "nodes " + down + " are down";
     }
-    return route.hasPlanned() || route.getUnreleased()
-        ? "its history is being copied to other nodes"
-        : null;
+    return CleanedChunks.allowsPass(route) ? null : "its history is being copied to other nodes";
   }
 }

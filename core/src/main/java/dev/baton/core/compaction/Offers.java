@@ -69,7 +69,7 @@ public final class Offers {
 
   /** A recovered state may show a pass until its leader's Open. */
   private static @Nullable CleaningPass passOf(Replica replica) {
-    return replica.isDropped() || replica.route().getUnreleased()
+    return replica.isDropped() || !replica.route().getOpen()
         ? null
         : replica.state().data().cleaned().pass();
   }

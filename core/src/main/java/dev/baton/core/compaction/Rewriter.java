@@ -170,6 +170,7 @@ final class Rewriter {
     Batch.Builder wide =
         batch.toBuilder().setBaseOffset(from).setCount((int) (Chunks.end(batch) - from));
     Chunks.add(output, wide.build(), input);
+    roomBytes -= batch.getPayload().size();
     resources
         .host
         .store()

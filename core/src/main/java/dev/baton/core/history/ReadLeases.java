@@ -30,6 +30,8 @@ public final class ReadLeases {
   /** A sound replica hears of a commit a moment after its leader. */
   private static final long CATCH_UP_MS = 100;
 
+  private static final long POLL_MS = 2;
+
   private final Scheduler scheduler;
   private final Calls calls;
   private final IntFunction<@Nullable Topic> topics;
@@ -66,20 +68,25 @@ public final class ReadLeases {
     calls.call(
         replica.id(),
         Requests.BARRIER,
-        reply -> {
-          Runnable judge =
-              () -> {
-                if (Replies.isOk(reply) && replica.state().index() >= reply.getIndex()) {
-                  grant(replica.id(), askedAtMs);
-                }
-                (needsRenewal(replica) ? refused : renewed).run();
-              };
-          if (replica.state().index() < reply.getIndex()) {
-            scheduler.after(CATCH_UP_MS, judge);
-          } else {
-            judge.run();
-          }
-        });
+        reply ->
+            whenCaughtUp(
+                replica,
+                reply.getIndex(),
+                CATCH_UP_MS,
+                () -> {
+                  if (Replies.isOk(reply) && replica.state().index() >= reply.getIndex()) {
+                    grant(replica.id(), askedAtMs);
+                  }
+                  (needsRenewal(replica) ? refused : renewed).run();
+                }));
+  }
+
+  private void whenCaughtUp(Replica replica, long index, long patienceMs, Runnable orGivenUp) {
+    if (replica.state().index() >= index || patienceMs <= 0) {
+      orGivenUp.run();
+    } else {
+      scheduler.after(POLL_MS, () -> whenCaughtUp(replica, index, patienceMs - POLL_MS, orGivenUp));
+    }
   }
 
   private void grant(PartitionId partition, long atMs) {

@@ -6,6 +6,7 @@ import dev.baton.core.proto.CleanedState;
 import dev.baton.core.proto.CleaningPass;
 import dev.baton.core.proto.Compact;
 import dev.baton.core.proto.Gap;
+import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +33,14 @@ public final class CleanedChunks {
 
   static CleanedChunks of(PartitionId partition, CleanedState state) {
     return state.getNextSlot() == 0 ? NONE : new CleanedChunks(state, inStore(partition, state));
+  }
+
+  /**
+   * Former and planned members copy no offers, so a swap would leave their copies useless. With
+   * none, a pass does not wait for the release, which may be waiting for room on a member's disk.
+   */
+  public static boolean allowsPass(Route route) {
+    return !route.hasPlanned() && route.getFormerCount() == 0;
   }
 
   /** Whether a pass has ever begun. */

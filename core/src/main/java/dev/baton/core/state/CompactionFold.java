@@ -78,9 +78,8 @@ record CompactionFold(DataContent data) {
     return History.gapsAround(parts, whole);
   }
 
-  /** Former and planned members copy no offers, so a swap would leave their copies useless. */
   private Reply clean(Compact.Clean clean, Route route, long index) {
-    if (route.hasPlanned() || route.getUnreleased() || !endsChunk(0, clean.getEndOffset())) {
+    if (!CleanedChunks.allowsPass(route) || !endsChunk(0, clean.getEndOffset())) {
       return OVERTAKEN;
     }
     long slot = Math.max(state().getNextSlot(), Slots.lowestAt(index));

@@ -272,6 +272,27 @@ class CompactionSafetyStoriesTest extends CompactionStories {
     scenario.drain(List.of(producer));
   }
 
+  /** Its holes hold up the release, and it copies nothing until compaction has made room. */
+  @Test
+  void compactionFreesAFullMemberThatHasMissedRecordsAndRestarted() {
+    begin(3, 0);
+    scenario.clients().drawKeysFrom(5);
+    Machine full = follower(0);
+    full.drive().shrink(1 << 20, 150_000);
+    while (count(Event.SKIPPED_FOR_DISK) < 10) {
+      scenario.write(partition, 20);
+      scenario.runFor(100);
+    }
+    full.kill();
+    full.start();
+    scenario.runFor(10_000);
+    assertThat(route().getUnreleased()).isTrue();
+
+    compact();
+
+    awaitRelease();
+  }
+
   @Test
   void aStandbyThatWasAwayNeverServesAValueWhoseTombstoneHasGone() {
     begin(3, 3);

@@ -16,14 +16,18 @@ import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.Compact;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.state.Slots;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +73,44 @@ class CompactionStoriesTest extends CompactionStories {
     awaitRecords("c@2", "a@4", "e@5", "b@6", "f@7", "d@8");
     assertThat(steps.values()).filteredOn(it -> it.getCut().getPartsCount() == 2).hasSize(2);
     demandThatAllVerifies();
+  }
+
+  @Test
+  void aDiskThatIsFillingGetsSmallOffers() {
+    begin(3, 0);
+    follower(0).drive().shrink(1 << 30, 150 << 20);
+    limitRetention(TopicSetting.RETENTION_BYTES, 8 << 20);
+    scenario.clients().padBatches(300_000);
+    write(IntStream.range(0, 12).mapToObj(key -> "k" + key).toArray(String[]::new));
+    compact();
+
+    scenario.runFor(20_000);
+
+    assertThat(steps.values())
+        .filteredOn(Compact::hasOffer)
+        .map(
+            it ->
+                it.getOffer().getChunksList().stream()
+                    .filter(
+                        chunk -> chunk.getAddress() >= Slots.start(it.getOffer().getFirstSlot()))
+                    .mapToLong(Chunk::getBytes)
+                    .sum())
+        .isNotEmpty()
+        .allMatch(bytes -> bytes < 2 << 20);
+    assertThat(records()).hasSize(12);
+  }
+
+  @Test
+  void aTombstoneThatWrongClocksHaveDatedInTheFutureStillGoes() {
+    begin(3, 0);
+    realm.machines().forEach(it -> it.skewWallClock(86_400_000));
+    write("a", "-a", "b");
+    compact();
+    scenario.runUntil("a mark", () -> steps.values().stream().anyMatch(Compact::hasMark));
+
+    realm.machines().forEach(it -> it.skewWallClock(0));
+
+    awaitRecords("b@2");
   }
 
   @Test
