@@ -24,6 +24,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Topic configs](topic-configs.md): recompression, `LogAppendTime`, the realm's defaults and automatic topics.
 - [Reassignments](reassignments.md): Kafka's tools place a partition, and a handoff takes it there.
 - [Kafka's coordinator classes](group-coordinator.md): running them on one thread and our log.
+- [Refusing steps that harm clients](client-gate.md): what counts as harm, and listing 40,000 clients.
+- [Clients that never arrive](stranded-clients.md): stand-ins for a firewalled target, and how they made kafkajs drop messages.
 - [Members that must rejoin](forced-rejoins.md): true answers, forwarding, and what still skips.
 - [Seeks and repeats](seeks-and-repeats.md): when a lower commit is stored.
 - [Late commits](late-commits.md): fencing a commit that is read after its client has left.

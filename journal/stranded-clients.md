@@ -1,0 +1,45 @@
+# Clients that never arrive
+
+With the target's Kafka ports firewalled, all writes stopped, and every command said that the move was well.
+
+## Bringing a client back
+
+| Option | Result |
+|---|---|
+| Move its partitions back | One bad host would undo the move for all clients |
+| Name a source node as the leader | Not built. kafkajs's retry skips each broker that has answered part of a send, so it would drop the messages whose leader became that broker |
+| **List the target's nodes at the source's addresses** | Chosen. Leaders and epochs stay true |
+
+Each try of the target uncovers only one node. By Java's `NetworkClient`, a client asks for no metadata while it has no connection and is dialling any node, and with several that drop packets it always is.
+
+## Telling it from one that is slow or idle
+
+A refusal proves nothing: a consumer may not poll for minutes. So the clock starts at a lookup that was answered with the truth. That can be at any node, which is why all nodes hear of a missing client.
+A client counts as stranded only once it does work through a stand-in. A wrong guess ends at its first try of the target.
+A client whose partition moves on, or back, is no longer expected.
+
+## On real processes
+
+`scripts/clients faults --steps dropped-move` or `rejected-move`, at 10 messages a second, with the firewall up for 50 s. Each is one run, on three shared cores.
+The figures are the worst wait for an acknowledgement, in seconds.
+
+| Client | Packets dropped | Connections refused |
+|---|--:|--:|
+| Java 4.4, KIP-848 | 40.0 | 2.8 |
+| Java 2.8 | 9.8 | 2.9 |
+| librdkafka 2.14 | 54.4 | 4.9 |
+| kafka-python 2.3 | 30.6 | 6.8 |
+| kafkajs 2.2 | 1.3, **205 lost and 2 doubled** | 7.7 |
+| Sarama 1.50 | 57.0 | failed sends, as it retries for only 0.3 s |
+| kafka-go 0.4 | 10.4 | 4.4 |
+
+No other client lost or doubled a message. The first run was of an earlier build, and found three faults:
+
+- **kafkajs dropped messages, and reported success.** Its `BrokerPool` gives every node at its bootstrap address the same object, with the last one's id. The checker excused this as the library's known bug, and only the count showed it.
+  It compares hosts as text, so it now gets them in capitals, or with a leading zero. Over TLS such a number matches no certificate, so its sends fail there, as they did with no detour.
+- Java 4.4 names the node that it expects, and was closed every second for having the wrong address.
+- The last client arrived 64 s after the firewall was lifted. Once one client of a host arrives, the rest now try at once, and in the second run it took 27 s.
+
+## What is left
+
+With dropped packets, each try costs a client its own connection timeout. A false leader would cut that short for Java and librdkafka, together with a way to make them refresh.
