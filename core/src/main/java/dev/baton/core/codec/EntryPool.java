@@ -32,6 +32,11 @@ public final class EntryPool {
   /** An entry is encoded into a buffer that has a little room to spare. */
   private static final int MAX_OWN_BITS = BufferSizes.bitsFor(2 * MAX_SMALL_BYTES);
 
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** Beyond this the processor reads ahead by itself. */
+  private static final int MAX_LOADED_BYTES = 1 << 10;
+
   private final long maxSpareBytes;
   private final LongConsumer usage;
   private final @Nullable EntryPool parent;
@@ -105,6 +110,16 @@ public final class EntryPool {
   /** Good until the pool is next used. */
   public EncodedEntry read(long handle) {
     return view.wrap(buffer(handle), 0, size(handle));
+  }
+
+  /** Reads a byte in each cache line at the entry's start, so that their misses overlap. */
+  public int load(long handle) {
+    byte[] buffer = buffer(handle);
+    int sum = buffer[size(handle) - 1];
+    for (int at = 0; at < Math.min(size(handle), MAX_LOADED_BYTES); at += CACHE_LINE_BYTES) {
+      sum += buffer[at];
+    }
+    return sum;
   }
 
   /** Writes the entry as a field of another message. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.Payloads;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Ack;
@@ -39,7 +40,7 @@ final class Feeds {
   private final Replica replica;
   private final PersistentState persistent;
   private final Log log;
-  private final List<Feed> feeds = new ArrayList<>(0);
+  @Hot private final List<Feed> feeds = new ArrayList<>(0);
   private long round = 1;
 
   /** As of the last pump, no replica here or upstream should need entries through it again. */

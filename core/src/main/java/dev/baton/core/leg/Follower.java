@@ -7,6 +7,7 @@ import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.codec.Payloads;
 import dev.baton.core.model.Ballot;
+import dev.baton.core.model.Hot;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Ack;
@@ -26,7 +27,7 @@ import java.util.List;
 final class Follower {
   private final Replica replica;
   private final PersistentState persistent;
-  private final Relay relay;
+  @Hot private final Relay relay;
   private long settledIndex;
   private boolean leaderHasHistory;
 

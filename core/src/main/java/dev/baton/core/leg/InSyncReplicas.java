@@ -1,5 +1,6 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.model.Hot;
 import dev.baton.core.proto.Member;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,7 +36,7 @@ public final class InSyncReplicas {
 
   private final Replica replica;
   private final IntToLongFunction matchIndex;
-  private final Deque<Waiter> waiters = new ArrayDeque<>(0);
+  @Hot private final Deque<Waiter> waiters = new ArrayDeque<>(0);
 
   /** By node, so that one that stays behind raises the bar for no other. */
   private final Map<Integer, Overdue> overdue = new HashMap<>(0);

@@ -2,6 +2,7 @@ package dev.baton.core.leg;
 
 import dev.baton.core.codec.Stamp;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
@@ -37,19 +38,23 @@ public final class Leadership {
   private final int self;
   private final long leg;
   private final long term;
-  private final Quorum quorum;
-  private final Handoff handoff;
-  private final InSyncReplicas copies;
+  @Hot private final Quorum quorum;
+  @Hot private final Handoff handoff;
+  @Hot private final InSyncReplicas copies;
 
   /** By entry index, and by round. */
-  private final Deque<Waiter> proposals = new ArrayDeque<>(2);
+  @Hot private final Deque<Waiter> proposals = new ArrayDeque<>(2);
 
-  private final Deque<Waiter> barriers = new ArrayDeque<>(0);
+  @Hot private final Deque<Waiter> barriers = new ArrayDeque<>(0);
   private final List<Consumer<Reply>> tooLate = new ArrayList<>();
   private final List<Runnable> atEnd = new ArrayList<>();
 
   /** Only entries from here on may be committed by counting replicas. */
   private final long firstIndex;
+
+  @SuppressWarnings("UnusedVariable") // It puts the service's objects in the working set.
+  @Hot
+  private @Nullable Object service;
 
   private long syncingIndex;
   private long syncedIndex;
@@ -74,6 +79,11 @@ public final class Leadership {
   /** Whether a proposal made now would be appended. */
   public boolean takesWrites() {
     return !sealing && !ended;
+  }
+
+  /** Has {@link Replica#prefetch} load the service's {@link Hot} objects too. */
+  public void prefetchWith(Object servesTheTerm) {
+    service = servesTheTerm;
   }
 
   public long lastIndex() {

@@ -5,6 +5,7 @@ import static dev.baton.core.model.Invariants.check;
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.model.Ballot;
+import dev.baton.core.model.Hot;
 import dev.baton.core.proto.Entry;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -22,7 +23,7 @@ final class Log {
   private final EntryPool pool;
 
   /** A slot is an entry's handle, and then the bytes of all entries up to it. */
-  private long[] ring = new long[2 * MIN_SLOTS];
+  @Hot private long[] ring = new long[2 * MIN_SLOTS];
 
   private long baseIndex;
   private long baseBytes;

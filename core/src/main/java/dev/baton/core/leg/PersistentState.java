@@ -9,6 +9,7 @@ import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.model.Ballot;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.BatchSink;
@@ -40,13 +41,13 @@ final class PersistentState {
     void accept(long index, Reply reply);
   }
 
-  private final PartitionId id;
+  @Hot private final PartitionId id;
   private final Host host;
   private final EntryPool pool;
-  private final Log log;
-  private final UnsettledWrites unsettled;
-  private BatchSink toStore;
-  private PartitionState state;
+  @Hot private final Log log;
+  @Hot private final UnsettledWrites unsettled;
+  @Hot private BatchSink toStore;
+  @Hot private PartitionState state;
   private JournalRecord.Vote vote = JournalRecord.Vote.getDefaultInstance();
 
   // Derived from the state and the vote. Every message reads them, so they lie close at hand.
@@ -145,6 +146,11 @@ final class PersistentState {
   /** Keeps forked code from this log until its present last entry is forgotten. */
   void keepOnLoop() {
     lastLoopOnlyIndex = log.lastIndex();
+  }
+
+  /** Loads the entry that is next to be folded in. See {@link Replica#prefetch}. */
+  int loadUnfolded() {
+    return commitIndex() < log.lastIndex() ? pool.load(log.handle(commitIndex() + 1)) : 0;
   }
 
   /** Whether the entries continue this log, and contradict nothing that has committed. */

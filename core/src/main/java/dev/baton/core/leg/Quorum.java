@@ -1,5 +1,6 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.model.Hot;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
@@ -20,7 +21,7 @@ public final class Quorum {
   /**
    * Each member's node, disk and incarnation, side by side, as a leader reads them for each entry.
    */
-  private final long[] named;
+  @Hot private final long[] named;
 
   Quorum(Leg leg) {
     named = new long[3 * leg.getMembersCount()];

@@ -2,6 +2,7 @@ package dev.baton.core.leg;
 
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.model.Ballot;
+import dev.baton.core.model.Hot;
 import dev.baton.core.proto.Member;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ final class Relay {
   private final Replica replica;
 
   /** At most one from each node, in the order in which they were last heard. */
-  private final List<Assignment> assignments = new ArrayList<>(0);
+  @Hot private final List<Assignment> assignments = new ArrayList<>(0);
 
   Relay(Replica replica) {
     this.replica = replica;

@@ -4,8 +4,10 @@ import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.codec.ReplicaMessage;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.model.WorkingSets;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
@@ -36,12 +38,15 @@ public final class Replica {
   private static final long MAX_KEPT_BYTES_ON_NODE = 256 << 20;
   private static final long MIN_KEPT_BYTES_ON_NODE = 16 << 20;
 
+  /** Some objects are replaced now and then, such as the store's open span. */
+  private static final int USES_OF_A_WORKING_SET = 128;
+
   private final Replicas replicas;
   private final Host host;
-  private final PartitionId id;
+  @Hot private final PartitionId id;
   private final ReplicaStripe stripe;
-  private final PersistentState persistent;
-  private final Feeds feeds;
+  @Hot private final PersistentState persistent;
+  @Hot private final Feeds feeds;
   private final Follower follower;
   private final Election election;
   private final SealNotices sealNotices;
@@ -59,6 +64,13 @@ public final class Replica {
 
   private boolean commitNoticeDue;
   private boolean dropped;
+
+  // The working set. It is no object of its own, which would be one more to wait for.
+  private Object @Nullable [] workingSet;
+  private int workingSetUsesLeft;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+  private int loaded;
 
   Replica(Replicas replicas, Snapshot snapshot) {
     this.replicas = replicas;
@@ -148,6 +160,18 @@ public final class Replica {
     host.peers().send(to, address(message));
   }
 
+  /** Loads what a batch will use into the processor's cache. It changes no outcome. */
+  public void prefetch() {
+    if (workingSet == null || --workingSetUsesLeft == 0) {
+      workingSet = findWorkingSet();
+    }
+    loaded = WorkingSets.load(workingSet) + persistent.loadUnfolded();
+  }
+
+  void forgetWorkingSet() {
+    workingSet = null;
+  }
+
   /** Begins to act, after recovery or creation, or when the node is admitted. */
   void start() {
     host.routes().offer(route());
@@ -206,11 +230,15 @@ public final class Replica {
   }
 
   void onAppend(Member from, AppendMessage append) {
+    prefetch();
     follower.onAppend(from, append);
     flushSoon();
   }
 
   void onAck(Member from, AckMessage ack) {
+    if (!flushDue && ack.index > persistent.commitIndex()) {
+      prefetch();
+    }
     if (ack.term != 0 && ack.leg == persistent.legNumber() && mayTakePart()) {
       election.learnTerm(ack.term);
       if (leadership == null) {
@@ -308,6 +336,8 @@ public final class Replica {
   void install(Snapshot snapshot) {
     Route before = route();
     report(Observer.Event.SNAPSHOT_INSTALLED);
+    // The old state may be large, and must not stay in the heap beside the new.
+    forgetWorkingSet();
     persistent.install(snapshot);
     persistent.unsettled().onInstalled(snapshot);
     noteChunksChanged();
@@ -488,6 +518,16 @@ public final class Replica {
         && persistent.mayBeUsedForked()
         && (leadership == null || leadership.isSteady())
         && feeds.areSteady();
+  }
+
+  private Object[] findWorkingSet() {
+    if (workingSet == null) {
+      stripe.flusher().forgetWorkingSetLater(this);
+    }
+    workingSetUsesLeft = USES_OF_A_WORKING_SET;
+    return leadership == null
+        ? WorkingSets.of(this, persistent.leg(), follower, election)
+        : WorkingSets.of(this, persistent.leg(), leadership, persistent.leg().getMembersList());
   }
 
   private void askForFacts(Member teacher) {

@@ -2,6 +2,7 @@ package dev.baton.core.leg;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
@@ -13,7 +14,8 @@ import java.util.stream.Stream;
  * Those who watch one partition, a few client loops at most. While there are any, they stand
  * between its fold and the store.
  */
-record Watchers(PartitionId partition, BatchSink store, Stripes stripes, List<Broker.Watcher> all)
+record Watchers(
+    PartitionId partition, BatchSink store, Stripes stripes, @Hot List<Broker.Watcher> all)
     implements BatchSink {
   /** A larger batch is worth a read of its own, which uses no fresh memory. */
   private static final int MAX_SHOWN_BYTES = 16 << 10;

@@ -12,6 +12,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.model.AppendTimes;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -49,18 +50,18 @@ final class DataService implements Service {
   private final Replica replica;
   private final Leadership term;
   private final LogService log;
-  private final MemberClocks clocks;
-  private final Retention retention;
-  private final OutOfOrderBatches outOfOrder;
-  private final ScheduledDelivery scheduledDelivery;
-  private final LoadMeter loadMeter;
-  private final WriteBudget.Account writes;
+  @Hot private final MemberClocks clocks;
+  @Hot private final Retention retention;
+  @Hot private final OutOfOrderBatches outOfOrder;
+  @Hot private final ScheduledDelivery scheduledDelivery;
+  @Hot private final LoadMeter loadMeter;
+  @Hot private final WriteBudget.Account writes;
   private final ScheduleBudget scheduleBudget;
   private final GroupBudget groupBudget;
-  private final ProducerAdmission admission;
+  @Hot private final ProducerAdmission admission;
   private final BatchRefusals refusals;
-  private final MinInSync minInSync;
-  private final UnnotedRests unnoted;
+  @Hot private final MinInSync minInSync;
+  @Hot private final UnnotedRests unnoted;
 
   /** The catalog knows of a deleted topic of this name only by its idempotent producers. */
   private boolean isKnownAsRecreated;
@@ -103,6 +104,7 @@ final class DataService implements Service {
         new OutOfOrderBatches(
             host, replica.id(), producerBudget.gaps(), this::appendUnparked, this::refuseForGap);
     term.whenEnded(outOfOrder::unparkAll);
+    term.prefetchWith(this);
   }
 
   void configure(Topic topic) {
@@ -115,8 +117,10 @@ final class DataService implements Service {
   @Override
   public void handle(Request request, Consumer<Reply> done) {
     if (Requests.isProduce(request)) {
+      replica.prefetch();
       produce(request.getWrite().getRecords(), done);
     } else if (request.getWrite().hasCommit()) {
+      replica.prefetch();
       commit(request, done);
     } else if (request.hasBarrier()) {
       term.barrier(

@@ -2,6 +2,7 @@ package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Hot;
 import dev.baton.core.proto.Leg;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -18,7 +19,7 @@ final class MemberClocks {
 
   private final Host host;
   private final Leg leg;
-  private final long[] timesMs;
+  @Hot private final long[] timesMs;
 
   MemberClocks(Host host, Replica replica) {
     this.host = host;

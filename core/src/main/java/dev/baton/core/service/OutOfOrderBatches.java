@@ -1,6 +1,7 @@
 package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
@@ -50,7 +51,7 @@ final class OutOfOrderBatches {
     private static final int FREE_GAPS = 4;
 
     private final long limit;
-    private final StripedCount gaps;
+    @Hot private final StripedCount gaps;
 
     Room(Stripes stripes, long heapBytes) {
       limit = heapBytes / HEAP_BYTES_PER_GAP;
@@ -71,7 +72,7 @@ final class OutOfOrderBatches {
   private final Room room;
   private final BiConsumer<Records, Consumer<Reply>> append;
   private final BiConsumer<Records, Consumer<Reply>> refuse;
-  private final SequencedMap<Long, Gap> gaps = new LinkedHashMap<>();
+  @Hot private final SequencedMap<Long, Gap> gaps = new LinkedHashMap<>();
   private long lastTicket;
 
   OutOfOrderBatches(

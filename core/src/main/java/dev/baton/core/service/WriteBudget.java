@@ -2,6 +2,7 @@ package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
+import dev.baton.core.model.Hot;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.stripe.StripedCount;
@@ -75,7 +76,7 @@ final class WriteBudget {
   /** One term's part of the budget. */
   final class Account {
     private final Leg leg;
-    private final Deque<Waiter> waiters = new ArrayDeque<>(0);
+    @Hot private final Deque<Waiter> waiters = new ArrayDeque<>(0);
     private long bytesHeld;
     private boolean closed;
 

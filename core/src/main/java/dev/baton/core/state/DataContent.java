@@ -3,6 +3,7 @@ package dev.baton.core.state;
 import dev.baton.core.codec.RecordsView;
 import dev.baton.core.codec.Stamp;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.BatchSink;
@@ -29,9 +30,9 @@ public final class DataContent implements Content {
   /** Acknowledges a batch that holds a scheduled record, or a retry whose offset is forgotten. */
   static final long NO_OFFSET = -1;
 
-  private final History records;
+  @Hot private final History records;
   private final Schedule schedule;
-  private final ProducerTable producers;
+  @Hot private final ProducerTable producers;
   private final StampedAhead stampedAhead;
   private final CommitTable commits;
   private final Crossings crossings;

@@ -3,6 +3,7 @@ package dev.baton.core.state;
 import static dev.baton.core.model.Invariants.check;
 
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.BatchOrBuilder;
@@ -59,7 +60,7 @@ public final class History {
 
   // The store that was last given, with this key looked up.
   private BatchSink store = BatchSink.NONE;
-  private BatchSink.@Nullable Appender appender;
+  @Hot private BatchSink.@Nullable Appender appender;
 
   History(PartitionId key, List<Chunk> chunks, long endOffset, List<Gap> gaps) {
     this.gaps = gaps;

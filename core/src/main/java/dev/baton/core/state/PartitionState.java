@@ -5,6 +5,7 @@ import static dev.baton.core.model.Invariants.check;
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Entry;
@@ -20,9 +21,9 @@ public final class PartitionState {
   /** A leader that was replaced in a stall learns from their terms what became of its writes. */
   private static final int FORMER_LEGS_KEPT = 2;
 
-  private final Content content;
-  private final TermHistory terms;
-  private Route route;
+  @Hot private final Content content;
+  @Hot private final TermHistory terms;
+  @Hot private Route route;
   private long index;
 
   public PartitionState(Snapshot snapshot) {

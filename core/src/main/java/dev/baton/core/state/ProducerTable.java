@@ -3,6 +3,7 @@ package dev.baton.core.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
@@ -49,7 +50,7 @@ public final class ProducerTable {
   private static final int FORGET_AFTER_WEEKS = 26;
 
   /** By producer id. See {@link Sequences}. */
-  private final Long2ObjectHashMap<byte[]> rows = new Long2ObjectHashMap<>();
+  @Hot private final Long2ObjectHashMap<byte[]> rows = new Long2ObjectHashMap<>();
 
   /** They may also cover producers that never wrote here, which lose nothing by a new epoch. */
   private List<ProducerRange> forgotten;
@@ -57,7 +58,7 @@ public final class ProducerTable {
   /** Those forgotten below feature level 4. Replicas differ in this, so no verdict rests on it. */
   private List<ProducerRange> unrecorded;
 
-  private final Refusals refusals;
+  @Hot private final Refusals refusals;
   private boolean legacy;
   private int week;
   private long weekStartMs;

@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Refusal;
 import dev.baton.core.proto.Refuse;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * much costs a batch one retry.
  */
 final class Refusals {
-  private final Map<Long, Refusal> byProducer = new TreeMap<>();
+  @Hot private final Map<Long, Refusal> byProducer = new TreeMap<>();
 
   Refusals(List<Refusal> stored) {
     stored.forEach(refusal -> byProducer.put(refusal.getProducerId(), refusal));

@@ -4,6 +4,7 @@ import static dev.baton.core.model.Invariants.check;
 
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.model.Ballot;
+import dev.baton.core.model.Hot;
 import dev.baton.core.proto.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.List;
 /** Which term wrote each committed index, so that a snapshot shows which of a tail committed. */
 public final class TermHistory {
   private final List<Snapshot.TermStart> starts;
-  private Ballot last;
+  @Hot private Ballot last;
 
   public TermHistory(Snapshot snapshot) {
     starts = new ArrayList<>(snapshot.getTermsList());

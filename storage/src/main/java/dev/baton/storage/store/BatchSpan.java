@@ -1,6 +1,7 @@
 package dev.baton.storage.store;
 
 import dev.baton.core.codec.BatchCursor;
+import dev.baton.core.model.Hot;
 import dev.baton.storage.run.Block;
 import dev.baton.storage.run.BlockPart;
 import dev.baton.storage.run.Unwritten;
@@ -31,7 +32,7 @@ final class BatchSpan {
   boolean holdsBlocks;
 
   /** For each batch, how far its offset is from the first, and below that its address. */
-  private long[] entries;
+  @Hot private long[] entries;
 
   private int count;
 

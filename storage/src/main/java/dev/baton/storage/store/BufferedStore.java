@@ -2,6 +2,7 @@ package dev.baton.storage.store;
 
 import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
@@ -125,7 +126,7 @@ public final class BufferedStore implements RecordStore {
   @Override
   public Appender appender(PartitionId partition) {
     return new Appender() {
-      private @Nullable BufferedPartition state;
+      @Hot private @Nullable BufferedPartition state;
 
       @Override
       public void add(
