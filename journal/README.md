@@ -14,6 +14,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [A thousand nodes](a-thousand-nodes.md): resting links, and what real machines found.
 - [A tree of relays](a-tree-of-relays.md): feeding the catalog to every node.
 - [Scheduled messages in lanes](schedule-lanes.md): pending payloads are stored and copied like records.
+- [Compaction](compaction.md): the leader rewrites, a second member checks, and one entry swaps.
 
 ## Producers and consumers
 

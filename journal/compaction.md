@@ -1,0 +1,68 @@
+# Compaction
+
+## The problem
+
+Streams' tables, Connect and Schema Registry need `cleanup.policy=compact`. Kafka has each replica clean its own files. Baton
+cannot: a move's proof, `verify` and repair all rest on digests of chunks that are the same on every replica. And a store never
+replaces a batch: what is removed may return after a crash.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Rewrite in place | In both stores, removed batches came back after a restart, and their replacement was then ignored |
+| Each replica rewrites, and the log has the digest | Two builds need not compress to the same bytes, and a replica with holes must copy anyway |
+| Each replica cleans when it likes, with a digest of live keys | It cannot find or repair one damaged chunk, and a tombstone must wait for every old disk |
+| **The leader rewrites into fresh slots, all copy, and one entry swaps** | Chosen. It costs a copy over the network, and it pauses while a member is down |
+
+The first was tried in a test, and the next two were only reasoned about. Most rules came from a model that ran 200,000 random
+histories. [The architecture](../docs/architecture.md#compaction) lists them.
+
+## What changed from the first design
+
+- **Cleaned chunks are also a `History`, by address, whose gaps are the dead slots.** The plan was to teach some ten classes
+  about slots. With this view, copying, scrubbing, releases, the census and disk sizes needed a line or two each, or none.
+  Gap look-ups had to become logarithmic, as there is now a gap for each chunk.
+- **The checker compares its own selection with the bytes that it has copied.** A sum that the leader reports would miss damage
+  between the leader's selection and its checksum.
+- **A tombstone's time is an entry of its own, `Mark`.** A time in the `Swap` would be taken before that commits. If the leader
+  pauses in between, consumers read the old value for longer than the tombstone's time allows for.
+- **Read leases.** "An old disk never serves its old chunks" was not true: any replica serves reads, and one that is cut off does
+  not know that it is behind. Making tombstones wait for every replica would let one dead standby keep them for ever. So a
+  replica serves only within a lease. The price is that a compacted topic cannot be read for long without a quorum.
+- **A chunk has an address, not a slot number,** so a write-off or a recovery can keep part of one.
+- **Slots jump with the log's index,** whose upper half is the time of the last recovery. A leap stored by `recover` would be a new
+  field below feature level 7, which earlier builds drop, and replicas would then differ. That needed 35 bits for slots, so a
+  chunk spans 2^27 offsets and not 2^31. It assumes under 16 slots a second between two recoveries.
+- **`Cut` comes before `Clean`.** Splitting the open chunk by subtracting digests would leave its rest with a highest timestamp that
+  may be of a removed record, and the search for the highest timestamp would find nothing.
+- **A leader looks on a timer,** every 0.5 to 5 s, and not after each write. Other topics have no object and no timer.
+- **A key map is freed when the last offer is written,** not at its swap. A swap may wait a second for flushes, and a node with a
+  thousand small compacted partitions would clean one a second.
+
+## Wrong guesses
+
+- **"No pass while the leg is unreleased."** A full member skips records, restarts, and cannot copy them back for lack of room. So its
+  leg is never released, and the pass that would free its disk never runs. 1,200 seeds passed, since they heal disks before they
+  demand progress. Reading the rule beside `Copier` found it, and a story confirmed it.
+  The rule protects former and planned members, so it now names only those. A full member with holes still blocks both the
+  release and compaction if the partition has a former member.
+- **"Wall clocks are enough for tombstones."** 10 of the first 150 seeds never became clean, and all passed once dates in the future
+  aged by monotonic time (`Ages`).
+- **An offer's limit on bytes was never counted down.** No story had more than one offer in a pass.
+
+## Evidence
+
+The three `Compaction*StoriesTest` classes have 46 stories. Each of the 15 `compaction-*` patches in `tools/sim/mutants` makes at
+least one fail. These seeds ran with `Simulation.COMPACTING_SHARE` at 1:
+
+| Seeds | Code | Swaps | Failed |
+|---|---|---|---|
+| 1 to 150 | Before `Ages` | 1,443 | 10 |
+| 1 to 1,200 | Before passes ran in unreleased legs | 11,851 | 0 |
+
+## Left for later
+
+- Transactions must end the window at the last stable offset, in `Window.cleanable`, and give the cleaner the aborted ranges, in `Selection`.
+- With no log left, a slot that was replaced but is still in a file can fill offsets that no later slot covers, and revive a deleted key.
+- A fault that the leader's and the checker's code share is not caught.
