@@ -27,3 +27,19 @@ The machines' hosts took 1 to 41% of their CPU.
 
 **Question.** Fetch answers and links' envelopes are now spaced by the network's queues, which one machine does not have. Do six nodes now carry
 150,000 a second, and move them to nine under storms? And what do a kill and an upgrade by zones cost at that rate? The cluster is the same.
+
+They carry it. One run of 594 s acknowledged 98.8 million messages, with no violation, failed send or rebalance. The hosts took 1 to 6% of the CPU this time,
+so not all of the gain is Baton's. A message took 0.24 fetches. A source had 41,000 to 57,000 packets each way, and its protocol loop was 70 to 80% busy.
+
+| Step, at 150,000 a second | Worst wait |
+|---|--:|
+| Six nodes, undisturbed | 1.6 s |
+| Two storms on the six | **3.3 s** and 2.2 s |
+| The move to nine, with a storm | 2.0 s, and 1.0 s outside the storm |
+| An upgrade by zones. Our time limit ended it after two of the three | **3.3 s** |
+| A kill, with the third zone drained, so that five nodes led everything | **3.5 s** |
+
+- The median acknowledgement took 87 ms, so the network's queues are never empty. A source has no room for the 2,500 connections of a storm, whose every round trip waits in them.
+- The six handed leaders to each other throughout, as each in turn found itself overloaded. With all of them at the same limit, that gains nothing.
+- A zone's upgrade took 85 s. Its worst second came as the zone restarted, while six nodes had all the leaders and the lent seats too.
+- The gate on clients refused the first `move start`. It took the light clients for a Java before 4.0.
