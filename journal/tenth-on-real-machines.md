@@ -43,3 +43,32 @@ so not all of the gain is Baton's. A message took 0.24 fetches. A source had 41,
 - The six handed leaders to each other throughout, as each in turn found itself overloaded. With all of them at the same limit, that gains nothing.
 - A zone's upgrade took 85 s. Its worst second came as the zone restarted, while six nodes had all the leaders and the lent seats too.
 - The gate on clients refused the first `move start`. It took the light clients for a Java before 4.0.
+
+## Before 0.4.0
+
+The source nodes had 8 cores, and none was trained. Six nodes move to nine, with 2,400 partitions, 4,000 producers and 810 groups on eight more hosts. Baton is commit
+2c0b420a, with a first form of 4bd58778. No run lost, repeated or reordered a message, or had a rebalance. No planned step
+had a client error.
+
+```sh
+baton fleet load plan ... --load northwind --scale 0.1 --rate 90000 --dormant-groups 0 --assign-percent 0 \
+  --topic-config retention.ms=60000 --clock-skew 100ms --warm-up 25s --storm-file storm
+baton move start --from old --to new --handoffs-per-second 40
+```
+
+| At 90,000 messages a second | Goal | Three sets of machines | Verdict |
+|---|--:|---|---|
+| No event | 0.5 | 0.51, 2.3\*, 0.30\* | Missed |
+| A move | 1 | 1.8, 2.3\*, 0.88\* | Missed |
+| A move back | 1 | 1.2, 1.4\*, 0.54\* | Missed |
+| A rolling upgrade, one node at a time | 1 | 2.1, 1.2, 6.1 | Missed |
+| A retry storm in mid-move | 1.5 | 1.1\*, 1.3, 1.8\* | Missed once |
+| A source node is killed in mid-move | 2 | 0.92\*, 0.67, 0.85\* | Met |
+| A target node runs for 10 ms in every 200, in mid-move | 3 | 2.2\*, 3.5, 2.4\* | Missed once |
+| A move at 150,000 a second, on two sets | 3 | 5.2, 10 | Missed |
+
+The slowed node cost 21 to 69 asynchronous commits, and the worse run at 150,000 had 50 client errors, which breaks the
+promise for planned moves. The longest waits are mostly those of single connections whose packets were dropped and sent
+again. At 150,000 the replicating thread is also 70 to 85% busy, so a node has no room for a slow neighbour's leaders.
+
+In [single, unchecked runs](northwind.md#slow-disks-and-links-in-tenth), a slow disk cost 1.5 s, a delayed link 3.4 s, and a choked link 7.9 s or more.
