@@ -354,3 +354,4 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A replication factor did not read back, so Terraform would replace the topic](raised-factor-recreates-topic.md)
 - [A node that was called safe to stop went back into service by itself](safe-node-undrained-by-rerun.md)
 - [Dead records filled a `packs` disk whose retained records took 60% of it](packs-dead-space-refuses-writes.md)
+- [A retry was told the append time of another batch](retry-told-another-append-time.md)

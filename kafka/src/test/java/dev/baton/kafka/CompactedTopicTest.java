@@ -7,8 +7,10 @@ import static dev.baton.kafka.Samples.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.AppendTimes;
 import dev.baton.core.port.Cleaner;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Status;
 import dev.baton.kafka.cleaner.CleanerWorker;
 import java.io.IOException;
@@ -78,6 +80,17 @@ class CompactedTopicTest extends OnFakeRealm {
   }
 
   @Test
+  void aRetryIsToldTheAppendTimeOfItsOwnBatchOrNone() throws IOException {
+    write(client, 0, keyed(1, 10, "a"));
+    write(client, 0, keyed(2, 20, "a", "a"));
+    stampWithTheirOwnTimes();
+    compact();
+
+    assertThat(appendTimeOfRetry(0, keyed(1, 10, "a"))).isEqualTo(AppendTimes.NONE);
+    assertThat(appendTimeOfRetry(1, keyed(2, 20, "a", "a"))).isEqualTo(20);
+  }
+
+  @Test
   void recordsAreDeletedOnlyIfThePolicyHasDelete() throws IOException {
     write(client, 0, keyed(1, 1, "a"));
 
@@ -85,6 +98,13 @@ class CompactedTopicTest extends OnFakeRealm {
     assertThat(deleteFirstRecord()).isEqualTo(Errors.POLICY_VIOLATION);
     setPolicy("compact,delete");
     assertThat(deleteFirstRecord()).isEqualTo(Errors.NONE);
+  }
+
+  private long appendTimeOfRetry(long firstOffset, MemoryRecords retry) throws IOException {
+    realm.run(() -> realm.log(TOPIC, 0).retryOffset = firstOffset);
+    var answer = write(client, 0, retry);
+    assertThat(answer.baseOffset()).isEqualTo(firstOffset);
+    return answer.logAppendTimeMs();
   }
 
   private Errors deleteFirstRecord() throws IOException {
@@ -118,10 +138,26 @@ class CompactedTopicTest extends OnFakeRealm {
   }
 
   private void setPolicy(String policy) {
-    realm.run(
-        () ->
-            realm.publish(
-                realm.topic(TOPIC).toBuilder().putConfigs("cleanup.policy", policy).build()));
+    configure("cleanup.policy", policy);
+  }
+
+  private void configure(String key, String value) {
+    realm.run(() -> realm.publish(realm.topic(TOPIC).toBuilder().putConfigs(key, value).build()));
+  }
+
+  /** The fake realm has no leader to stamp the batches. */
+  private void stampWithTheirOwnTimes() {
+    configure("message.timestamp.type", "LogAppendTime");
+    realm.run(() -> realm.log(TOPIC, 0).batches.replaceAll(CompactedTopicTest::stamped));
+  }
+
+  private static Batch stamped(Batch batch) {
+    Records sent = Records.newBuilder().setPayload(batch.getPayload()).build();
+    Records stamped = AppendTimes.stamp(sent, batch.getMaxTimestamp());
+    return batch.toBuilder()
+        .setPayload(stamped.getPayload())
+        .setChecksum(stamped.getChecksum())
+        .build();
   }
 
   /** Does to the whole of the first partition what the core's pass would. */

@@ -66,6 +66,9 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     long endOffset;
     long cleanedTo;
 
+    /** The offset that a retry is given, or -1 if the partition has forgotten it. */
+    long retryOffset = -1;
+
     void changed(Batch appended) {
       List.copyOf(watchers).forEach(watcher -> watcher.accept(appended));
     }
@@ -308,9 +311,9 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
       return Reply.newBuilder().setStatus(Status.REFUSED).setRefusedAtIndex(REFUSAL_INDEX).build();
     } else if (request.hasFindRetry() || isRetry(log, request.getWrite().getRecords())) {
       reply
-          .setOffset(-1)
-          .setPresumedRetry(true)
-          .setStoredBefore(log.endOffset); // As from a partition that has forgotten where.
+          .setOffset(log.retryOffset)
+          .setPresumedRetry(log.retryOffset < 0)
+          .setStoredBefore(log.endOffset);
     } else if (request.getWrite().getRecords().getTooFar().getUntilMs() > wallClockMs()) {
       return Replies.refused(request.getWrite().getRecords().getTooFar().getRefusal());
     } else if (request.hasWrite() && !append(log, request.getWrite().getRecords())) {

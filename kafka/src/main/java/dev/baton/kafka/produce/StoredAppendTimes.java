@@ -5,6 +5,7 @@ import dev.baton.core.model.AppendTimes;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.wire.OutgoingRecords;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongConsumer;
@@ -52,7 +53,8 @@ final class StoredAppendTimes {
 
   private static long timeAt(long offset, Reading reading) {
     Batch batch = reading.batches().isEmpty() ? null : reading.batches().getFirst();
-    return batch == null || batch.getBaseOffset() != offset
+    // A compacted batch also spans those that were removed before it, which had other times.
+    return batch == null || OutgoingRecords.copyOf(batch).firstBatch().baseOffset() != offset
         ? AppendTimes.NONE
         : AppendTimes.of(batch.getPayload());
   }
