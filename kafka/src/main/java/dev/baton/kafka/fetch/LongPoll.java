@@ -1,15 +1,11 @@
 package dev.baton.kafka.fetch;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
-import dev.baton.core.proto.Topic;
-import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.fetch.FetchAnswer.Share;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
@@ -17,7 +13,6 @@ import dev.baton.kafka.mirror.ReadRoom;
 import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.routing.MetadataCache;
-import dev.baton.kafka.routing.PositionChecks;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Exchange;
@@ -45,26 +40,19 @@ final class LongPoll {
       Rejoins rejoins,
       FetchSpacing spacing) {}
 
-  /** How soon to look again at a partition that is in the middle of a change. */
-  private static final long RETRY_MS = 20;
-
   /** How often a poll that holds room, and waits for more records, looks whether others need it. */
   private static final long HOLDING_CHECK_MS = 100;
 
   /** What a waiting poll may keep of batches that the client loop shares, without counting it. */
   private static final int FREE_BYTES = 16 << 10;
 
-  /** Older clients expect records only from the leader. */
-  private static final short FIRST_FOLLOWER_VERSION = 11;
-
   private final Context context;
   private final Mirror mirror;
-  private final Redirects redirects;
   private final Exchange exchange;
   private final FetchSession session;
   private final Consumer<LongPoll> whenAnswered;
   private final ReadTurn turn;
-  private final EpochErasures erasures;
+  private final FetchRouting routing;
   private final Consumer<Loan> onGranted = this::onGranted;
   private final FetchAnswer answer = new FetchAnswer();
   private final int maxWaitMs;
@@ -115,9 +103,8 @@ final class LongPoll {
       Consumer<LongPoll> whenAnswered) {
     this.mirror = context.mirror();
     this.context = context;
-    this.redirects = context.redirects();
     this.turn = turn;
-    this.erasures = erasures;
+    this.routing = new FetchRouting(this, context, exchange, session, erasures);
     this.exchange = exchange;
     this.session = session;
     this.whenAnswered = whenAnswered;
@@ -138,7 +125,7 @@ final class LongPoll {
     List<Cursor> added = session.takeAdded();
     for (int i = 0; i < added.size(); i++) {
       Cursor cursor = added.get(i);
-      Tail tail = cursor.removed ? null : tailOf(cursor);
+      Tail tail = cursor.removed ? null : routing.tailOf(cursor);
       allKnown &= tail == null || tail.isKnown();
     }
     if (exchange.isNodeCrowdedWithAnswers()) {
@@ -188,6 +175,11 @@ final class LongPoll {
     due = true;
     resting = false;
     wake();
+  }
+
+  /** As {@link #end}, for a step of the poll itself. */
+  void makeDue() {
+    due = true;
   }
 
   private void endRest() {
@@ -302,202 +294,27 @@ final class LongPoll {
       return;
     }
     if (share != null && share.reading) {
-      session.revisit(cursor, RETRY_MS);
-      return;
-    }
-    Tail tail = tailOf(cursor);
-    if (tail == null || !tail.isKnown()) {
-      return;
-    }
-    Route route = requireNonNull(tail.route());
-    PartitionId partition = tail.partition;
-    long endOffset = tail.endOffset();
-    if (redirects.isLedHere(route) && mirror.lostLeads().contains(partition)) {
-      refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
-      return;
-    }
-    if (cursor.leaderEpoch > route.getLeaderEpoch()) {
-      meetLaterEpoch(cursor, partition, route);
-      return;
-    }
-    if (refuseUnvalidated(cursor, partition, route)) {
-      return;
-    }
-    if (erasures.take(partition)) {
-      Redirect leader = redirects.of(route);
-      refuse(
-          cursor,
-          Errors.NOT_LEADER_OR_FOLLOWER,
-          leader == null ? redirects.here(route.getLeaderEpoch()) : leader);
-      return;
-    }
-    if (!redirects.isLedHere(route)
-        && (isForwarded(cursor, tail, route)
-            ? awaitsRecords(cursor, tail)
-            : shed(cursor, partition, route, endOffset >= 0))) {
+      session.revisit(cursor, FetchRouting.RETRY_MS);
       return;
     }
     long offset = share == null ? cursor.offset : share.nextOffset;
-    if (endOffset < 0) {
-      holdOrRefuse(cursor, partition);
-    } else if (offset < 0) {
-      refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
-    } else if (offset < endOffset && startedAtMs < context.rejoins().pausedUntilMs(exchange)) {
-      withhold(cursor);
-    } else if (offset != endOffset || cursor.endOffset != endOffset) {
+    Tail tail = routing.tailOf(cursor);
+    if (tail != null && tail.isKnown() && routing.shouldRead(cursor, tail, offset)) {
       read(cursor, tail, offset);
     }
   }
 
-  /** A consumer whose position may be in records that are gone learns the epoch, and validates. */
-  private boolean refuseUnvalidated(Cursor cursor, PartitionId partition, Route route) {
-    Topic topic =
-        cursor.leaderEpoch < route.getLeaderEpoch()
-            ? mirror.catalog().topic(partition.topic())
-            : null;
-    boolean isDue =
-        topic != null
-            && PositionChecks.hasBreak(topic, route)
-            && PositionChecks.isDue(
-                exchange.client().profile(),
-                exchange.version(),
-                cursor.leaderEpoch,
-                topic,
-                route,
-                mirror.scheduler().wallClockMs());
-    if (isDue) {
-      boolean hints = cursor.leaderEpoch < 0 && redirects.isLedHere(route);
-      refuse(
-          cursor,
-          Errors.FENCED_LEADER_EPOCH,
-          hints ? redirects.here(route.getLeaderEpoch()) : null);
-    }
-    return isDue;
-  }
-
-  /** The poll ends with the pause, and a consumer that is still there asks again. */
-  private void withhold(Cursor cursor) {
-    long leftMs = context.rejoins().pausedUntilMs(exchange) - mirror.scheduler().nowMs();
-    noteEnd(cursor);
-    session.revisit(cursor, Math.max(leftMs, RETRY_MS));
-    due |= leftMs <= 0;
-  }
-
-  /** Binds the cursor if need be. Null, with the refusal made, if the partition does not exist. */
-  private @Nullable Tail tailOf(Cursor cursor) {
-    if (cursor.tail == null) {
-      Cursor.TopicKey key = cursor.key.topic();
-      Topic topic = context.metadataCache().topic(key.name(), key.id());
-      PartitionId partition = MetadataCache.partition(topic, cursor.key.index());
-      if (partition == null) {
-        refuse(cursor, MetadataCache.missing(exchange.isCatalogConfirmed(), topic, key.id()), null);
-        return null;
-      }
-      session.bind(cursor, partition);
-      exchange.client().profile().usage().uses(partition.topic());
-    }
-    Route route = requireNonNull(cursor.tail).route();
-    if (route == null || route.getDeleted()) {
-      session.unbind(cursor);
-      refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
-      return null;
-    }
-    return cursor.tail;
-  }
-
-  /**
-   * Either this node has yet to hear of a change, or the consumer's position is in a deleted topic
-   * of this name. So it gets no records. A refresh makes it validate its position.
-   */
-  private void meetLaterEpoch(Cursor cursor, PartitionId partition, Route route) {
-    boolean ledHere = redirects.isLedHere(route);
-    if (ledHere && !route.getOpen()) {
-      holdOrRefuse(cursor, partition);
-    } else if (!ledHere && redirects.isWorthServing(partition, route)) {
-      noteEnd(cursor);
-      session.revisit(cursor, RETRY_MS);
-    } else if (exchange.client().profile().has(Trait.KEEPS_EPOCH_OF_DELETED_TOPIC)) {
-      erasures.add(partition);
-      refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirects.here(-1));
-    } else {
-      refuse(cursor, ledHere ? Errors.UNKNOWN_LEADER_EPOCH : Errors.NOT_LEADER_OR_FOLLOWER, null);
-    }
-  }
-
-  /** kafkajs has no session and no leader epoch. Gaps that a recovery left need a replica. */
-  private boolean isForwarded(Cursor cursor, Tail tail, Route route) {
-    if (cursor.failedAtLeader || route.getRecovered() || !tail.reachesLeader()) {
-      return false;
-    }
-    return redirects.keepsStranded(exchange.client(), route)
-        || (!session.isLasting()
-            && cursor.leaderEpoch < 0
-            && context.rejoins().keepsFetcher(exchange));
-  }
-
-  /**
-   * Records that come while a forwarded poll waits only end it. kafkajs may have refreshed its
-   * metadata meanwhile, and would handle them twice if the leader sent them too.
-   */
-  private boolean awaitsRecords(Cursor cursor, Tail tail) {
-    tail.followLeader();
-    session.revisit(cursor, Tail.FOLLOW_MS / 2);
-    if (tail.endOffset() < 0) {
-      return true;
-    }
-    if (cursor.hasWaited && !session.isLasting() && cursor.offset < tail.endOffset()) {
-      noteEnd(cursor);
-      due = true;
-      return true;
-    }
-    cursor.hasWaited = cursor.offset == tail.endOffset();
-    return false;
-  }
-
-  /** Sends the consumer to the leader when its turn comes, or at once if we cannot serve it. */
-  private boolean shed(Cursor cursor, PartitionId partition, Route route, boolean hasReplica) {
-    Redirect redirect = redirects.of(route);
-    // kafka-python delivers a record twice if both the old and the new leader answer with it.
-    if (exchange.version() < FIRST_FOLLOWER_VERSION) {
-      refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirect);
-      return true;
-    }
-    if (redirect == null && !redirects.isWorthServing(partition, route)) {
-      refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
-      return true;
-    }
-    if (redirect == null) {
-      // The leader may join the serving brokers, and no watch reports that.
-      session.revisit(cursor, 10 * RETRY_MS);
-      return false;
-    }
-    long dueInMs = redirects.consumerDueInMs(partition, exchange.client());
-    if (hasReplica && dueInMs > 0) {
-      session.revisit(cursor, dueInMs);
-      return false;
-    }
-    refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirect);
-    return true;
-  }
-
-  private void holdOrRefuse(Cursor cursor, PartitionId partition) {
-    if (redirects.isWorthHolding(partition)) {
-      session.revisit(cursor, RETRY_MS);
-    } else {
-      refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
-    }
-  }
-
   /** Records that were already gathered go out first, and the next fetch meets the error. */
-  private void refuse(Cursor cursor, Errors error, @Nullable Redirect redirect) {
+  void refuse(Cursor cursor, Errors error, @Nullable Redirect redirect) {
     Share share = answer.include(cursor);
     if (share.batches.isEmpty()) {
       share.error = error;
       cursor.endOffset = -1;
       share.redirect = redirect;
       if (redirect != null) {
-        redirects.sent(
-            exchange.client(), cursor.tail == null ? null : cursor.tail.route(), redirect);
+        context
+            .redirects()
+            .sent(exchange.client(), cursor.tail == null ? null : cursor.tail.route(), redirect);
       }
     }
     share.complete = true;
@@ -592,7 +409,8 @@ final class LongPoll {
     Cursor cursor = share.cursor;
     // The read may have waited for the election that followed a restart.
     Route route = tail.route();
-    if (share.complete || (route != null && refuseUnvalidated(cursor, tail.partition, route))) {
+    if (share.complete
+        || (route != null && routing.refuseUnvalidated(cursor, tail.partition, route))) {
       return;
     }
     if (reading.status() == Status.OFFSET_OUT_OF_RANGE) {
@@ -602,7 +420,7 @@ final class LongPoll {
     boolean atEnd = share.nextOffset == reading.endOffset();
     share.behind = reading.status() != Status.OK;
     if (share.behind || (reading.batches().isEmpty() && !atEnd)) {
-      session.revisit(cursor, RETRY_MS);
+      session.revisit(cursor, FetchRouting.RETRY_MS);
       return;
     }
     cursor.startOffset = reading.startOffset();
@@ -638,14 +456,6 @@ final class LongPoll {
     }
   }
 
-  /** A partition for which there was no room still tells its consumer how far behind it is. */
-  private void noteEnd(Cursor cursor) {
-    Tail tail = tailOf(cursor);
-    if (tail != null && tail.endOffset() >= cursor.offset) {
-      cursor.endOffset = tail.endOffset();
-    }
-  }
-
   private int roomLeft() {
     return maxBytes - answer.bytes();
   }
@@ -669,7 +479,7 @@ final class LongPoll {
           && share.cursor.endOffset < 0
           && share.error == Errors.NONE
           && !share.cursor.removed) {
-        noteEnd(share.cursor);
+        routing.noteEnd(share.cursor);
       }
       if (share.error == Errors.NONE
           && (share.behind || (share.cursor.endOffset < 0 && !share.cursor.removed))) {

@@ -1,0 +1,245 @@
+package dev.baton.kafka.fetch;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
+import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.routing.PositionChecks;
+import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.shedding.Redirects.Redirect;
+import dev.baton.kafka.wire.Exchange;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, for each partition of one {@link LongPoll}, whether this node serves it, holds it for a
+ * moment, or refuses it and sends the consumer elsewhere.
+ */
+final class FetchRouting {
+  /** How soon to look again at a partition that is in the middle of a change. */
+  static final long RETRY_MS = 20;
+
+  /** Older clients expect records only from the leader. */
+  private static final short FIRST_FOLLOWER_VERSION = 11;
+
+  private final LongPoll poll;
+  private final LongPoll.Context context;
+  private final Mirror mirror;
+  private final Redirects redirects;
+  private final Exchange exchange;
+  private final FetchSession session;
+  private final EpochErasures erasures;
+
+  FetchRouting(
+      LongPoll poll,
+      LongPoll.Context context,
+      Exchange exchange,
+      FetchSession session,
+      EpochErasures erasures) {
+    this.poll = poll;
+    this.context = context;
+    this.mirror = context.mirror();
+    this.redirects = context.redirects();
+    this.exchange = exchange;
+    this.session = session;
+    this.erasures = erasures;
+  }
+
+  /** False if there is no news, or if the partition has been refused or put off. */
+  boolean shouldRead(Cursor cursor, Tail tail, long offset) {
+    Route route = requireNonNull(tail.route());
+    PartitionId partition = tail.partition;
+    long endOffset = tail.endOffset();
+    if (redirects.isLedHere(route) && mirror.lostLeads().contains(partition)) {
+      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
+      return false;
+    }
+    if (cursor.leaderEpoch > route.getLeaderEpoch()) {
+      meetLaterEpoch(cursor, partition, route);
+      return false;
+    }
+    if (refuseUnvalidated(cursor, partition, route)) {
+      return false;
+    }
+    if (erasures.take(partition)) {
+      Redirect leader = redirects.of(route);
+      poll.refuse(
+          cursor,
+          Errors.NOT_LEADER_OR_FOLLOWER,
+          leader == null ? redirects.here(route.getLeaderEpoch()) : leader);
+      return false;
+    }
+    if (!redirects.isLedHere(route)
+        && (isForwarded(cursor, tail, route)
+            ? awaitsRecords(cursor, tail)
+            : shed(cursor, partition, route, endOffset >= 0))) {
+      return false;
+    }
+    if (endOffset < 0) {
+      holdOrRefuse(cursor, partition);
+    } else if (offset < 0) {
+      poll.refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
+    } else if (offset < endOffset
+        && poll.startedAtMs() < context.rejoins().pausedUntilMs(exchange)) {
+      withhold(cursor);
+    } else {
+      return offset != endOffset || cursor.endOffset != endOffset;
+    }
+    return false;
+  }
+
+  /** A consumer whose position may be in records that are gone learns the epoch, and validates. */
+  boolean refuseUnvalidated(Cursor cursor, PartitionId partition, Route route) {
+    Topic topic =
+        cursor.leaderEpoch < route.getLeaderEpoch()
+            ? mirror.catalog().topic(partition.topic())
+            : null;
+    boolean isDue =
+        topic != null
+            && PositionChecks.hasBreak(topic, route)
+            && PositionChecks.isDue(
+                exchange.client().profile(),
+                exchange.version(),
+                cursor.leaderEpoch,
+                topic,
+                route,
+                mirror.scheduler().wallClockMs());
+    if (isDue) {
+      boolean hints = cursor.leaderEpoch < 0 && redirects.isLedHere(route);
+      poll.refuse(
+          cursor,
+          Errors.FENCED_LEADER_EPOCH,
+          hints ? redirects.here(route.getLeaderEpoch()) : null);
+    }
+    return isDue;
+  }
+
+  /** The poll ends with the pause, and a consumer that is still there asks again. */
+  private void withhold(Cursor cursor) {
+    long leftMs = context.rejoins().pausedUntilMs(exchange) - mirror.scheduler().nowMs();
+    noteEnd(cursor);
+    session.revisit(cursor, Math.max(leftMs, RETRY_MS));
+    if (leftMs <= 0) {
+      poll.makeDue();
+    }
+  }
+
+  /** Binds the cursor if need be. Null, with the refusal made, if the partition does not exist. */
+  @Nullable Tail tailOf(Cursor cursor) {
+    if (cursor.tail == null) {
+      Cursor.TopicKey key = cursor.key.topic();
+      Topic topic = context.metadataCache().topic(key.name(), key.id());
+      PartitionId partition = MetadataCache.partition(topic, cursor.key.index());
+      if (partition == null) {
+        poll.refuse(
+            cursor, MetadataCache.missing(exchange.isCatalogConfirmed(), topic, key.id()), null);
+        return null;
+      }
+      session.bind(cursor, partition);
+      exchange.client().profile().usage().uses(partition.topic());
+    }
+    Route route = requireNonNull(cursor.tail).route();
+    if (route == null || route.getDeleted()) {
+      session.unbind(cursor);
+      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
+      return null;
+    }
+    return cursor.tail;
+  }
+
+  /**
+   * Either this node has yet to hear of a change, or the consumer's position is in a deleted topic
+   * of this name. So it gets no records. A refresh makes it validate its position.
+   */
+  private void meetLaterEpoch(Cursor cursor, PartitionId partition, Route route) {
+    boolean ledHere = redirects.isLedHere(route);
+    if (ledHere && !route.getOpen()) {
+      holdOrRefuse(cursor, partition);
+    } else if (!ledHere && redirects.isWorthServing(partition, route)) {
+      noteEnd(cursor);
+      session.revisit(cursor, RETRY_MS);
+    } else if (exchange.client().profile().has(Trait.KEEPS_EPOCH_OF_DELETED_TOPIC)) {
+      erasures.add(partition);
+      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirects.here(-1));
+    } else {
+      poll.refuse(
+          cursor, ledHere ? Errors.UNKNOWN_LEADER_EPOCH : Errors.NOT_LEADER_OR_FOLLOWER, null);
+    }
+  }
+
+  /** kafkajs has no session and no leader epoch. Gaps that a recovery left need a replica. */
+  private boolean isForwarded(Cursor cursor, Tail tail, Route route) {
+    if (cursor.failedAtLeader || route.getRecovered() || !tail.reachesLeader()) {
+      return false;
+    }
+    return redirects.keepsStranded(exchange.client(), route)
+        || (!session.isLasting()
+            && cursor.leaderEpoch < 0
+            && context.rejoins().keepsFetcher(exchange));
+  }
+
+  /**
+   * Records that come while a forwarded poll waits only end it. kafkajs may have refreshed its
+   * metadata meanwhile, and would handle them twice if the leader sent them too.
+   */
+  private boolean awaitsRecords(Cursor cursor, Tail tail) {
+    tail.followLeader();
+    session.revisit(cursor, Tail.FOLLOW_MS / 2);
+    if (tail.endOffset() < 0) {
+      return true;
+    }
+    if (cursor.hasWaited && !session.isLasting() && cursor.offset < tail.endOffset()) {
+      noteEnd(cursor);
+      poll.makeDue();
+      return true;
+    }
+    cursor.hasWaited = cursor.offset == tail.endOffset();
+    return false;
+  }
+
+  /** Sends the consumer to the leader when its turn comes, or at once if we cannot serve it. */
+  private boolean shed(Cursor cursor, PartitionId partition, Route route, boolean hasReplica) {
+    Redirect redirect = redirects.of(route);
+    // kafka-python delivers a record twice if both the old and the new leader answer with it.
+    if (exchange.version() < FIRST_FOLLOWER_VERSION) {
+      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirect);
+      return true;
+    }
+    if (redirect == null && !redirects.isWorthServing(partition, route)) {
+      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
+      return true;
+    }
+    if (redirect == null) {
+      // The leader may join the serving brokers, and no watch reports that.
+      session.revisit(cursor, 10 * RETRY_MS);
+      return false;
+    }
+    long dueInMs = redirects.consumerDueInMs(partition, exchange.client());
+    if (hasReplica && dueInMs > 0) {
+      session.revisit(cursor, dueInMs);
+      return false;
+    }
+    poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirect);
+    return true;
+  }
+
+  private void holdOrRefuse(Cursor cursor, PartitionId partition) {
+    if (redirects.isWorthHolding(partition)) {
+      session.revisit(cursor, RETRY_MS);
+    } else {
+      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
+    }
+  }
+
+  /** A partition for which there was no room still tells its consumer how far behind it is. */
+  void noteEnd(Cursor cursor) {
+    Tail tail = tailOf(cursor);
+    if (tail != null && tail.endOffset() >= cursor.offset) {
+      cursor.endOffset = tail.endOffset();
+    }
+  }
+}
