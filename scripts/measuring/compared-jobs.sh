@@ -52,6 +52,12 @@ job_lone() {
   report load '.latency | "A lone message, p50 / p99 in ms: ack \(.ack | fine), delivery \(.delivery | fine), commit \(.commit | fine)"'
 }
 
+job_calls() {
+  servers_up
+  echo "$system calls, median / longest in ms:"
+  stock_java Calls 24000
+}
+
 job_move() { time_move switch_old_off "$@"; }
 
 job_move_back() { time_move move_back "$@"; }
