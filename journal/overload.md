@@ -110,12 +110,24 @@ Every run moved all its partitions, with no violation or rebalance. Sources are 
 - **That a node should ask the budget before it drops its clients.** Its accusers have already asked, and its own view is seconds old.
 - **That a round trip of 400 ms marks a full link.** Heirs at 100 to 200 ms were queueing too, and each was judged in turn. A verdict on a link now needs them under 80 ms.
 
+## Nodes that all starve
+
+With `RATION_PERCENT=18`, `recover-cpu --scale 0.02 --rate 3000` leaves each of three nodes 0.09 cores. The guess was that they hung up by their own judgement, on stale reports.
+But all four times that one did, it had been accused. They run by turns, so whichever had just caught up seemed well to itself, and set out to rescue another.
+Now no node is rescued or evacuated if half of its heirs have, within a second, been full while they ran less than a tenth of the time. One run each:
+
+| | Hang-ups | Elections | Client errors | Worst wait, s |
+|---|--:|--:|--:|--:|
+| Before | 19,674 | 329 | 611 | 20.7 |
+| After, in a later build | 0 | 0 | 0 | 21.3 |
+
+Remembering a lag of 30 ms for 2 or 5 s was tried first. It delayed the rescue of a node whose peers had recovered.
+
 ## What is left
 
-- The hang-ups in `recover-cpu` were not traced. Probably a node closed its port with no verdict: when all lose their CPUs at one instant, each still has the others' last good state,
-  and one accusation is enough for a starved node to drop its clients.
+- When all nodes lose their CPUs at one instant, one may still drop its clients before it has read the others' reports. The simulator shows that, for one node and 3 s.
 - A choked node may never hear its verdict, and hanging up on thousands of clients takes packets that it does not have.
-- Inside a node, commits and operators' calls still queue behind the writes that were admitted. With half of the packets, a commit took 11 s where a write took 3.7.
+- Commits now [pass writes at the port](oldest-first.md). They and operators' calls still queue behind the writes that were admitted.
 - Disks whose syncs always take 100 ms count as full, so among them only a node that serves nobody is found slow.
 
 ## Where a storm's seconds go

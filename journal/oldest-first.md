@@ -1,0 +1,56 @@
+# The oldest request first
+
+**Problem.** In a storm the worst wait was 15 to 50 times the median, and it fell by one second in each second: `5407 4715 3737 2768 1834 876`. So some connections
+got almost nothing until the whole overload was over. That had been put down to a want of CPU, which explains the queue but not who waited in it.
+
+**Cause.** [Admission](admission.md) served whoever had had least.
+
+- A producer that reconnects retries five batches one by one. Each ranked below the last, and below every other producer's next request.
+- A connection above the mean rate fell behind for as long as there was any queue.
+- Light producers never waited, so they went on sending one record in each request. Larger batches are what would have ended the overload.
+
+| Option | Verdict |
+|---|---|
+| First come, first served | A quiet client would wait for a whole round of those that flood |
+| Rounds of 64 units in the order of arrival, and an eighth of the work by fair shares | Kept (`TurnQueue`). The price: a quiet client can wait for a flood's first round, until the others have shown themselves |
+| A new connection keeps its age for 16 requests, while each follows an answer within 100 ms | Kept. Its retries wait for one round together |
+| The same with no limit of 100 ms | After a storm all connections are new, so the first to return would pass the rest for seconds |
+| A queue and a window each for writes, commits and all else | Kept |
+| Count the wait at the port in the node's wait of writes | Kept. Before, a move and `--max-wait` saw only the time after admission |
+| One commit call for each leader | Not built. Group requests were 2% of a source's loop in a storm, and a commit of 1,000 partitions [takes as long as Kafka's](#other-calls-beside-kafka) |
+| Cheaper accepts, ApiVersions and Metadata | Not built. None reached 2% in that profile, which covered the first 12 s of a move. Sends and receives were 20% |
+
+**Wrong guess.** That the fair order's clock should still advance with all work. It then ran ahead of those that flood, and a quiet client waited for 10,000 requests.
+
+## Figures
+
+Single runs of `stress`, 6 nodes to 9, on an idle 32-core AMD EPYC virtual machine. They were stopped 14 s into the move, so they cover only its first storm.
+
+| Options | Order | Worst wait, ms | Median write | Median partition's worst |
+|---|---|--:|--:|--:|
+| `--scale 0.4` | Fair shares | 5,407 | 117 | 3,260 |
+| `--scale 0.1 --rate 60000` | Fair shares | 2,784 | 93 | 1,425 |
+| `--scale 0.1 --rate 150000` | Fair shares | 23,905 | 1,124 | 11,880 |
+
+These jobs have not been run with the new order. `AdmissionTest` counts its waits in requests.
+
+In the storm at 60,000, the sources' protocol loops ran on 3.9 cores and waited for 2 more. Their client loops took 3.7 and the load 4. The targets took 11, of which their compilers had 6.
+
+## Other calls beside Kafka
+
+`scripts/measure calls`, once each, with servers and clients on five cores of a busy machine. Kafka 4.4.0 ran without fsync. Medians, in ms:
+
+| Call | Baton, small | Kafka | Baton, 1,000 partitions | Kafka |
+|---|--:|--:|--:|--:|
+| Create a topic | 105 | 80 | 514 | 216 |
+| A new producer's first write | 72 | 59 | 1,670 | 14,965 |
+| Commit | 7.8 | 12.9 | 35 | 35 |
+| Read commits | 3.1 | 2.0 | 36 | 4.9 |
+| End offsets | 1.4 | 0.8 | 17 | 11 |
+| Offsets by time | 2.1 | 0.9 | 44 | 22 |
+| Join, classic protocol | 289 | 636 | 304 | 768 |
+| Join, consumer protocol | 110 | 73 | 84 | 188 |
+
+Kafka answers a creation before it has made the files, which the first write to the wide topic then waits for. Creating 500 topics took 557 ms against 224.
+With 8,000 topics, Baton listed them in 385 ms, created one in 157 and deleted one in 1,446. Kafka had not listed them when its run was stopped, after 200 s in all.
+The worst ratio is reading many commits, for which each partition is asked. It has not been improved.
