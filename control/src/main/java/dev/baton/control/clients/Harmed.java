@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.baton.core.proto.ClientRecord;
 import dev.baton.core.proto.ClientRisk;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
@@ -13,7 +14,7 @@ import java.util.TreeSet;
 /** The clients that one step would harm, for the line that refuses it. */
 final class Harmed {
   private static final int MAX_NAMED = 200;
-  private static final int MAX_GROUPS = 20;
+  private static final int MAX_GROUPS = 3;
 
   private final Map<ClientRisk, SortedSet<String>> names = new EnumMap<>(ClientRisk.class);
   private int count;
@@ -52,15 +53,17 @@ final class Harmed {
 
   /** Applications that keep their library's default id differ only in their groups. */
   private static String name(RealmClient client, ClientRisk harm) {
-    String groups =
+    List<String> groups =
         client
             .records()
             .filter(it -> it.getRisksList().contains(harm) && !it.getGroup().isEmpty())
             .map(ClientRecord::getGroup)
             .distinct()
             .sorted()
-            .limit(MAX_GROUPS)
-            .collect(joining("\" and \""));
-    return client.name() + (groups.isEmpty() ? "" : " in group \"" + groups + "\"");
+            .toList();
+    String shown = groups.stream().limit(MAX_GROUPS).collect(joining("\" and \""));
+    return client.name()
+        + (groups.isEmpty() ? "" : " in group \"" + shown + "\"")
+        + (groups.size() > MAX_GROUPS ? " and " + (groups.size() - MAX_GROUPS) + " more" : "");
   }
 }

@@ -35,6 +35,7 @@ enum JavaRelease {
   static JavaRelease provedBy(ApiKeys key, short version) {
     return switch (key) {
       case API_VERSIONS -> version >= 5 ? FROM_4_4 : BEFORE_4;
+      case CONSUMER_GROUP_HEARTBEAT -> version >= 1 ? FROM_4_0 : BEFORE_4;
       case METADATA -> version >= 13 ? FROM_4_0 : BEFORE_4;
       case PRODUCE -> version >= 12 ? FROM_4_0 : BEFORE_4;
       case LIST_OFFSETS -> version >= 10 ? FROM_4_0 : BEFORE_4;

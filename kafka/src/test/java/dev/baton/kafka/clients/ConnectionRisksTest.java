@@ -64,6 +64,16 @@ class ConnectionRisksTest {
     assertThat(risksAt(0)).isEqualTo(risks);
   }
 
+  /** A shaded jar gives no version, and a coordinator's connection may carry nothing else. */
+  @Test
+  void itsHeartbeatProvesThatAMemberIsOfJava4() {
+    profile.introduced("apache-kafka-java", "unknown", "app", (short) 4, 0);
+    profile.sent(ApiKeys.CONSUMER_GROUP_HEARTBEAT, (short) 1, "app");
+    profile.usage().isMember("group", "member", 0);
+
+    assertThat(risksAt(0)).isEmpty();
+  }
+
   private String risksAt(long nowMs) {
     ClientRecord.Builder record = ClientRecord.newBuilder().setOpen(true);
     ConnectionRisks.describe(profile, record, nowMs);
