@@ -157,6 +157,9 @@ class CodecTest {
     if (view.elapsedMs != Stamp.ABSENT) {
       records.setElapsedMs(view.elapsedMs);
     }
+    if (view.hasSentTimestamp) {
+      records.setSentTimestamp(view.sentTimestamp);
+    }
     return records.build();
   }
 
