@@ -435,8 +435,22 @@ public final class Peers {
   }
 
   private void publishLoad() {
-    directory.setNodeState(loopLoad.describe(directory.nodeState().toBuilder(), scheduler));
+    directory.setNodeState(loopLoad.describe(directory.nodeState().toBuilder(), scheduler).setOutOfPackets(isOutOfPackets()));
     directory.starvation().onOwnLoad(loopLoad.isStuckInATurn());
+  }
+
+  /** The queue on a single link may just as well be its peer's. */
+  private boolean isOutOfPackets() {
+    int up = 0;
+    int slowest = 0;
+    for (int node : directory.neighbours()) {
+      Link link = directory.link(node);
+      if (link != null && link.up) {
+        up++;
+        slowest += link.pace.isAtItsSlowest() ? 1 : 0;
+      }
+    }
+    return slowest > 1 && 2 * slowest > up;
   }
 
   /** A turn may last for seconds. Neighbours must hear meanwhile whether it is busy or starved. */

@@ -84,7 +84,7 @@ public final class ReactionBudget {
     long nowMs = scheduler.nowMs();
     fullAtMs.values().removeIf(atMs -> nowMs - atMs > MEMORY_MS);
     neighbourhood()
-        .filter(node -> roomOf(node).isFull())
+        .filter(this::isFull)
         .forEach(node -> fullAtMs.put(node, nowMs));
     starvedAtMs.values().removeIf(atMs -> nowMs - atMs > MEMORY_MS);
     neighbourhood().filter(this::isStarved).forEach(node -> starvedAtMs.put(node, nowMs));
@@ -101,7 +101,11 @@ public final class ReactionBudget {
   }
 
   private boolean hasBeenFull(int node) {
-    return fullAtMs.containsKey(node) || roomOf(node).isFull();
+    return fullAtMs.containsKey(node) || isFull(node);
+  }
+
+  private boolean isFull(int node) {
+    return roomOf(node).isFull() || stateOf(node).getOutOfPackets();
   }
 
   /** As it last said, since a starved node's links go down and up again. */

@@ -79,6 +79,11 @@ final class SendPace {
     confirmedSequence = Math.max(confirmedSequence, envelope.getConfirmsSequence());
   }
 
+  /** Whether the queue alone asks for the longest gap, so that no more packets can be saved. */
+  boolean isAtItsSlowest() {
+    return queuedMs >= 2 * MAX_GAP_MS;
+  }
+
   /** What an earlier run of the peer has sent or been sent says nothing of the round trip. */
   void onPeerRestarted() {
     unconfirmedSinceMs = -1;
