@@ -435,7 +435,10 @@ public final class Peers {
   }
 
   private void publishLoad() {
-    directory.setNodeState(loopLoad.describe(directory.nodeState().toBuilder(), scheduler).setOutOfPackets(isOutOfPackets()));
+    directory.setNodeState(
+        loopLoad
+            .describe(directory.nodeState().toBuilder(), scheduler)
+            .setOutOfPackets(isOutOfPackets()));
     directory.starvation().onOwnLoad(loopLoad.isStuckInATurn());
   }
 

@@ -83,9 +83,7 @@ public final class ReactionBudget {
   void onBeat() {
     long nowMs = scheduler.nowMs();
     fullAtMs.values().removeIf(atMs -> nowMs - atMs > MEMORY_MS);
-    neighbourhood()
-        .filter(this::isFull)
-        .forEach(node -> fullAtMs.put(node, nowMs));
+    neighbourhood().filter(this::isFull).forEach(node -> fullAtMs.put(node, nowMs));
     starvedAtMs.values().removeIf(atMs -> nowMs - atMs > MEMORY_MS);
     neighbourhood().filter(this::isStarved).forEach(node -> starvedAtMs.put(node, nowMs));
   }

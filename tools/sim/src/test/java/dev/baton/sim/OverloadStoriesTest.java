@@ -195,7 +195,7 @@ class OverloadStoriesTest extends Stories {
       case CPU -> machine.limitCpu(new Cpu(worstOff ? 4_000 : 1_000, 100));
       case SHARED_CPU -> machine.limitCpu(new Cpu(600, worstOff ? 15 : 40));
       case DISK -> machine.drive().limitTasks(worstOff ? 1 : 3);
-      case PACKETS -> wires.limitPackets(machine, worstOff ? 100 : 200);
+      case PACKETS -> wires.limitPackets(machine, worstOff ? 65 : 130);
     }
   }
 
