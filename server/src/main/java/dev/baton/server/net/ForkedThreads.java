@@ -21,13 +21,13 @@ public final class ForkedThreads implements DataThreads, AutoCloseable {
   public static final int MAX_THREADS = 16;
 
   /** With more, the threads end closer together, and each stripe batches less. */
-  private static final int STRIPES_PER_THREAD = 4;
+  private static final int STRIPES_PER_THREAD = 2;
 
   /** A step takes 1 to 3 µs, and waking a thread about 30. */
   private static final int STEPS_PER_THREAD = 32;
 
-  /** About what the last stripe takes. A loop that slept would lose as much in waking. */
-  private static final long SPIN_NANOS = 50_000;
+  /** A longer wait for the last stripe costs more CPU than sleeping and being woken does. */
+  private static final long SPIN_NANOS = 10_000;
 
   private final class Fork {
     final IntConsumer action;
