@@ -84,6 +84,13 @@ public record NodeConfig(
 
   private static final long DEFAULT_CHECKPOINT_BYTES = 128 << 20;
 
+  /**
+   * Three threads take up to a fifth of the work off the protocol loop, but each message then costs
+   * 4 to 10% more CPU. So more are only for a node whose loop is full while cores are idle. See
+   * journal/forking-the-loop.md.
+   */
+  private static final long DEFAULT_DATA_THREADS = 1;
+
   /** Reads a properties file. */
   public static NodeConfig load(Path file) throws StartupException {
     return load(file, Map.of());
@@ -122,7 +129,7 @@ public record NodeConfig(
                 .intValue(),
             settings
                 .optional("data.threads", number(1, ForkedThreads.MAX_THREADS))
-                .orElse(1L)
+                .orElse(DEFAULT_DATA_THREADS)
                 .intValue(),
             settings
                 .optional("checkpoint.bytes", number(1 << 16, 1L << 40))

@@ -1,0 +1,62 @@
+# Forking the protocol loop
+
+## The problem
+
+One thread replicated all of a node's partitions. In `share` it was 65 to 78% busy, and three nodes stopped at 160,000 messages a second with
+11 of their 20 cores idle. The goals were a busiest thread of 40%, and 240,000 a second at a p99 of 100 ms, with no more CPU for a message.
+**Both were missed**, and `data.threads` stays at 1 by default.
+
+## Options
+
+**Loops that share nothing:** one for links, one for control, the catalog and groups, and several for data, joined by inboxes. It was not built, so this is reasoned.
+Each loop needs its own copy of the nodes' states and routes, and over 30 classes that use replicas would have to ask and wait. A write would cross threads
+eight times more. Each crossing costs a wake-up of 27 µs, or half a beat on a paced loop. And each ordering below would need a protocol.
+It has two merits that the choice lacks: no serial part but the links, and a thread of its own for the control plane.
+
+**Fork and join (built).** The loop sorts a turn's steps into stripes by partition, and several threads run the stripes while nothing else of the core runs.
+Only small batches and commits of steady partitions run forked. Everything else declines, and runs on the loop after the join. A turn with under 64 steps
+does not fork, so a lone request crosses no thread. With one thread there are no stripes, and nothing is queued.
+
+| What rests on one thread | Why it still holds |
+|---|---|
+| A reset precedes later messages, and follows earlier ones | `Peers` runs the queued steps first, and checks that none is left |
+| Floors before admission; `Departure`; `SeatLoans`; the census after a drain | There is one copy of each state, and only the loop alone changes it |
+| An envelope's `min_in_sync_version` before its entries; the lineage gate | The header is taken before its messages are queued |
+| A checkpoint discards only what is rewritten | Journal and store get a fork's output at the join, before any other code runs |
+| `UnreadWrites` and `NumberedCalls` see one queue; logged refusals | `Calls` runs on the loop. All of a partition's calls pass through its stripe in order, and a term that ends gives them back at once |
+| A route is published no later than a reply | Replies and watchers' events are passed on by the loop, and no route changes in a fork |
+| Lag and `Headroom` show the worst thread | The loop waits for every join, so its turn includes the slowest thread |
+
+The simulator runs a fork's stripes one after another, in a seeded order, and delays three in ten runs so that timers and resets come first.
+That covers every interleaving only if stripes share nothing that they write. So `SharedWrites` compares all of a node's objects around each stripe,
+in one fork in a thousand, and in one in seven of `ForkStoriesTest`. It does not see static fields, or a shared object that only one stripe happened to write.
+
+## Figures
+
+`scripts/measure share` with 18 s of warm-up and 8 s timed, on a 32-core AMD EPYC virtual machine. These are single runs, in this order. The host was crowded
+in the first four, which shows in the client loops' time, as their work is the same in all.
+
+| Threads | Stripes a thread, steps to wake one, spin | Loop busy | Loop + helpers, µs a message | Client loops | All | Acknowledgement p99, ms |
+|--:|---|--:|---|--:|--:|--:|
+| 1 | | 73% | 28.9 | 40.7 | 98 | 24 |
+| 3 | 4, 32, 50 µs | 75% | 29.1 + 12.0 | 46.3 | 111 | 43 |
+| 2 | 4, 32, 50 µs | 75% | 29.6 + 8.1 | 46.0 | 105 | 39 |
+| 1 | | 78% | 30.9 | 46.6 | 101 | 33 |
+| 3 | 2, 32, 10 µs (kept) | 58% | 22.7 + 10.4 | 38.6 | 89 | 25 |
+| 3 | 4, 12, 50 µs | 64% | 24.9 + 13.9 | 41.6 | 101 | 33 |
+
+At 200,000 a second with 1, 2 and 3 threads, and at 240,000 with 3 and 4, every run fell 7 to 23 s behind. The loop was then only 37 to 55% busy, and requests held 4 to 30
+records. One thread fell least far behind. The cause is not traced. The store's back-pressure on the one shared disk, and the short warm-up, are the suspects.
+
+## Wrong guesses
+
+- **That the loop would shed what the helpers take on.** They took 8 to 14 µs, and it shed 1 to 6. It still has the sockets, `Calls` and the publishing.
+  It now also copies each journal record and message once more, wakes the helpers and spins at the join.
+- **That a turn forks once.** A link's other messages and each flush of the links run the queue early. In a profile of three nodes on four crowded cores,
+  only 57% of the loop's time on stripes came at a turn's end.
+- **That the loop alone set the highest rate.** See the runs at 200,000.
+
+## Not tried
+
+Handing a stripe's buffers to the journal and the links with no copy; one fork for each beat; letting a link's other messages pass other partitions' steps;
+and forking only while the loop is nearly full, which would make more threads free below that.
