@@ -83,6 +83,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Cache misses](cache-misses.md): why the protocol loop's profile was flat.
 - [A record is encoded once](encode-once.md): pooled bytes through the log, the journal and the links.
 - [What did not make the protocol loop faster](waiting-for-memory.md): what was tried after that, and dropped.
+- [A cheaper batch](a-cheaper-batch.md): overlapping cache misses, fewer syncs, and what sets the p99.
+- [The beat between peers](peer-pacing.md): fewer packets as queues grow.
 - [The data path, measured](the-data-path-measured.md): its roofline, and what each setting gained.
 - [The Kafka layer on the client loops](the-mirror.md): the mirror, a leaner log, and the collapse under overload.
 - [Figures of the first release](figures-of-the-first-release.md): moves, failures and Kafka, as measured at 0.1.0.
