@@ -60,6 +60,10 @@ least one fail. These seeds ran with `Simulation.COMPACTING_SHARE` at 1:
 |---|---|---|---|
 | 1 to 150 | Before `Ages` | 1,443 | 10 |
 | 1 to 1,200 | Before passes ran in unreleased legs | 11,851 | 0 |
+| 1,201 to 2,800 | After that | 15,705 | 1 |
+| 5,001 to 5,400 | The same, with offers and merged chunks of 3 kB, so that small partitions need several | 4,535 | 0 |
+
+In seed 2575 a decommission did not end, as the cluster's control partition could go only to drained nodes. It was not traced.
 
 ## Left for later
 
