@@ -44,6 +44,28 @@ job_copy() {
   stored_topic read >/dev/null
 }
 
+# The load stays on the new nodes, which first give the stored topic away and then take it back.
+job_copy_live() {
+  [[ $system == baton ]] || fail "this job runs only on Baton"
+  require_disk_mb $((BACKLOG_MB * 7))
+  servers_up spare
+  fill_stored_topic
+  timed_copy old new first
+  run_load control "$@"
+  report control summary
+  copy_under_load giving new old "$@"
+  copy_under_load taking old new "$@"
+  stored_topic read >/dev/null
+}
+
+# copy_under_load NAME FROM TO BENCH_OPTION...
+copy_under_load() {
+  start_load "$1" "${@:4}"
+  timed_load=$1 MOVE_OPTIONS="$MOVE_OPTIONS --topics stored" timed_copy "$2" "$3" "under load"
+  finish "$1"
+  report "$1" summary
+}
+
 # timed_copy FROM TO LABEL: moves everything, and reports on the middle 80% of the bytes.
 timed_copy() {
   local source_s target_s sampler
@@ -52,6 +74,7 @@ timed_copy() {
   sample_copied "$2/*" >"$work/copied" &
   sampler=$!
   start_move "$1" "$2"
+  begin ${timed_load:+"$timed_load"}
   await_move >"$work/move-times"
   source_s=$(calc "$(cluster_cpu_s "$1") - $source_s") target_s=$(calc "$(cluster_cpu_s "$2") - $target_s")
   kill_tree "$sampler"
