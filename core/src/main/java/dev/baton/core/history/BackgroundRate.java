@@ -30,7 +30,9 @@ final class BackgroundRate {
   /** The store goes on writing what it has been given for about this long. */
   private static final int INTERVALS_TO_SETTLE = 3;
 
-  /** After so many intervals with no write, there is nobody to make way for. */
+  private static final int INTERVALS_UNTIL_WORK_IS_OVER = 100;
+
+ /** After so many intervals with no write, there is nobody to make way for. */
   private static final int INTERVALS_UNTIL_IDLE = 20;
 
   private static final int MIN_SAMPLES = 4;
@@ -40,7 +42,7 @@ final class BackgroundRate {
 
   private long samples;
   private long lateAboveMs;
-  private long quietIntervals = INTERVALS_TO_SETTLE;
+  private long quietIntervals = INTERVALS_UNTIL_WORK_IS_OVER;
   private long intervalsWithoutWrites = INTERVALS_UNTIL_IDLE;
   private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
   private boolean resting;
@@ -65,7 +67,9 @@ final class BackgroundRate {
     boolean idle = intervalsWithoutWrites >= INTERVALS_UNTIL_IDLE;
     boolean quiet = resting || (!heldBack && usedBytesPerSecond < MIN_BYTES_PER_SECOND);
     quietIntervals = quiet ? quietIntervals + 1 : 0;
-    if (wrote && quietIntervals > INTERVALS_TO_SETTLE) {
+    // In a short lull that is no rest, the other members may well be copying.
+ long settling = resting ? INTERVALS_TO_SETTLE : INTERVALS_UNTIL_WORK_IS_OVER;
+ if (wrote && quietIntervals > settling) {
       noteQuietWait(longestWriteMs);
     }
 
