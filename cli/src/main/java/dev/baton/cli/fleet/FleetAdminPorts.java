@@ -4,6 +4,7 @@ import dev.baton.bench.AdminPorts;
 import dev.baton.bench.report.ClockOffsets;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.operate.Admin;
+import dev.baton.cli.operate.InspectionPages;
 import dev.baton.cli.operate.InspectionReport;
 import dev.baton.core.api.Inspection;
 import dev.baton.server.AdminAccess;
@@ -28,7 +29,8 @@ public record FleetAdminPorts(List<String> addresses, AdminAccess access) implem
   public String verify(String topic, int partition) throws InterruptedException {
     try {
       Admin admin = Admin.connect(addresses, access);
-      return InspectionReport.collect(admin, Inspection.Depth.ALL, List.of(topic), 0, _ -> {})
+      var terms = new InspectionPages.Terms(Inspection.Depth.ALL, List.of(topic));
+      return InspectionReport.collect(admin, InspectionPages.inMemory(terms), 0, _ -> {})
           .partitions()
           .stream()
           .filter(each -> each.name().equals(topic + "-" + partition))

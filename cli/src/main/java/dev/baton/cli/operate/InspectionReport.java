@@ -7,7 +7,6 @@ import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -65,23 +64,19 @@ public record InspectionReport(
   }
 
   public static InspectionReport collect(
-      Admin admin,
-      Inspection.Depth depth,
-      List<String> topics,
-      long bytesPerSecond,
-      Consumer<String> onProgress)
+      Admin admin, InspectionPages pages, long bytesPerSecond, Consumer<String> onProgress)
       throws AdminException, InterruptedException {
     long run = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
-    var partitions = new ArrayList<Inspection.Partition>();
-    for (long after = 0; ; ) {
-      var request = new Inspection.Request(run, after, depth, topics, bytesPerSecond);
+    Inspection.Depth depth = pages.terms().depth();
+    while (true) {
+      var request =
+          new Inspection.Request(run, pages.next(), depth, pages.terms().topics(), bytesPerSecond);
       Inspection page = admin.obtain(client -> client.inspect(request));
-      partitions.addAll(page.partitions());
+      pages.add(page);
       if (page.remaining() == 0) {
         break;
       }
-      onProgress.accept("%,d partitions are left to read".formatted(page.remaining()));
-      after = page.next();
+      onProgress.accept(pages.progressAfter(page));
     }
     List<Audit.Action> actions =
         depth == Inspection.Depth.ALL ? List.of() : admin.obtain(AdminClient::audit).actions();
@@ -89,7 +84,7 @@ public record InspectionReport(
         depth == Inspection.Depth.ALL ? List.of() : admin.obtain(AdminClient::status).problems();
     return of(
         depth,
-        partitions,
+        pages.partitions(),
         actions.stream().filter(InspectionReport::concernsMoves).toList(),
         problems.stream()
             .filter(it -> it.partition().equals(RealmStatus.Problem.CLIENTS))

@@ -161,7 +161,10 @@ class MigrationIT {
 
   private void changeAByteAndHaveItRepaired(String cluster, int node, String suffix)
       throws Exception {
-    assertThat(realm.baton("verify")).contains("partitions are intact");
+    Path progress = realm.dir().resolve("progress");
+    assertThat(realm.baton("verify", "--resume", progress.toString()))
+        .contains("partitions are intact");
+    assertThat(progress).doesNotExist();
     // A node scrubs 10 s after its start and then hourly, and must not find the damage first.
     Program.await("the first scrub", () -> Instant.now().isAfter(upAt.plusSeconds(11)));
     int changed = 0;

@@ -170,11 +170,12 @@ public final class Inspections {
     // The partitions beyond the page are taken to be like those in it.
     long pageBytes = partlyRead + unread + page.stream().mapToLong(job -> job.bytesRead).sum();
     long beyond = pageBytes / PAGE_PARTITIONS * (left - page.size());
+    String realm = Long.toHexString(catalog.realmId());
     int remaining = left - finished.size();
     done.accept(
         remaining == 0
-            ? new Inspection(rows, next, 0, 0, 0)
-            : new Inspection(rows, next, remaining, ahead, unread + beyond));
+            ? new Inspection(rows, next, 0, 0, 0, realm)
+            : new Inspection(rows, next, remaining, ahead, unread + beyond, realm));
   }
 
   private final class Job {

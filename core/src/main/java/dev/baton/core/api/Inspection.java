@@ -2,6 +2,7 @@ package dev.baton.core.api;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One page of an inspection of the users' partitions.
@@ -11,9 +12,15 @@ import java.util.Objects;
  * @param remaining how many partitions follow
  * @param bytesAhead what has been read so far of those that follow
  * @param bytesLeft about how much of them is still to be read, or zero if that is not known
+ * @param realm its id, unless a node of an earlier release has answered
  */
 public record Inspection(
-    List<Partition> partitions, long next, int remaining, long bytesAhead, long bytesLeft) {
+    List<Partition> partitions,
+    long next,
+    int remaining,
+    long bytesAhead,
+    long bytesLeft,
+    @Nullable String realm) {
   /** Nodes read more slowly than this whenever live writes would wait. */
   public static final long DEFAULT_BYTES_PER_SECOND = 1_000_000_000;
 

@@ -32,7 +32,7 @@ final class BackgroundRate {
 
   private static final int INTERVALS_UNTIL_WORK_IS_OVER = 100;
 
- /** After so many intervals with no write, there is nobody to make way for. */
+  /** After so many intervals with no write, there is nobody to make way for. */
   private static final int INTERVALS_UNTIL_IDLE = 20;
 
   private static final int MIN_SAMPLES = 4;
@@ -68,8 +68,8 @@ final class BackgroundRate {
     boolean quiet = resting || (!heldBack && usedBytesPerSecond < MIN_BYTES_PER_SECOND);
     quietIntervals = quiet ? quietIntervals + 1 : 0;
     // In a short lull that is no rest, the other members may well be copying.
- long settling = resting ? INTERVALS_TO_SETTLE : INTERVALS_UNTIL_WORK_IS_OVER;
- if (wrote && quietIntervals > settling) {
+    long settling = resting ? INTERVALS_TO_SETTLE : INTERVALS_UNTIL_WORK_IS_OVER;
+    if (wrote && quietIntervals > settling) {
       noteQuietWait(longestWriteMs);
     }
 

@@ -197,7 +197,7 @@ public final class Scenario {
     Incarnation server = anyServer();
     long run = dice.nextLong();
     var found = new ArrayList<Inspection.Partition>();
-    for (var page = new Inspection(List.of(), 0, 1, 0, 0); page.remaining() > 0; ) {
+    for (var page = new Inspection(List.of(), 0, 1, 0, 0, null); page.remaining() > 0; ) {
       var request = new Inspection.Request(run, page.next(), depth, List.of(), 0);
       Optional<Optional<Inspection>> answer =
           ask(

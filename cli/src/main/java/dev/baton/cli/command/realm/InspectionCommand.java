@@ -2,6 +2,7 @@ package dev.baton.cli.command.realm;
 
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.ProgressDisplay;
+import dev.baton.cli.operate.InspectionPages;
 import dev.baton.cli.operate.InspectionReport;
 import dev.baton.cli.operate.InspectionText;
 import dev.baton.cli.option.MoveOptions;
@@ -9,6 +10,7 @@ import dev.baton.cli.option.Size;
 import dev.baton.core.api.Inspection;
 import dev.baton.server.AdminException;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -22,8 +24,15 @@ public abstract class InspectionCommand extends RealmCommand {
   @Option(
       names = "--read-rate",
       paramLabel = "SIZE",
-      description = "The most that each node reads in a second. Default: 100MB.")
+      description =
+          "The most that each node reads in a second. Default: what live writes allow, up to 1GB.")
   @Nullable Size readRate;
+
+  @Option(
+      names = "--resume",
+      paramLabel = "FILE",
+      description = "Keep the progress in this file, and go on from there if it exists.")
+  @Nullable Path resume;
 
   abstract Inspection.Depth depth();
 
@@ -34,18 +43,18 @@ public abstract class InspectionCommand extends RealmCommand {
     if (readRate != null && readRate.bytes() < 1) {
       throw new Failure("--read-rate must be more than zero");
     }
+    var terms = new InspectionPages.Terms(depth(), topics.get());
+    InspectionPages pages =
+        resume == null ? InspectionPages.inMemory(terms) : InspectionPages.keptIn(resume, terms);
     InspectionReport report;
     // Standard output may be on its way to a file that others will read.
     try (var progress = new ProgressDisplay(output.errors())) {
       report =
           InspectionReport.collect(
-              target.connect(),
-              depth(),
-              topics.get(),
-              readRate == null ? 0 : readRate.bytes(),
-              progress::show);
+              target.connect(), pages, readRate == null ? 0 : readRate.bytes(), progress::show);
     }
     output.print(report, output.json ? "" : text(report));
+    pages.deleteFile();
     if (report.verdict() != Inspection.Verdict.INTACT) {
       throw new Failure(InspectionText.verdicts(report));
     }
