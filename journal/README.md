@@ -15,6 +15,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [A tree of relays](a-tree-of-relays.md): feeding the catalog to every node.
 - [Scheduled messages in lanes](schedule-lanes.md): pending payloads are stored and copied like records.
 - [Compaction](compaction.md): the leader rewrites, a second member checks, and one entry swaps.
+- [The cleaner](the-cleaner.md): rewriting Kafka's batches, and what a pass costs beside Kafka.
 
 ## Producers and consumers
 
