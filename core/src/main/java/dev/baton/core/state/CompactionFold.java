@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * How entries change a partition's cleaned chunks.
@@ -54,6 +55,36 @@ record CompactionFold(DataContent data) {
       endPass();
     }
     set(replacing(0, offset, List.of()));
+  }
+
+  /**
+   * The store counts only for the slots that this state has yet to reach. It may lack a listed
+   * chunk, as its node takes those back once it hears of this state, and may still hold the dead
+   * slot that the chunk replaced.
+   */
+  void skipTo(CleanedState found) {
+    History known = data.cleaned().stored();
+    List<Chunk> later =
+        found.getChunksList().stream()
+            .filter(it -> known == null || it.getAddress() >= known.endOffset())
+            .toList();
+    Stream<Chunk> unreplaced =
+        state().getChunksList().stream()
+            .filter(
+                own ->
+                    later.stream()
+                        .noneMatch(
+                            it ->
+                                it.getFirstOffset() < own.getEndOffset()
+                                    && own.getFirstOffset() < it.getEndOffset()));
+    List<Chunk> all =
+        Stream.concat(unreplaced, later.stream())
+            .sorted(Comparator.comparingLong(Chunk::getFirstOffset))
+            .toList();
+    data.crossings().compact(data.chunks(), all);
+    data.records().dropBefore(found.getCleanedTo());
+    long slot = 1 + all.stream().mapToLong(Slots::slotOf).reduce(state().getNextSlot(), Math::max);
+    set(found.toBuilder().clearChunks().addAllChunks(all).setNextSlot(slot));
   }
 
   /** Puts the kept parts of a cleaned chunk in its place, and gives the offsets that are lost. */

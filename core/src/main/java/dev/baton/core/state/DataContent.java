@@ -295,14 +295,11 @@ public final class DataContent implements Content {
   }
 
   /**
-   * Puts the cleaned chunks that a recovery has found in a store in the place of all records here.
+   * Puts the cleaned chunks that a recovery has found in a store in the place of the records here.
    * They must go further than those.
    */
   public void skipTo(CleanedState found) {
-    crossings.compact(chunks(), found.getChunksList());
-    records.dropBefore(found.getCleanedTo());
-    long slot = found.getChunksList().stream().mapToLong(Slots::slotOf).reduce(0, Math::max);
-    setCleaned(found.toBuilder().setNextSlot(slot + 1).build());
+    new CompactionFold(this).skipTo(found);
   }
 
   /** One entry both gives a message its offset and ends its wait, so it appears exactly once. */

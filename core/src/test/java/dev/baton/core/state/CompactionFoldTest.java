@@ -3,6 +3,7 @@ package dev.baton.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.CleanedState;
 import dev.baton.core.proto.Compact;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Open;
@@ -79,6 +80,41 @@ class CompactionFoldTest {
     assertThat(times).hasSize(16).startsWith(1L).endsWith(1_000L);
     assertThat(IntStream.range(1, 16).mapToLong(i -> times.get(i) - times.get(i - 1)))
         .allMatch(it -> it < 1_000 / 7);
+  }
+
+  /** The node may already have taken the listed chunk out of the store that was set aside. */
+  @Test
+  void aRecoveryKeepsAListedChunkThatNoLaterSlotCoversAndIgnoresDeadSlots() {
+    write(5);
+    long dead = offer(5);
+    swap(dead);
+    long live = offer(5);
+    swap(live);
+    Chunk listed = state.data().firstChunk();
+    Chunk later = found(live + 1, 5, 9);
+
+    state
+        .data()
+        .skipTo(
+            CleanedState.newBuilder()
+                .addChunks(found(dead, 0, 4))
+                .addChunks(later)
+                .setCleanedTo(9)
+                .build());
+    assertThat(state.data().chunks()).containsExactly(listed, later);
+
+    Chunk merged = found(live + 2, 0, 12);
+    state.data().skipTo(CleanedState.newBuilder().addChunks(merged).setCleanedTo(12).build());
+    assertThat(state.data().chunks()).containsExactly(merged);
+  }
+
+  private static Chunk found(long slot, long from, long to) {
+    return Chunk.newBuilder()
+        .setAddress(Slots.start(slot))
+        .setFirstOffset(from)
+        .setEndOffset(to)
+        .setClosed(true)
+        .build();
   }
 
   private void write(int records) {
