@@ -49,6 +49,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Where a move's second went](waits-in-a-move.md): the causes of the worst waits.
 - [Busy loops and cold targets](busy-loops-and-cold-targets.md): waits from loops that wake too often, and from fresh JVMs.
 - [The history copy](copy-rate.md): where its time goes.
+- [Pacing background work](background-pace.md) by the wait of live writes.
 
 ## Faults
 

@@ -116,3 +116,22 @@ On an idle VM, old and new ran side by side through the proxy, at 60 MB/s a node
 and from 20 to 33 after. That is 1.7 times the control, so the aim of 1.5 is still missed. It is one pair: two more were cut off by a time limit that was set too tight.
 
 The copier's loop still copies each byte once, into memory that these short runs touch for the first time. Whether real machines limit a stream or a whole machine is not known: this has not been run on them.
+
+## Compressing once
+
+**Problem.** Each of three `packs` replicas compressed the same history, and its loop copied every batch. Now a `packs` store takes the sender's blocks as they lie in its files.
+
+`BACKLOG_MB=800 STORED_PARTITIONS=12 NEW_NODES=3 HEAP=1g TRAIN=no scripts/measure copy`, with JSON in large batches. Six nodes shared three cores of a busy VM, at a limit of 100 MB/s. One run each.
+
+| MB/s a core, with the handoffs and idle work of all six nodes | de8584db | With blocks |
+|---|--:|--:|
+| To `packs`, first and second time | 39, 63 | 84, 133 |
+| To `segments` | 70, 103 | 120, 168 |
+
+The way to `segments` uses no blocks, so its gain of 1.6 times is other changes or the machine's noise. Blocks by themselves may so have gained only 1.3 times.
+Of the CPU in the second move to `packs`, zstd took 12% to compress and 17% to expand, the compilers 15%, the transfer loop 10%, and the protocol loop 25%, with no hot spot.
+
+- **The sender still expands each block to check its payloads.** Without that, two holders that each have one wrong batch in a chunk could no longer mend each other.
+- **A long hole is split among idle reads** (`SideCopies`). With one stream of 38 MB/s, a partition of 300 GB alone takes over two hours. Only the simulator has shown the split.
+- **Full-size packs for history were not built.** A pack would have to be readable while it is a draft, and each checkpoint's flush would close it anyway.
+- **Files are not kept open for catching up.** With the checksum off the loop, `catch-up` read 727 MB/s against Kafka's 756, in one run each on those three cores, which the consumers shared.
