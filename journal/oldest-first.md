@@ -3,7 +3,7 @@
 **Problem.** In a storm the worst wait was 15 to 50 times the median, and it fell by one second in each second: `5407 4715 3737 2768 1834 876`. So some connections
 got almost nothing until the whole overload was over. That had been put down to a want of CPU, which explains the queue but not who waited in it.
 
-**Cause.** [Admission](admission.md) served whoever had had least.
+**Suspected cause.** [Admission](admission.md) served whoever had had least.
 
 - A producer that reconnects retries five batches one by one. Each ranked below the last, and below every other producer's next request.
 - A connection above the mean rate fell behind for as long as there was any queue.
@@ -26,15 +26,23 @@ got almost nothing until the whole overload was over. That had been put down to 
 
 Single runs of `stress`, 6 nodes to 9, on an idle 32-core AMD EPYC virtual machine. They were stopped 14 s into the move, so they cover only its first storm.
 
-| Options | Order | Worst wait, ms | Median write | Median partition's worst |
-|---|---|--:|--:|--:|
-| `--scale 0.4` | Fair shares | 5,407 | 117 | 3,260 |
-| `--scale 0.1 --rate 60000` | Fair shares | 2,784 | 93 | 1,425 |
-| `--scale 0.1 --rate 150000` | Fair shares | 23,905 | 1,124 | 11,880 |
+| Options | Order | Worst wait, ms | Median write | Median partition's worst | Commit p99 | Moved |
+|---|---|--:|--:|--:|--:|--:|
+| `--scale 0.4` | Fair shares | 5,407 | 117 | 3,260 | 1,647 | 378 |
+| | Oldest first | 3,949 | 61 | 2,581 | 909 | 575 |
+| `--scale 0.1 --rate 60000` | Fair shares | 2,784 | 93 | 1,425 | 325 | 1,163 |
+| | Oldest first | 3,095 | 97 | 1,824 | 543 | 393 |
+| `--scale 0.1 --rate 150000` | Fair shares | 23,905 | 1,124 | 11,880 | 9,978 | 371 |
+| | Oldest first | 20,182 | 4,784 | 11,490 | 1,122 | 96 |
 
-These jobs have not been run with the new order. `AdmissionTest` counts its waits in requests.
+The two builds differ in much else and ran on different machines, and the first row lost up to 4 cores to its host. Rows 1, 4 and 5 were not checked to their ends.
+**They show no clear gain in the worst wait**, so the order was at most a part of the cause. Only `AdmissionTest` measures it by itself.
 
-In the storm at 60,000, the sources' protocol loops ran on 3.9 cores and waited for 2 more. Their client loops took 3.7 and the load 4. The targets took 11, of which their compilers had 6.
+- At scale 0.4 the slowest write spent 3.2 s on its connection and ApiVersions. The client loops then ran on 3.4 cores and waited for 7 more, and the six protocol loops got only 2.
+- A move that yields to the port's queue is slower. At 60,000 the waits after the storm peaked at 1.4 s, not 1.9. At 150,000 it delays the sources' only relief.
+- The last row was seconds behind before its move began, with 12 cores idle. That was not traced. An earlier build with the same order waited 315 ms at that point.
+
+In the first storm at 60,000, the sources' protocol loops ran on 3.9 cores and waited for 2 more. Their client loops took 3.7 and the load 4. The targets took 11, of which their compilers had 6.
 
 ## Other calls beside Kafka
 
