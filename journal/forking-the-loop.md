@@ -48,6 +48,10 @@ in the first four, which shows in the client loops' time, as their work is the s
 At 200,000 a second with 1, 2 and 3 threads, and at 240,000 with 3 and 4, every run fell 7 to 23 s behind. The loop was then only 37 to 55% busy, and requests held 4 to 30
 records. One thread fell least far behind. The cause is not traced. The store's back-pressure on the one shared disk, and the short warm-up, are the suspects.
 
+**One thread, before and after.** Three nodes shared four cores of a busy machine, at 8,000 messages a second, in two alternating pairs. A message cost 199 and 209 µs before the change,
+and 225 and 229 after, with an acknowledgement p99 of 923 and 1,296 ms against 856 and 829. The loop's system time rose in the same proportion as its user time, though no system call
+changed, which suggests noise. But both pairs went the same way, so it is not shown that a small node is no slower.
+
 ## Wrong guesses
 
 - **That the loop would shed what the helpers take on.** They took 8 to 14 µs, and it shed 1 to 6. It still has the sockets, `Calls` and the publishing.
