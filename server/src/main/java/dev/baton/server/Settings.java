@@ -55,8 +55,10 @@ final class Settings {
         settings.addVariable(variable.getKey(), variable.getValue().strip(), knownKeys);
       }
     }
-    return settings;
-  }
+    if (file == null && settings.values.isEmpty()) {
+ throw new StartupException("a node needs --config FILE, or " + VARIABLE_PREFIX + " variables");
+ }
+ return settings; }
 
   private void addVariable(String name, String value, Set<String> knownKeys)
       throws StartupException {

@@ -64,7 +64,7 @@ class EnvironmentTest {
 
   @Test
   void withNoFileAMissingSettingSaysWhereItWasSought() {
-    assertThatThrownBy(() -> NodeConfig.load(null, Map.of()))
+    assertThatThrownBy(() -> NodeConfig.load(null, Map.of("BATON_CFG_ZONE", "a")))
         .hasMessage("the BATON_CFG_ variables: node.id is not set");
   }
 
