@@ -56,9 +56,11 @@ final class Settings {
       }
     }
     if (file == null && settings.values.isEmpty()) {
- throw new StartupException("a node needs --config FILE, or " + VARIABLE_PREFIX + " variables");
- }
- return settings; }
+      throw new StartupException(
+          "a node needs --config FILE, or " + VARIABLE_PREFIX + " variables");
+    }
+    return settings;
+  }
 
   private void addVariable(String name, String value, Set<String> knownKeys)
       throws StartupException {

@@ -40,7 +40,7 @@ class GateTest {
             AdminRoute.PLAN_MOVE,
             AdminRoute.PLAN_MOVE_BACK,
             AdminRoute.INSPECT,
-AdminRoute.CLIENTS,
+            AdminRoute.CLIENTS,
             AdminRoute.CHECK_STOP);
     return Arrays.stream(AdminRoute.values())
         .filter(route -> route.method.equals("POST") && !questionsWithABody.contains(route));

@@ -287,7 +287,15 @@ class DrainStoriesTest extends MaintenanceStories {
   void aMoveThatWaitsForADrainedTargetHoldsUpNoDecommissionOnItsSource() {
     start(5, 3, 30);
     scenario.write(partition, 5);
-    Wires.Mend unheard = wires.drop((_, _, message) -> message.hasHistoryCopied());
+    // Dropping these reports would reset the links for ever, and lose plans with them.
+    Wires.Mend unheard =
+        wires.alter(
+            (_, _, message) -> message.hasHistoryCopied(),
+            message ->
+                message.toBuilder()
+                    .setHistoryCopied(
+                        message.getHistoryCopied().toBuilder().setPlacementVersion(-1))
+                    .build());
     var request =
         new MoveRequest(
             Layout.OLD, Layout.NEW, List.of("orders"), List.of(), 0, 0, 0, true, false, List.of());
