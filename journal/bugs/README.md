@@ -355,3 +355,4 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A node that was called safe to stop went back into service by itself](safe-node-undrained-by-rerun.md)
 - [Dead records filled a `packs` disk whose retained records took 60% of it](packs-dead-space-refuses-writes.md)
 - [A retry was told the append time of another batch](retry-told-another-append-time.md)
+- [`recover` dropped a table's unchanged chunks, though two disks had them](recover-drops-reclaimed-chunks.md)

@@ -14,6 +14,7 @@ import dev.baton.core.state.Chunks;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,35 @@ class CompactionRecoveryStoriesTest extends CompactionStories {
     recover();
 
     assertThat(survivors()).containsExactly("b@1", "c@4");
+    demandThatAllVerifies();
+  }
+
+  @Test
+  void chunksThatAnOldLogHasTakenBackFromAStoreAreKept() {
+    begin(3, 0);
+    write("a,b", "a");
+    compact();
+    awaitRecords("b@1", "a@2");
+    allowLosses();
+    // No chunk spans the gap of a recovery, so later passes leave the first one as it is.
+    List.of(leader(), follower(0)).forEach(Machine::wipe);
+    recover();
+    write("c");
+    scenario.runFor(5_000);
+    Machine behind = realm.machines().getLast();
+    MemoryDisk backup = behind.drive().backup();
+    write("c,d");
+    scenario.runFor(5_000);
+    List<String> before = survivors();
+
+    List<Machine> ahead = realm.allBut(List.of(behind));
+    ahead.forEach(it -> it.process().run(() -> it.process().store().erase(partition, 0)));
+    loseJournals(ahead);
+    behind.restore(backup);
+    recover();
+
+    // The old copy's first value of c may return too, ahead of the one that replaced it.
+    assertThat(survivors()).startsWith("b@1", "a@2").containsSubsequence(before);
     demandThatAllVerifies();
   }
 
