@@ -16,5 +16,6 @@ chunks that only the older copy has.
 
 **What remains.** A listed chunk whose records have all been replaced since is kept too, if no later slot spans it. So is the end of a dead slot.
 Their old values then return, and with them a deleted key whose tombstone has gone.
+Nor does a recovery note the sequences of cleaned batches beyond the log. In the rerun, a late retry of one was stored again, and its producer's next batch was refused as out of sequence.
 
 **Test.** `CompactionRecoveryStoriesTest.chunksThatAnOldLogHasTakenBackFromAStoreAreKept`.
