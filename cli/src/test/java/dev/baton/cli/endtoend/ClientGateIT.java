@@ -1,13 +1,18 @@
 package dev.baton.cli.endtoend;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.core.api.ClientStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -34,6 +39,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -44,6 +50,10 @@ class ClientGateIT {
   private static final String NAMED = "\"kafkajs\" on 127.0.0.1 in group \"tracking\"";
 
   @RegisterExtension final TestRealm realm = new TestRealm();
+
+  @AutoClose("shutdownNow")
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
   private RawClient member;
   private JoinGroupResponseData joined;
 
@@ -63,6 +73,8 @@ class ClientGateIT {
     try (var connection = new RawClient(old)) {
       member = connection;
       join();
+      // Commands can take long, and an emptied node closes a connection that is silent for 6 s.
+      Future<?> beating = timer.scheduleWithFixedDelay(this::assertStillAMember, 1, 1, SECONDS);
 
       assertRefused(() -> realm.baton("drain", 1001, "--no-wait"));
       assertRefused(() -> realm.local("upgrade", "--cluster", "old"));
@@ -80,6 +92,9 @@ class ClientGateIT {
       realm.baton("move", "wait");
       assertRefused(() -> realm.baton("retire", "old", "--wait"));
 
+      assertThat(beating).isNotDone();
+      beating.cancel(false);
+
       // The other partition is empty, so it needs no commit.
       commitOnFirstPartition();
       assertThat(clients("--at-risk")).isEmpty();
@@ -89,10 +104,10 @@ class ClientGateIT {
   }
 
   /** The refused step must not have begun to send the member away. */
-  private void assertRefused(ThrowingCallable step) throws IOException {
-    assertThat(heartbeat()).isEqualTo(Errors.NONE);
+  private void assertRefused(ThrowingCallable step) {
+    assertStillAMember();
     assertThatThrownBy(step).hasMessageContainingAll(NAMED, "--accept clients");
-    assertThat(heartbeat()).isEqualTo(Errors.NONE);
+    assertStillAMember();
   }
 
   private List<ClientStatus> clients(Object... options) throws Exception {
@@ -134,13 +149,18 @@ class ClientGateIT {
     call(new OffsetFetchRequestData().setGroupId(GROUP).setTopics(List.of(asked)), 4);
   }
 
-  private Errors heartbeat() throws IOException {
+  private void assertStillAMember() {
     var beat =
         new HeartbeatRequestData()
             .setGroupId(GROUP)
             .setMemberId(joined.memberId())
             .setGenerationId(joined.generationId());
-    return Errors.forCode(((HeartbeatResponseData) call(beat, 3)).errorCode());
+    try {
+      assertThat(Errors.forCode(((HeartbeatResponseData) call(beat, 3)).errorCode()))
+          .isEqualTo(Errors.NONE);
+    } catch (IOException closed) {
+      throw new UncheckedIOException(closed);
+    }
   }
 
   private void commitOnFirstPartition() throws IOException {
@@ -157,7 +177,7 @@ class ClientGateIT {
         5);
   }
 
-  private ApiMessage call(ApiMessage request, int version) throws IOException {
+  private synchronized ApiMessage call(ApiMessage request, int version) throws IOException {
     member.send(RawClient.Request.of(request, version), "kafkajs");
     return member.receive();
   }
