@@ -12,7 +12,7 @@ got almost nothing until the whole overload was over. That had been put down to 
 | Option | Verdict |
 |---|---|
 | First come, first served | A quiet client would wait for a whole round of those that flood |
-| Rounds of 64 units in the order of arrival, and an eighth of the work by fair shares | Kept (`TurnQueue`). The price: a quiet client can wait for a flood's first round, until the others have shown themselves |
+| Rounds of 64 units in the order of arrival, and an eighth of the work by fair shares | Kept (`TurnQueue`). The price: a quiet client can wait for a flood's first round, until the others have shown themselves. Beside 3,000 flooding connections it waits once for 90,046 units, and then for 66 at most. Under fair shares it never waited for 1,500 |
 | A new connection keeps its age for 16 requests, while each follows an answer within 100 ms | Kept. Its retries wait for one round together |
 | The same with no limit of 100 ms | After a storm all connections are new, so the first to return would pass the rest for seconds |
 | A queue and a window each for writes, commits and all else | Kept |

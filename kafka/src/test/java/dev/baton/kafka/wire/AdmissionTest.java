@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
   private static final int QUEUED = 64;
+  private static final int ROUND = 64;
   private static final int WRITING = 1_000;
   private static final int CROWD = 2_000;
   private static final int ENDLESS = 1_000_000;
@@ -61,21 +62,19 @@ class AdmissionTest {
   void floodingConnectionsGetEqualWorkWhateverTheirRequestsCost() {
     List<Sender> light = flood(50, 1);
     List<Sender> heavy = flood(50, 20);
-    while (started < 100 * 10_000) {
-      turn();
+    for (int share = 1_000; share <= 10_000; share += 1_000) {
+      while (started < 100 * share) {
+        turn();
+      }
+      for (Sender each : Stream.concat(light.stream(), heavy.stream()).toList()) {
+        assertThat(each.served * each.work).isBetween(share - ROUND, share + 2 * ROUND);
+      }
     }
-
-    assertThat(light).allSatisfy(each -> assertThat(each.served).isBetween(9_800, 10_200));
-    assertThat(heavy).allSatisfy(each -> assertThat(each.served).isBetween(490, 510));
   }
 
   @Test
   void aQuietConnectionPassesThoseThatFlood() {
     flood(3_000, 1);
-    // Until a connection has had one round, nothing shows that it floods.
-    while (started < 3_000 * 64) {
-      turn();
-    }
     var quiet = new Sender(Kind.OTHER, 1);
     for (int sent = 1; sent <= 10; sent++) {
       for (int until = started + 30_000; started < until; ) {
@@ -86,7 +85,8 @@ class AdmissionTest {
       while (quiet.served < sent) {
         turn();
       }
-      assertThat(started - before).isLessThan(1_500);
+      // Until a connection has had one round, nothing shows that it floods.
+      assertThat(started).isLessThan(sent == 1 ? 3_000 * ROUND : before + 1_500);
     }
   }
 
