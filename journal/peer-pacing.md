@@ -25,17 +25,48 @@ All are simulated. This entry has none from real machines.
 
 In `OverloadStoriesTest` six nodes are offered 2,400 batches a second, and one at a time has half the packets. One seed each:
 
-| A node's packets a second | Unpaced: acknowledged | Paced | Reactions, paced |
-|--:|--:|--:|---|
-| 110 | | 1,210 | None |
-| 130 | | 1,539 | None |
-| 140 | 1,052 | 1,630 | None |
-| 150 | | 1,752 | **A link is lost, and 26 partitions elect** |
-| 170 | 1,285 | 1,805 | **The same, and a node is found slow and drops its clients** |
-| 200, and 198 paced | 1,536 | 2,341 | None |
+| A node's packets a second | Unpaced: acknowledged | Paced |
+|--:|--:|--:|
+| 110 | | 1,206 |
+| 130 | | 1,539 |
+| 140 | 1,052 | 1,630 |
+| 150 | | 1,753 |
+| 170 | 1,285 | 2,008 |
+| 200 | 1,536 | 2,296 |
 
-Unpaced, there was no reaction at 140, 170, 200, 230 or 260 packets, and a node was found slow at 320. The two paced rows with reactions are not traced.
-The likely cause is that the others' round trips stay short, so the worst off stands out. The test's limit went from 200 to 130, where the realm is as overloaded as it was.
+The test's limit went from 200 to 130, where the realm is as overloaded as it was. It also runs at 150 and 170.
+
+## Reactions that pacing set off
+
+Unpaced, there was no reaction at 140, 170, 200, 230 or 260 packets, and a node was found slow at 320. Paced, 150 and 170 at first lost links and elected 26 partitions.
+Each node's state, printed every 200 ms, showed two causes. Both begin when a node's packets are halved: it is unheard for 0.6 s, its round trips climb to 1.1 s,
+and then its queue drains with no help.
+
+1. **It got no patience.** A full peer among full nodes may be silent three times as long. The realm counted as full, but the test of the peer itself asked only `Headroom`,
+   which ignores `out_of_packets`. The last round trip that it had reported was about 100 ms, so it had room, and was taken for dead. `ReactionBudget.isNearlyFull` now asks both.
+2. **It seemed to serve nobody.** A wait of 1 s and eight times the usual earns a rescue even by full heirs, and four intervals of it were enough.
+   Pacing holds the usual wait near 100 ms, so the top of the burst passed. A judge that is out of packets now needs ten such intervals against a link.
+
+| Packets | With neither fix | With the first | With both |
+|--:|---|---|---|
+| 150 | Lost links, 26 elections | A verdict, hang-ups, 26 elections | None |
+| 170 | Lost links, a verdict, hang-ups, 26 elections | None | None |
+| 180 | Lost links, hang-ups, 31 elections | A verdict, hang-ups, 26 elections | None |
+
+With both there is also none at 110, 130, 140, 145, 155, 160, 165, 175, 190, 200 or 230. The second was not run by itself.
+
+The price is paid only among nodes that are out of packets. At 170:
+
+| The node | Before, ms | After, ms |
+|---|--:|--:|
+| Loses power: until it leads nothing | 860 | 1,985 |
+| Reads 5 KB a second: until its verdict | 1,414 | 2,015 |
+| The same: until it leads nothing | 2,049 | 2,195 |
+
+At 260, run with the first fix only, the worst off is found slow, with no election or hang-up. That verdict was left: the realm carries its whole load,
+and the others answer in 35 ms against its 190.
+
+Not built: `out_of_packets` in `Headroom` itself. A queue of 32 ms would then slow moves and repairs as one of 400 ms does. The burst itself remains.
 
 ## What failed
 

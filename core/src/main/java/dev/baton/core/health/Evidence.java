@@ -14,7 +14,10 @@ import dev.baton.core.proto.Suspect;
  */
 record Evidence(Suspect.Cause cause, int points) {
   /** The least that an interval counts against a peer that serves nobody. */
-  static final int HOPELESS_POINTS = 5;
+  private static final int HOPELESS_POINTS = 5;
+
+  /** A verdict then takes a second of such waits, in which one burst's queue has time to drain. */
+  private static final int POSSIBLE_BURST_POINTS = 2;
 
   /** A shorter wait harms nobody, and a collector's pause may last that long. */
   static final long MIN_LATE_MS = 80;
@@ -69,6 +72,16 @@ record Evidence(Suspect.Cause cause, int points) {
     long waitMs = Headroom.of(judge).disk() > 0 ? trips.waitMs() : trips.roundTripMs();
     return Headroom.of(peer).cpu() > 0
         && waitMs >= Math.max(LONGEST_MS, HOPELESS_TIMES_THE_USUAL * usualMs);
+  }
+
+  /**
+   * What the interval counts for if the peer {@link #isHopeless}. Among nodes that are out of
+   * packets, pacing keeps the usual wait so short that one burst can make any of them stand out.
+   */
+  int pointsIfHopeless(NodeState judge) {
+    return cause == Suspect.Cause.LINK && judge.getOutOfPackets()
+        ? POSSIBLE_BURST_POINTS
+        : Math.max(points, HOPELESS_POINTS);
   }
 
   /** As in any queue, waits grow ever faster as room runs out: 480 ms with half of it left. */

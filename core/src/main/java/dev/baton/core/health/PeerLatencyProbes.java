@@ -208,7 +208,7 @@ public final class PeerLatencyProbes {
     if (!(plain || peer.trips.waitMs() > limitMs) || !mayAccuse(peer, evidence.cause(), hopeless)) {
       points = 0;
     } else if (hopeless && peer.trips.waitMs() > Evidence.MIN_LATE_MS) {
-      points = Math.max(points, Evidence.HOPELESS_POINTS);
+      points = evidence.pointsIfHopeless(own);
     } else if (!plain && usualMs(peer, RoundTrips::waitMs) > Evidence.MIN_LATE_MS) {
       // While the others are late too there is less to gain.
       points = Math.min(points, 1);

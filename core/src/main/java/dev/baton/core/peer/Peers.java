@@ -7,7 +7,6 @@ import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.MessageReader;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.ReplicaMessage;
-import dev.baton.core.model.Headroom;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Envelope;
@@ -412,7 +411,7 @@ public final class Peers {
       link.heartbeatTimer.skip(missedBeats);
       if (overloaded
           && beats % PATIENCE_IN_AN_OVERLOAD != 0
-          && !Headroom.of(link.nodeState).hasRoom()) {
+          && directory.budget().isNearlyFull(link.node())) {
         link.heartbeatTimer.excuseBeat();
       }
       boolean due =

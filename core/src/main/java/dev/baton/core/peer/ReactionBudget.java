@@ -80,6 +80,14 @@ public final class ReactionBudget {
     return 2 * all.stream().filter(this::hasBeenFull).count() > all.size();
   }
 
+  /**
+   * By the node's last word before any silence. Paced links keep its round trips short until a
+   * burst fills its queue, and the news of longer ones then waits in that same queue.
+   */
+  boolean isNearlyFull(int node) {
+    return isFull(node) || !roomOf(node).hasRoom();
+  }
+
   void onBeat() {
     long nowMs = scheduler.nowMs();
     fullAtMs.values().removeIf(atMs -> nowMs - atMs > MEMORY_MS);

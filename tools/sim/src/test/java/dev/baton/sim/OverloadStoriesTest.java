@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Realms with more load than they can carry. Any reaction would add to it, so they must only keep
@@ -38,6 +39,7 @@ class OverloadStoriesTest extends Stories {
 
   private final List<Producer> producers = new ArrayList<>();
   private long sendEveryMs = 500;
+  private int packetsPerSecond = 130;
 
   @ParameterizedTest
   @EnumSource
@@ -73,6 +75,26 @@ class OverloadStoriesTest extends Stories {
     scenario.runUntil(
         "all is acknowledged", () -> producers.stream().allMatch(Producer::isDrained));
     assertThat(realm.timeline().nowMs() - startMs).isLessThan(1_000);
+  }
+
+  /** With more packets the others' round trips are shorter, so the worst off stands out more. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 170})
+  void aMilderShortageOfPacketsSetsOffNoReactionEither(int limit) {
+    packetsPerSecond = limit;
+    anOverloadSetsOffNoReactionAndEndsWithItsCause(Shortage.PACKETS);
+  }
+
+  @Test
+  void aChokedNodeLosesItsLeadersEvenToHeirsThatAreOutOfPackets() {
+    packetsPerSecond = 170;
+    startLoad();
+    overloadAll(Shortage.PACKETS);
+    Machine victim = leader();
+
+    wires.narrow(victim, 5_000);
+
+    assertThat(realm.timeline().runUntil(() -> leads(victim) == 0, 5_000)).isTrue();
   }
 
   @Test
@@ -195,7 +217,7 @@ class OverloadStoriesTest extends Stories {
       case CPU -> machine.limitCpu(new Cpu(worstOff ? 4_000 : 1_000, 100));
       case SHARED_CPU -> machine.limitCpu(new Cpu(600, worstOff ? 15 : 40));
       case DISK -> machine.drive().limitTasks(worstOff ? 1 : 3);
-      case PACKETS -> wires.limitPackets(machine, worstOff ? 65 : 130);
+      case PACKETS -> wires.limitPackets(machine, packetsPerSecond / (worstOff ? 2 : 1));
     }
   }
 
