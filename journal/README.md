@@ -91,6 +91,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [The beat between peers](peer-pacing.md): fewer packets as queues grow.
 - [The data path, measured](the-data-path-measured.md): its roofline, and what each setting gained.
 - [The Kafka layer on the client loops](the-mirror.md): the mirror, a leaner log, and the collapse under overload.
+- [Figures of earlier releases](figures-of-earlier-releases.md): costs, moves and storms on one machine, up to feature level 6.
 - [Figures of the first release](figures-of-the-first-release.md): moves, failures and Kafka, as measured at 0.1.0.
 - [Large runs of the first release](large-runs-of-the-first-release.md): 150 and 1,000 nodes on real machines.
 - [Wide realms, simulated](wide-realms-simulated.md): traffic and times with 1,000 nodes or 100,000 partitions, at 0.1.0.

@@ -40,7 +40,7 @@ with no client error. The first set's later build is `737d1f63`.
 | `depot` move: worst wait, ms | 255, 171, 154 | 122, 2,478, 2,400 |
 | Cores that the host took meanwhile | 0.5, 0.3, 1.2 | 0.1, 8.3, 12.4 |
 
-Three of its jobs lost many cores, and the load itself then sent up to 1.3 s late. So a second set was run, which is in [the manual](../docs/performance.md#this-release).
+Three of its jobs lost many cores, and the load itself then sent up to 1.3 s late. So a second set was run, which is in [the manual](figures-of-earlier-releases.md#feature-level-5).
 
 Over these two sets the median CPU of `share` is 79 µs without the fixes and 81 with them, and over all three 74 and 80. One build's runs differ by more than that.
 The worse p99 did not repeat. The garbage did, in every run. The later build's four slower moves are also those that lost most cores, so these runs cannot

@@ -82,7 +82,7 @@ The default of client loops went from a quarter of the cores to half, which diff
 
 ## Six runs under storms
 
-Commit fecd97ab, trained, on an otherwise idle 32-core AMD EPYC virtual machine, with [these commands](../docs/performance.md#moves-under-storms). The rows are in the order of the runs.
+Commit fecd97ab, trained, on an otherwise idle 32-core AMD EPYC virtual machine, with [these commands](figures-of-earlier-releases.md#moves-under-storms). The rows are in the order of the runs.
 Every run moved all its partitions, with no violation or rebalance. Sources are numbered from 1001 and targets from 2001.
 
 | Options of `stress` | Worst wait, ms | Slowest write's trail, ms | Released after, s | Client errors | Hang-ups | Elections | Stolen CPU, s |
@@ -100,6 +100,25 @@ Every run moved all its partitions, with no violation or rebalance. Sources are 
 - The run of 8.8 s had the only elections and the most stolen CPU. Their cause was not traced. Its first seconds had a wait of 4.4 s too.
 - At 150,000 the load itself sent up to 63 s late, and 6,095 requests timed out. The source was retired after 125 s, and the job's steps had not ended at its limit of 130 s.
 - The errors were all of commits, and nearly all `NotCoordinatorException`, except at 150,000: there 2,240 commits failed with `NetworkException`, and 30 of the audit's calls timed out.
+
+## Five more runs under storms
+
+Commit 83e1ce62, with the same commands on another machine of that kind, in this order.
+
+| Options of `stress` | Worst wait, ms | Slowest write's trail, ms | Cut over and released after, s | Hang-ups | Elections |
+|---|--:|---|---|--:|--:|
+| `--scale 0.4` | 3,866 | `3818 ms at 8.7 s: window 1006 3137, in_flight 1006 675` | 71.9, 75.3 | 37,695 | 0 |
+| `--scale 0.1 --rate 60000` | 8,255 | `6472 ms at 27.6 s: window 2005 2703, in_flight 2005 3764` | 19.9, 44.5 | 11,342 | 0 |
+| `--scale 0.4` | 3,658 | `3658 ms at 2.2 s: queued 1001 2837 x2, in_flight 1001 601 x2, back_off NETWORK_EXCEPTION 220` | 64.0, 68.8 | 40,377 | 0 |
+| `--scale 0.4` | 3,581 | `3581 ms at 2.5 s: queued 1004 2184 x2, in_flight 1004 1244 x2` | 84.5, 85.2 | 30,448 | 0 |
+| `--scale 0.1 --rate 150000` | At least 113,520 | `113519 ms at 45.4 s: window 1001 109084` | 1,714 of 2,481 in 130 | 6,050 | 214 |
+
+- These are worse than the quiet runs of fecd97ab, and the moves are slower. The builds did not take turns on one machine.
+- At scale 0.4 the long waits are at the storms, after 2 and 60 s. The first run had one more at 8.7 s. The third had a storm after the release, which cost 1.4 s.
+  Its source had not retired at the job's limit of 130 s, where the others took 5 and 6 s. That was not traced.
+- At 60,000 the storm cost 2.6 s. The worst wait was at a target, between the last cut-over and the release. That was not traced either.
+- At 150,000, before the move, the sources' journals took 1.9 to 2.1 ms for a sync on average. The one disk took 740 to 790 MB a second, where three copies of the values are about 270.
+  The cores were 12 to 19% idle, with 2 to 3% iowait. Later the disk took 500 to 1,290 MB a second, and iowait rose to 46%. So the disk is the first suspect.
 
 ## Wrong guesses
 

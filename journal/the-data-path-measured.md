@@ -23,7 +23,7 @@ at 130,000 a second, and no more at 200,000, where the waits grew to 19 s. Twice
 
 ## Against the goals
 
-The builds took turns, trained, with [these commands](../docs/performance.md#one-machine). For a commit, a lone message and the idle figures they ran side by side, each on cores of its own.
+The builds took turns, trained, with [these commands](figures-of-earlier-releases.md#one-machine). For a commit, a lone message and the idle figures they ran side by side, each on cores of its own.
 
 | What | Baton 151c33fc | Baton 0.1.0 | Kafka | Goal | Verdict |
 |---|---|---|---|---|---|

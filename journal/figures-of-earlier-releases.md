@@ -1,0 +1,100 @@
+# Figures of earlier releases
+
+Runs on one machine, which [the current figures](../docs/performance.md) have replaced.
+
+## Moves under storms
+
+Commit fecd97ab, trained, moves 6 nodes to 9. Nodes and load share an otherwise idle 32-core AMD EPYC virtual machine.
+
+| Options | Worst wait, s | Required | Verdict | Client errors | Stolen CPU, s |
+|---|---|---|---|---|---|
+| `--scale 0.4`: 9,600 partitions, 40,000 messages a second | 8.8, 3.8, 3.2 | 3 | Missed | 247, 233, 232 | 41, 3, 0 |
+| `--scale 0.1 --rate 60000` | 3.2 | 0.99, as 1e013a32 | Missed | 60 | 21 |
+| `--scale 0.1 --rate 150000` | 106 | 3 | Missed | 2,732 | 1 |
+
+Every partition moved, with no violation or rebalance. At 150,000 the load itself sent up to 63 s late, and the job ran out of time.
+1e013a32 was not run beside these. [The journal](overload.md#six-runs-under-storms) has each slowest write.
+
+```sh
+export WARM_SECONDS=100 LIMIT_SECONDS=130 DRAIN_SECONDS=30 OLD_NODES=6 NEW_NODES=9 BACKLOG_MB=250
+HEAP=1g scripts/measure stress --scale 0.4
+HEAP=2g scripts/measure stress --scale 0.1 --rate 60000   # Or 150000.
+```
+
+## Feature level 5
+
+Commit e6fde56c took turns with dee16b6c, which lacks [its fixes](../CHANGELOG.md#feature-level-5). Every run passed
+the bench's checks, with no client error or rebalance. The later sections are of builds without those fixes.
+
+| What | e6fde56c | dee16b6c |
+|---|---|---|
+| `share`: server CPU for a message, µs | 93, 80, 78 | 90, 84, 67 |
+| Of that, the thread that replicates | 31, 26, 26 | 25, 25, 20 |
+| `share`: heap allocated for a message, KB | 6.6, 6.4, 6.4 | 4.4, 4.3, 4.2 |
+| `share`: acknowledgement p99, ms | 78, 31, 25 | 44, 82, 26 |
+| `depot`: server CPU for a message, µs | 157, 139, 143 | 146, 142, 146 |
+| `depot`: acknowledgement p99, ms | 25, 21, 22 | 22, 20, 23 |
+| `depot`: worst wait, ms | 66, 88, 92 | 55, 84, 85 |
+| `depot` moved from 3 nodes to 5: released after, s | 13.1, 13.2, 12.7 | 12.5, 12.4, 12.5 |
+| Worst wait in that move, ms | 359, 295, 116 | 154, 160, 163 |
+| Cores that the machine's host took during it | 1.8, 2.4, 0.2 | 1.0, 0.5, 0.9 |
+
+The fixes allocate half as much again for a message, and a move takes up to 0.8 s longer. CPU differs less between the
+builds than between runs, and [over all sets of runs](cost-of-correctness.md) it is up to a tenth higher. The
+waits follow what the host took: in another set it took 8 and 12 cores, and two moves of e6fde56c waited 2.5 and 2.4 s.
+
+The machine is an otherwise idle 32-core AMD EPYC virtual machine with 125 GiB, with everything on loopback and one
+disk. Both builds were trained and had heaps of 2 GB.
+
+```sh
+export SERVER_CORES=0-19 CLIENT_CORES=20-31 SECONDS_TIMED=10   # And BATON, for the other build's servers.
+scripts/measure share --warm-up 25s
+scripts/measure move --load depot --warm-up 20s
+scripts/measure control --load depot --warm-up 25s
+```
+
+## One machine
+
+| What | Baton 151c33fc | Kafka |
+|---|---|---|
+| `share`: server CPU for a message, µs | 79, 75, 71 | 342 |
+| `share`: acknowledgement p99, ms | 23, 30, 28 | 91 |
+| `share`: delivery p99, ms | 27, 33, 31 | 91 |
+| `share`: heap allocated for a message, KB | 4.2, 4.2, 4.2 | 51.5 |
+| `share`: longest pause, ms | 8.5, 14, 7.6 | 20 |
+| `share`: the load's own CPU for a message, µs | 54, 50, 50 | 65 |
+| One-record requests a second, and acknowledgement p99 | 160,000: 49 ms. 180,000: 2.7 s | |
+| `depot`: server CPU for a message, µs | 129, 134, 123 | 676 |
+| `depot`: acknowledgement p99, ms | 22, 22, 21 | 60 |
+| `depot` with TLS, SCRAM and ACLs: CPU, µs | 156 | |
+| `depot` moved at 400 handoffs a second, untrained: worst wait, ms | 631, 666, 696 | |
+| Three times the peak rate, over 9,000 connections: share of the peak carried | 117% | |
+| Another topic's worst wait meanwhile, ms | 142 | |
+| A commit: CPU, µs | 53 | |
+| Big batches, MB a second for a core | 76, 74, 56 | 75, 75 |
+| A lone message: acknowledgement p50 and p99, ms | 2.2, 7.7 | |
+| An idle node, resident, MB | 190 | |
+| An idle connection, resident, KB | 2.7 | |
+
+[The journal](the-data-path-measured.md#against-the-goals) sets these against their goals, of which half were missed.
+The one thread that replicates is 55 to 63% busy in `share`, and sets a node's highest rate. The waits include the producers' linger
+of 5 ms. Kafka ran `share` at 50,000 a second, not 75,000, and its run of `depot` lost 2.2 cores to the machine's host.
+
+Three machines of that kind were used, and they can differ by a fifth, so compare only within a row. Baton was
+trained, with heaps of 2 GB. [Experiments](../docs/testing.md#experiments) describes the jobs and Kafka's settings.
+
+```sh
+export SERVER_CORES=0-19 CLIENT_CORES=20-31 SECONDS_TIMED=10
+scripts/measure share --warm-up 25s                  # Kafka: --rate 50000
+scripts/measure control --load depot --warm-up 25s   # Also with SECURE=1.
+SECONDS_TIMED=8 RATES=160000 scripts/measure rate --warm-up 22s
+MOVE_OPTIONS="--handoffs-per-second 400" scripts/measure move --load depot --warm-up 20s
+scripts/measure batches --warm-up 20s
+scripts/measure overload
+SERVER_CORES=0-9 CLIENT_CORES=10-15 scripts/measure commit --warm-up 20s
+SERVER_CORES=0-5 CLIENT_CORES=6-9 scripts/measure lone
+SERVER_CORES=10-15 scripts/measure idle
+```
+
+Add `--on kafka` for Kafka. Upgrades, failures and Kafka's move on one machine were
+[measured on the first release](figures-of-the-first-release.md).
