@@ -60,9 +60,12 @@ public final class Roster implements Clients.Register {
       lookedUpAtMs = nowMs;
     }
 
-    /** A connection that only looked up leaders must not hide what the client did on another. */
+    /**
+     * A connection that only looked up leaders must not hide what the client did on another. They
+     * may close at once, on different loops.
+     */
     @Override
-    public void closed(Client client, long nowMs) {
+    public synchronized void closed(Client client, long nowMs) {
       if (last == null || client.profile().servedAtMs() != ClientProfile.NEVER) {
         ClientRecord.Builder record = describe(client, name, nowMs);
         ClientRecord earlier = last;
