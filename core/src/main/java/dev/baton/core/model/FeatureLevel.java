@@ -27,7 +27,10 @@ public final class FeatureLevel {
   /** Realm configs, reassignments, and the topic configs that change a batch. */
   public static final int TOPIC_CONFIGS = 7;
 
-  public static final int LATEST = COMPACTION;
+  /** Producers can use transactions. See docs/formats.md for the rest. */
+  public static final int TRANSACTIONS = 8;
+
+  public static final int LATEST = TRANSACTIONS;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
   public static final int OLDEST = CLUSTER_LEASES;
