@@ -3,6 +3,8 @@ package dev.baton.core.api;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
+import dev.baton.core.model.Stability;
+import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.ClientFinding;
@@ -29,9 +31,22 @@ public interface Broker extends RealmView {
    * The outcome of a read. With {@code OK} and no batches, the reader should ask again.
    *
    * @param cleanedTo when the read ended, compaction had removed no record from this offset on
+   * @param stableOffset Kafka's last stable offset
+   * @param aborted in a read of committed transactions, the aborted ones among its batches
    */
   record Reading(
-      Status status, List<Batch> batches, long startOffset, long endOffset, long cleanedTo) {
+      Status status,
+      List<Batch> batches,
+      long startOffset,
+      long endOffset,
+      long cleanedTo,
+      long stableOffset,
+      List<AbortedTransaction> aborted) {
+    public Reading(
+        Status status, List<Batch> batches, long startOffset, long endOffset, long cleanedTo) {
+      this(status, batches, startOffset, endOffset, cleanedTo, endOffset, List.of());
+    }
+
     public Reading(Status status, List<Batch> batches, long startOffset, long endOffset) {
       this(status, batches, startOffset, endOffset, 0);
     }
@@ -47,6 +62,12 @@ public interface Broker extends RealmView {
 
     /** Compaction may have removed records below this offset, so copies of them must go too. */
     default void onCleaned(long cleanedTo) {}
+
+    /**
+     * Comes when it changes, ahead of the batches and bounds that it affects. So the last one holds
+     * for all that has been shown. Until the first, {@link Broker#stability} does.
+     */
+    default void onStability(Stability stability) {}
   }
 
   /** Ends a {@link #watch}. */
@@ -202,6 +223,11 @@ public interface Broker extends RealmView {
   /** The same for the first offset that clients may read. */
   long startOffset(PartitionId partition);
 
+  /** As this node's replica knows it. */
+  default Stability stability(PartitionId partition) {
+    return Stability.PLAIN;
+  }
+
   /**
    * Reads committed records through this node's replica, whether it leads, follows or shadows, and
    * fetches from other nodes what it lacks. The first batch holds the offset and may exceed {@code
@@ -223,6 +249,21 @@ public interface Broker extends RealmView {
   default void readAtLeader(
       PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
     done.accept(new Reading(Status.NO_LEADER, List.of(), -1, -1));
+  }
+
+  /**
+   * As {@link #read}, for a {@code read_committed} consumer: only batches below the last stable
+   * offset, with the aborted transactions among them.
+   */
+  default void readCommitted(
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
+    read(partition, offset, maxBytes, memory, done);
+  }
+
+  /** The same in the place of {@link #readAtLeader}. */
+  default void readCommittedAtLeader(
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
+    readAtLeader(partition, offset, maxBytes, memory, done);
   }
 
   /**

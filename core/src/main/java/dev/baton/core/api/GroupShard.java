@@ -1,8 +1,10 @@
 package dev.baton.core.api;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.model.Replies;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -22,6 +24,16 @@ public interface GroupShard {
      * sends it on to the next coordinator.
      */
     void handle(ByteString request, Consumer<Reply> done);
+
+    /**
+     * Answers a partition in which a transaction has stayed open for some seconds. It asks again
+     * for as long as that lasts. After {@code OK} with a marker, the partition appends that marker,
+     * so an abort needs a quorum's proof. {@code OK} with none says that the transaction goes on,
+     * and that the partition is enrolled in it.
+     */
+    default void resolve(Request.Resolve question, Consumer<Reply> done) {
+      done.accept(Replies.refused("this shard coordinates no transactions"));
+    }
 
     /** About how much heap it takes beside the shard's state. */
     long heapBytes();

@@ -1,9 +1,13 @@
 package dev.baton.core.model;
 
+import dev.baton.core.proto.Begin;
+import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Transaction;
 
 /** The common kinds of {@link Request}. */
 public final class Requests {
@@ -23,6 +27,30 @@ public final class Requests {
 
   public static Request write(Entry.Builder entry) {
     return Request.newBuilder().setWrite(entry).build();
+  }
+
+  /**
+   * Opens an old client's transaction in a partition. It may be repeated. It is refused with {@code
+   * STALE_PRODUCER_EPOCH} or {@code NOT_IN_TRANSACTION} once the transaction has ended there, and
+   * for a while with {@code AWAITS_MARKER} or {@code OVERLOADED}.
+   */
+  public static Request begin(Transaction transaction) {
+    return write(Entry.newBuilder().setBegin(Begin.newBuilder().setTransaction(transaction)));
+  }
+
+  /**
+   * The same for any client, with a group's offset that counts once the transaction commits. It can
+   * also be refused as a plain commit is: {@code FENCED}, {@code SUPERSEDED} or {@code REFUSED}.
+   */
+  public static Request pendingOffset(Transaction transaction, Commit offset) {
+    return write(
+        Entry.newBuilder()
+            .setBegin(Begin.newBuilder().setTransaction(transaction).setOffset(offset)));
+  }
+
+  /** It may be repeated. No leader refuses it, whatever is open and however full its disk is. */
+  public static Request marker(Marker marker) {
+    return write(Entry.newBuilder().setMarker(marker));
   }
 
   /** The entry of a plan, with the feature level that it needs. */

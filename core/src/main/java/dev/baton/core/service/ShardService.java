@@ -95,10 +95,12 @@ public final class ShardService implements Service, GroupShard {
 
   @Override
   public void handle(Request request, Consumer<Reply> done) {
-    if (!request.hasGroup()) {
+    if (!request.hasGroup() && !request.hasResolve()) {
       log.handle(request, done);
     } else if (coordinator == null) {
       done.accept(NO_ROOM);
+    } else if (request.hasResolve()) {
+      coordinator.resolve(request.getResolve(), done);
     } else {
       coordinator.handle(request.getGroup(), done);
     }

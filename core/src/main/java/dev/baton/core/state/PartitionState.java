@@ -116,7 +116,7 @@ public final class PartitionState {
       case SEAL -> seal(entry.getSeal());
       case WEIGH -> reroute(route.toBuilder().setWeight(entry.getWeigh().getWeight()));
       case RELEASE -> release();
-      case RECORDS, COMMIT, NO_OP, BODY_NOT_SET ->
+      case RECORDS, COMMIT, BEGIN, MARKER, NO_OP, BODY_NOT_SET ->
           throw new IllegalStateException("cannot fold " + entry);
     };
   }
