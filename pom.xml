@@ -21,6 +21,7 @@
     <module>storage</module>
     <module>groups</module>
     <module>kafka</module>
+    <module>adopt</module>
     <module>server</module>
     <module>tools/bench</module>
     <module>cli</module>
@@ -88,6 +89,11 @@
       <dependency>
         <groupId>dev.baton</groupId>
         <artifactId>baton-kafka</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.baton</groupId>
+        <artifactId>baton-adopt</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

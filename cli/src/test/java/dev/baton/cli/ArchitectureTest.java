@@ -66,7 +66,8 @@ class ArchitectureTest {
     "storage, storage|core",
     "groups,  groups|core",
     "kafka,   kafka|groups|core",
-    "server,  server|kafka|groups|storage|control|core",
+    "adopt,   adopt|kafka|groups|core",
+    "server,  server|adopt|kafka|groups|storage|control|core",
     "bench,   bench",
     "cli,     cli|bench|server|core"
   })
@@ -128,10 +129,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void onlyGroupsUsesKafkasServerInternals() {
+  void onlyGroupsAndAdoptUseKafkasServerInternals() {
     noClasses()
         .that()
-        .resideOutsideOfPackage("dev.baton.groups..")
+        .resideOutsideOfPackages("dev.baton.groups..", "dev.baton.adopt..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(

@@ -1,0 +1,123 @@
+package dev.baton.adopt.link;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.common.message.AlterPartitionRequestData;
+import org.apache.kafka.common.message.AlterPartitionResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AlterPartitionRequest;
+import org.apache.kafka.image.ClusterImage;
+import org.apache.kafka.image.MetadataImage;
+
+/** One node's access to the Kafka cluster that its realm adopts. Any thread may use it. */
+public final class KafkaCluster implements AutoCloseable {
+  private static final int CONTROLLER_TIMEOUT_MS = 2_000;
+
+  private final KafkaSettings settings;
+  private final String clusterId;
+  private final MetadataFeed feed;
+  private final KafkaLink toController;
+  private final List<KafkaLink> links = new CopyOnWriteArrayList<>();
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private volatile KafkaView view;
+
+  /** {@code listener} names the one at which Kafka's brokers are dialled. */
+  public KafkaCluster(KafkaSettings settings, String clusterId, String listener) {
+    this.settings = settings;
+    this.clusterId = clusterId;
+    view = new KafkaView(MetadataImage.EMPTY, listener);
+    toController = new KafkaLink("controller", settings.forControllers(), CONTROLLER_TIMEOUT_MS);
+    links.add(toController);
+    feed = new MetadataFeed(settings, clusterId, this::publish);
+    feed.start();
+  }
+
+  public KafkaSettings settings() {
+    return settings;
+  }
+
+  public String clusterId() {
+    return clusterId;
+  }
+
+  /** Empty until the whole metadata log has been read once. It never goes back. */
+  public KafkaView view() {
+    return view;
+  }
+
+  /** Why the view has ceased to follow Kafka, if it has. */
+  public Optional<String> problem() {
+    return Optional.of(feed.problem()).filter(it -> !it.isEmpty());
+  }
+
+  /** The listener runs on the thread that reads the metadata log, and must not block. */
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** A link to Kafka's brokers, which is closed with this. */
+  public KafkaLink newLink(String name) {
+    var link = new KafkaLink(name, settings.forBrokers());
+    links.add(link);
+    return link;
+  }
+
+  /** Requests reach the active controller in the order of these calls. */
+  public CompletableFuture<AbstractResponse> toController(AbstractRequest.Builder<?> request) {
+    return toController.send(feed.controller(), request);
+  }
+
+  /**
+   * Sets the ISR in the name of the Baton node that leads. Kafka refuses if anything about the
+   * partition has changed since it was seen. The answer is its leader epoch afterwards, or else a
+   * {@code KafkaException}.
+   */
+  public CompletableFuture<Integer> setIsr(KafkaPartition seen, List<Integer> isr) {
+    KafkaView now = view;
+    if (!now.isBaton(seen.leader())) {
+      return CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception());
+    }
+    ClusterImage brokers = now.image().cluster();
+    var partition =
+        new AlterPartitionRequestData.PartitionData()
+            .setPartitionIndex(seen.index())
+            .setLeaderEpoch(seen.leaderEpoch())
+            .setPartitionEpoch(seen.partitionEpoch());
+    for (int id : isr) {
+      var member = new AlterPartitionRequestData.BrokerState();
+      partition
+          .newIsrWithEpochs()
+          .add(member.setBrokerId(id).setBrokerEpoch(brokers.brokerEpoch(id)));
+    }
+    var topic = new AlterPartitionRequestData.TopicData().setTopicId(seen.topicId());
+    var request =
+        new AlterPartitionRequestData()
+            .setBrokerId(seen.leader())
+            .setBrokerEpoch(brokers.brokerEpoch(seen.leader()))
+            .setTopics(List.of(topic.setPartitions(List.of(partition))));
+    return toController(new AlterPartitionRequest.Builder(request))
+        .thenApply(
+            response -> {
+              var answer = (AlterPartitionResponseData) response.data();
+              Errors.forCode(answer.errorCode()).maybeThrow();
+              var outcome = answer.topics().getFirst().partitions().getFirst();
+              Errors.forCode(outcome.errorCode()).maybeThrow();
+              return outcome.leaderEpoch();
+            });
+  }
+
+  @Override
+  public void close() {
+    feed.close();
+    links.forEach(KafkaLink::close);
+  }
+
+  private void publish(MetadataImage image) {
+    view = new KafkaView(image, view().listener());
+    listeners.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,177 @@
+package dev.baton.adopt.link;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.Selectable;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connections to Kafka's nodes, one to each, on a thread of their own. Any thread may send. A node
+ * answers in order, so a long poll needs a link to itself. Nothing is sent twice.
+ */
+public final class KafkaLink implements AutoCloseable {
+  /** For a connection, and then again for the answer. */
+  private static final int TIMEOUT_MS = 5_000;
+
+  private static final int MAX_UNANSWERED = 10_000;
+  private static final int MAX_IN_FLIGHT_TO_A_NODE = 100;
+  private static final long MIN_BACKOFF_MS = 20;
+  private static final long MAX_BACKOFF_MS = 500;
+  private static final long IDLE_POLL_MS = 1_000;
+  private static final long MAX_IDLE_CONNECTION_MS = 300_000;
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaLink.class);
+
+  private record Call(
+      Node node,
+      AbstractRequest.Builder<?> request,
+      long deadlineMs,
+      CompletableFuture<AbstractResponse> answer) {}
+
+  private final Metrics metrics = new Metrics();
+  private final NetworkClient client;
+  private final int timeoutMs;
+  private final Queue<Call> arrived = new ConcurrentLinkedQueue<>();
+  private final Set<Call> unanswered = ConcurrentHashMap.newKeySet();
+  private final Map<Node, Queue<Call>> unsent = new LinkedHashMap<>();
+  private volatile boolean closed;
+
+  public KafkaLink(String name, Map<String, Object> properties) {
+    this(name, properties, TIMEOUT_MS);
+  }
+
+  public KafkaLink(String name, Map<String, Object> properties, int timeoutMs) {
+    this.timeoutMs = timeoutMs;
+    var context = new LogContext("[" + name + "] ");
+    var channels =
+        ClientUtils.createChannelBuilder(new AdminClientConfig(properties), Time.SYSTEM, context);
+    client =
+        new NetworkClient(
+            new Selector(MAX_IDLE_CONNECTION_MS, metrics, Time.SYSTEM, name, channels, context),
+            new ManualMetadataUpdater(),
+            "baton-" + name,
+            MAX_IN_FLIGHT_TO_A_NODE,
+            MIN_BACKOFF_MS,
+            MAX_BACKOFF_MS,
+            Selectable.USE_DEFAULT_BUFFER_SIZE,
+            Selectable.USE_DEFAULT_BUFFER_SIZE,
+            timeoutMs,
+            timeoutMs,
+            timeoutMs,
+            Time.SYSTEM,
+            /* discoverBrokerVersions= */ true,
+            new ApiVersions(),
+            context,
+            MetadataRecoveryStrategy.NONE,
+            BootstrapConfiguration.DISABLED,
+            false);
+    Thread.ofPlatform().name("kafka-" + name).daemon().start(this::run);
+  }
+
+  /**
+   * The answer comes on the link's thread. It fails with a {@code KafkaException} if there is none,
+   * and the request may then still take effect.
+   */
+  public CompletableFuture<AbstractResponse> send(Node node, AbstractRequest.Builder<?> request) {
+    if (unanswered.size() >= MAX_UNANSWERED) {
+      return CompletableFuture.failedFuture(
+          new TimeoutException(MAX_UNANSWERED + " requests are already waiting for Kafka"));
+    }
+    var answer = new CompletableFuture<AbstractResponse>();
+    var call = new Call(node, request, Time.SYSTEM.hiResClockMs() + timeoutMs, answer);
+    unanswered.add(call);
+    var _ = answer.whenComplete((_, _) -> unanswered.remove(call));
+    if (closed) {
+      answer.completeExceptionally(linkClosed());
+    } else {
+      arrived.add(call);
+      client.wakeup();
+    }
+    return answer;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    client.wakeup();
+  }
+
+  private void run() {
+    while (!closed) {
+      try {
+        for (Call call = arrived.poll(); call != null; call = arrived.poll()) {
+          unsent.computeIfAbsent(call.node(), _ -> new ArrayDeque<>()).add(call);
+        }
+        unsent.forEach(this::sendWhenReady);
+        unsent.values().removeIf(Queue::isEmpty);
+        client.poll(unsent.isEmpty() ? IDLE_POLL_MS : MIN_BACKOFF_MS, Time.SYSTEM.milliseconds());
+      } catch (RuntimeException e) {
+        LOG.warn("Kafka sent an answer that cannot be read", e);
+        unanswered.forEach(call -> call.answer().completeExceptionally(e));
+      }
+    }
+    unanswered.forEach(call -> call.answer().completeExceptionally(linkClosed()));
+    client.close();
+    metrics.close();
+  }
+
+  private void sendWhenReady(Node node, Queue<Call> calls) {
+    long nowMs = Time.SYSTEM.milliseconds();
+    while (!calls.isEmpty()) {
+      Call call = calls.element();
+      if (client.ready(node, nowMs)) {
+        client.send(
+            client.newClientRequest(
+                node.idString(), call.request(), nowMs, true, timeoutMs, it -> finish(call, it)),
+            nowMs);
+      } else if (client.connectionFailed(node) || Time.SYSTEM.hiResClockMs() > call.deadlineMs()) {
+        RuntimeException refusal = client.authenticationException(node);
+        call.answer().completeExceptionally(refusal != null ? refusal : noAnswer(node));
+      } else {
+        return;
+      }
+      calls.remove();
+    }
+  }
+
+  private static void finish(Call call, ClientResponse response) {
+    if (response.hasResponse()) {
+      call.answer().complete(response.responseBody());
+    } else if (response.versionMismatch() != null) {
+      call.answer().completeExceptionally(response.versionMismatch());
+    } else {
+      call.answer().completeExceptionally(noAnswer(call.node()));
+    }
+  }
+
+  private static RuntimeException noAnswer(Node node) {
+    return new DisconnectException("Kafka does not answer at " + node.host() + ":" + node.port());
+  }
+
+  private static RuntimeException linkClosed() {
+    return new DisconnectException("the link to Kafka is closed");
+  }
+}

@@ -1,0 +1,66 @@
+package dev.baton.adopt.link;
+
+import static org.apache.kafka.clients.admin.AdminClientConfig.BOOTSTRAP_CONTROLLERS_CONFIG;
+import static org.apache.kafka.clients.admin.AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * How to reach Kafka: an admin client's properties, with both {@code bootstrap.servers} and {@code
+ * bootstrap.controllers}. One that starts with {@code controller.} applies to the controllers only.
+ */
+public record KafkaSettings(Map<String, String> properties) {
+  private static final String CONTROLLER_PREFIX = "controller.";
+
+  /** Throws {@link ConfigException} if either list of addresses is missing or malformed. */
+  public KafkaSettings {
+    properties = Map.copyOf(properties);
+    nodes(properties, BOOTSTRAP_SERVERS_CONFIG);
+    nodes(properties, BOOTSTRAP_CONTROLLERS_CONFIG);
+  }
+
+  public Map<String, Object> forBrokers() {
+    var config = new HashMap<String, Object>(properties);
+    config.keySet().removeIf(key -> key.startsWith(CONTROLLER_PREFIX));
+    config.remove(BOOTSTRAP_CONTROLLERS_CONFIG);
+    return config;
+  }
+
+  public Map<String, Object> forControllers() {
+    Map<String, Object> config = forBrokers();
+    config.putAll(Utils.entriesWithPrefix(properties, CONTROLLER_PREFIX));
+    config.remove(BOOTSTRAP_SERVERS_CONFIG);
+    config.put(
+        BOOTSTRAP_CONTROLLERS_CONFIG, properties.getOrDefault(BOOTSTRAP_CONTROLLERS_CONFIG, ""));
+    return config;
+  }
+
+  /** Their ids are negative, as the true ones are not known yet. */
+  List<Node> controllers() {
+    return nodes(properties, BOOTSTRAP_CONTROLLERS_CONFIG);
+  }
+
+  /** Leaves out the values, some of which are passwords. */
+  @Override
+  public String toString() {
+    return "KafkaSettings" + properties.keySet();
+  }
+
+  private static List<Node> nodes(Map<String, String> properties, String key) {
+    var nodes = new ArrayList<Node>();
+    for (String address : properties.getOrDefault(key, "").split(",", -1)) {
+      String host = Utils.getHost(address.strip());
+      if (host == null || host.isEmpty() || !address.strip().matches(".*:[0-9]{1,5}")) {
+        throw new ConfigException(key + " must be a list of HOST:PORT");
+      }
+      nodes.add(new Node(-1 - nodes.size(), host, Utils.getPort(address.strip())));
+    }
+    return nodes;
+  }
+}

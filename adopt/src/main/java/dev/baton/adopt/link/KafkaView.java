@@ -1,0 +1,98 @@
+package dev.baton.adopt.link;
+
+import java.util.Map;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.BrokerRegistration;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.metadata.Replicas;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Kafka's committed metadata as of one offset of its log. It never changes, and may be old.
+ *
+ * @param listener the name of the listener at which Baton dials Kafka's brokers
+ */
+public record KafkaView(MetadataImage image, String listener) {
+  /** "BatonNod", the upper half of the incarnation id under which every Baton node registers. */
+  public static final long BATON_INCARNATION = 0x4261746f6e4e6f64L;
+
+  private static final ConfigResource ALL_BROKERS =
+      new ConfigResource(ConfigResource.Type.BROKER, "");
+
+  /** A registered broker, which may be a node of Baton. */
+  public record Broker(Node node, long epoch, boolean fenced, boolean isBaton) {}
+
+  /** Of the last record that it includes, or -1. */
+  public long offset() {
+    return image.offset();
+  }
+
+  public @Nullable KafkaPartition partition(Uuid topicId, int index) {
+    TopicImage topic = image.topics().getTopic(topicId);
+    PartitionRegistration it = topic == null ? null : topic.partitions().get(index);
+    return topic == null || it == null
+        ? null
+        : new KafkaPartition(
+            topic.name(),
+            topicId,
+            index,
+            it.leader,
+            it.leaderEpoch,
+            it.partitionEpoch,
+            Replicas.toList(it.replicas),
+            Replicas.toList(it.isr),
+            Replicas.toList(it.elr),
+            Replicas.toList(it.addingReplicas),
+            Replicas.toList(it.removingReplicas));
+  }
+
+  public @Nullable Broker broker(int id) {
+    BrokerRegistration it = image.cluster().broker(id);
+    return it == null
+        ? null
+        : new Broker(
+            it.node(listener).orElse(Node.noNode()),
+            it.epoch(),
+            it.fenced() || it.inControlledShutdown(),
+            isBaton(id));
+  }
+
+  public boolean isBaton(int id) {
+    BrokerRegistration it = image.cluster().broker(id);
+    return it != null && it.incarnationId().getMostSignificantBits() == BATON_INCARNATION;
+  }
+
+  /** The configs that are set on the topic itself. */
+  public Map<String, String> configs(String topic) {
+    return image
+        .configs()
+        .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic));
+  }
+
+  /** By the metadata log, which lacks what the controllers' own files set. */
+  public boolean allowsUncleanElection(String topic) {
+    return Boolean.parseBoolean(
+        config(topic, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false"));
+  }
+
+  /** By the metadata log, which has it whenever Kafka keeps eligible leader replicas. */
+  public int minInSync(String topic) {
+    return Integer.parseInt(config(topic, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, "1"));
+  }
+
+  /** Leaves out the image, which has users' keys. */
+  @Override
+  public String toString() {
+    return "Kafka's metadata at offset " + offset();
+  }
+
+  private String config(String topic, String name, String otherwise) {
+    String shared = image.configs().configMapForResource(ALL_BROKERS).getOrDefault(name, otherwise);
+    return configs(topic).getOrDefault(name, shared).strip();
+  }
+}

@@ -1,0 +1,204 @@
+package dev.baton.adopt.link;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchSnapshotRequestData;
+import org.apache.kafka.common.message.FetchSnapshotResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.FetchSnapshotRequest;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.image.MetadataImage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows Kafka's metadata log at its active controller. It fetches under no replica id, so Kafka
+ * can never count it as a voter, whatever this node's id is.
+ */
+final class MetadataFeed implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataFeed.class);
+  private static final int MAX_WAIT_MS = 500;
+  private static final int TIMEOUT_MS = 2_000;
+  private static final int MAX_BYTES = 8 << 20;
+  private static final long COMMIT_PAUSE_MS = 2;
+  private static final long RETRY_PAUSE_MS = 50;
+
+  private final KafkaLink link;
+  private final List<Node> bootstrap;
+  private final String clusterId;
+  private final Consumer<MetadataImage> listener;
+  private MetadataLog log = new MetadataLog();
+  private long publishedEnd;
+  private int quorumEpoch;
+  private int failures;
+  private volatile Node controller;
+  private volatile String problem = "Kafka's controller has not answered yet";
+  private volatile boolean closed;
+
+  /** The listener hears of each new image that had reached the log's end, on the feed's thread. */
+  MetadataFeed(KafkaSettings settings, String clusterId, Consumer<MetadataImage> listener) {
+    this.clusterId = clusterId;
+    this.listener = listener;
+    bootstrap = settings.controllers();
+    controller = bootstrap.getFirst();
+    link = new KafkaLink("metadata", settings.forControllers(), TIMEOUT_MS);
+  }
+
+  void start() {
+    Thread.ofPlatform().name("kafka-feed").daemon().start(this::run);
+  }
+
+  /** The active one, as far as is known. */
+  Node controller() {
+    return controller;
+  }
+
+  /** Why the latest image may be old, or nothing. */
+  String problem() {
+    return problem;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    link.close();
+  }
+
+  private void run() {
+    while (!closed) {
+      try {
+        fetch();
+      } catch (RuntimeException e) {
+        Throwable cause =
+            e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
+        if (problem.isEmpty() && !closed) {
+          LOG.warn("Lost Kafka's metadata log: {}", cause.toString());
+        }
+        problem = "cannot read Kafka's metadata log: " + cause.getMessage();
+        controller = bootstrap.get(Math.floorMod(++failures, bootstrap.size()));
+        pause(RETRY_PAUSE_MS);
+      }
+    }
+  }
+
+  private void fetch() {
+    var wanted =
+        new FetchRequestData.FetchPartition()
+            .setCurrentLeaderEpoch(quorumEpoch)
+            .setFetchOffset(log.endOffset())
+            .setLastFetchedEpoch(log.lastEpoch());
+    var topic =
+        new FetchRequestData.FetchTopic()
+            .setTopicId(Uuid.METADATA_TOPIC_ID)
+            .setPartitions(List.of(wanted));
+    var request =
+        new FetchRequestData()
+            .setClusterId(clusterId)
+            .setMaxWaitMs(problem.isEmpty() ? MAX_WAIT_MS : 0)
+            .setMaxBytes(MAX_BYTES)
+            .setTopics(List.of(topic));
+    var answer =
+        (FetchResponseData)
+            link.send(controller, new FetchRequest.SimpleBuilder(request)).join().data();
+    Errors.forCode(answer.errorCode()).maybeThrow();
+    FetchResponseData.PartitionData got = answer.responses().getFirst().partitions().getFirst();
+    if (got.errorCode() != Errors.NONE.code()) {
+      if (!turnToLeader(answer, got.currentLeader())) {
+        throw Errors.forCode(got.errorCode()).exception();
+      }
+    } else if (got.snapshotId().endOffset() > 0) {
+      readSnapshot(got.snapshotId());
+    } else if (FetchResponse.isDivergingEpoch(got)) {
+      throw new KafkaException(
+          "it has lost committed records from offset " + got.divergingEpoch().endOffset());
+    } else {
+      take(FetchResponse.recordsOrFail(got), got.highWatermark());
+    }
+  }
+
+  /** Returns whether the refusal told of a later epoch or another leader. */
+  private boolean turnToLeader(
+      FetchResponseData answer, FetchResponseData.LeaderIdAndEpoch leader) {
+    boolean isNews = leader.leaderEpoch() > quorumEpoch;
+    quorumEpoch = Math.max(quorumEpoch, leader.leaderEpoch());
+    FetchResponseData.NodeEndpoint named = answer.nodeEndpoints().find(leader.leaderId());
+    if (named != null && leader.leaderEpoch() == quorumEpoch && named.nodeId() != controller.id()) {
+      controller = new Node(named.nodeId(), named.host(), named.port());
+      return true;
+    }
+    return isNews;
+  }
+
+  private void take(Records records, long highWatermark) {
+    long before = log.endOffset();
+    try {
+      log.append(records, highWatermark);
+    } catch (RuntimeException e) {
+      log = new MetadataLog(); // It may have passed records that are not in its image.
+      throw e;
+    }
+    if (highWatermark > 0 && log.endOffset() >= highWatermark) {
+      if (log.endOffset() > publishedEnd) {
+        publishedEnd = log.endOffset();
+        listener.accept(log.image());
+      }
+      problem = "";
+    }
+    if (log.endOffset() == before) {
+      pause(COMMIT_PAUSE_MS);
+    }
+  }
+
+  private void readSnapshot(FetchResponseData.SnapshotId id) {
+    var bytes = new ByteArrayOutputStream();
+    FetchSnapshotResponseData.PartitionSnapshot part;
+    do {
+      var wanted =
+          new FetchSnapshotRequestData.PartitionSnapshot()
+              .setCurrentLeaderEpoch(quorumEpoch)
+              .setPosition(bytes.size())
+              .setSnapshotId(
+                  new FetchSnapshotRequestData.SnapshotId()
+                      .setEndOffset(id.endOffset())
+                      .setEpoch(id.epoch()));
+      var topic =
+          new FetchSnapshotRequestData.TopicSnapshot()
+              .setName(Topic.CLUSTER_METADATA_TOPIC_NAME)
+              .setPartitions(List.of(wanted));
+      var request =
+          new FetchSnapshotRequestData()
+              .setClusterId(clusterId)
+              .setMaxBytes(MAX_BYTES)
+              .setTopics(List.of(topic));
+      var answer =
+          (FetchSnapshotResponseData)
+              link.send(controller, new FetchSnapshotRequest.Builder(request)).join().data();
+      Errors.forCode(answer.errorCode()).maybeThrow();
+      part = answer.topics().getFirst().partitions().getFirst();
+      Errors.forCode(part.errorCode()).maybeThrow();
+      bytes.writeBytes(Utils.toArray(((MemoryRecords) part.unalignedRecords()).buffer()));
+    } while (bytes.size() < part.size());
+    Records records = MemoryRecords.readableRecords(ByteBuffer.wrap(bytes.toByteArray()));
+    log = MetadataLog.ofSnapshot(records, id.endOffset(), id.epoch());
+  }
+
+  private static void pause(long ms) {
+    LockSupport.parkNanos(MILLISECONDS.toNanos(ms));
+  }
+}
