@@ -97,6 +97,9 @@
         <version>3.10.3</version>
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
+          <importPaths>
+            <importPath>${project.basedir}/../core/src/main/proto</importPath>
+          </importPaths>
         </configuration>
         <executions>
           <execution>

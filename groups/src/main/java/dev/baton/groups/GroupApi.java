@@ -6,6 +6,7 @@ import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.request.AnswerRoom;
 import dev.baton.groups.request.Asker;
+import dev.baton.groups.request.TransactionCalls;
 import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.groups.routing.GroupClient;
 import java.util.ArrayDeque;
@@ -22,6 +23,8 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -29,18 +32,25 @@ import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -50,14 +60,19 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Kafka's group requests, on whichever node a client reached. Every node takes every request, and
- * sends it to the coordinator of the group's shard.
+ * Kafka's group and transaction requests, on whichever node a client reached. Every node takes
+ * every request, and sends it to the coordinator of the group's or transactional id's shard.
  */
 public final class GroupApi {
   public record Versions(short min, short max) {}
 
   private interface Merge<R> {
     void add(R whole, PartitionId shard, ApiMessage part);
+  }
+
+  private interface Listing<R> {
+    /** A part that another node lists counts here only if it has failed. */
+    void add(R whole, ApiMessage part, boolean isListed);
   }
 
   private record Sender(GroupClient client, Asker asker, RequestHeader header) {}
@@ -81,6 +96,18 @@ public final class GroupApi {
                   versions(ApiKeys.LIST_GROUPS, 0, 5),
                   versions(ApiKeys.DELETE_GROUPS, 0, 3))));
 
+  private static final Map<ApiKeys, Versions> TRANSACTION_APIS =
+      Collections.unmodifiableMap(
+          new EnumMap<>(
+              Map.ofEntries(
+                  versions(ApiKeys.INIT_PRODUCER_ID, 0, 5),
+                  versions(ApiKeys.ADD_PARTITIONS_TO_TXN, 0, 3),
+                  versions(ApiKeys.ADD_OFFSETS_TO_TXN, 0, 4),
+                  versions(ApiKeys.END_TXN, 0, 5),
+                  versions(ApiKeys.TXN_OFFSET_COMMIT, 0, 5),
+                  versions(ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0),
+                  versions(ApiKeys.LIST_TRANSACTIONS, 0, 2))));
+
   private final Broker broker;
   private final CoordinatorLocator locator;
 
@@ -91,6 +118,11 @@ public final class GroupApi {
 
   public static Map<ApiKeys, Versions> supported() {
     return SUPPORTED;
+  }
+
+  /** What is also supported from feature level 8. InitProducerId must have a transactional id. */
+  public static Map<ApiKeys, Versions> transactionApis() {
+    return TRANSACTION_APIS;
   }
 
   /** Whether another node coordinates the group, and is ready for its members. */
@@ -109,15 +141,43 @@ public final class GroupApi {
       done.accept(locator.find(find, header.apiVersion()));
       return;
     }
-    String group = soleGroup(request, header.apiVersion());
-    if (group == null) {
+    String key = soleKey(request, header.apiVersion());
+    if (key == null) {
       split(new Sender(client, asker, header), request, done);
     } else {
-      client.queue(PartitionId.shardOf(group), broker, locator).send(header, request, asker, done);
+      client.queue(PartitionId.shardOf(key), broker, locator).send(header, request, asker, done);
     }
   }
 
-  private static @Nullable String soleGroup(ApiMessage request, short version) {
+  /**
+   * Enrols partitions in the transaction of a producer's epoch, as KIP-890's second version has
+   * brokers do. No write to them may be acknowledged before this gives {@code NONE}. Any other code
+   * is a fact too, except {@code COORDINATOR_NOT_AVAILABLE}.
+   */
+  public void enrol(
+      String transactionalId,
+      long producerId,
+      short epoch,
+      List<PartitionId> partitions,
+      Consumer<Errors> done) {
+    TransactionCalls.enrol(
+        broker,
+        TransactionCalls.name(transactionalId, producerId, epoch),
+        partitions,
+        /* opens= */ true,
+        answer -> done.accept(answer.error()));
+  }
+
+  /** Aborts the producer's open transaction for an operator, as its timeout would. */
+  public void abort(String transactionalId, long producerId, short epoch, Consumer<Errors> done) {
+    TransactionCalls.abort(
+        broker,
+        TransactionCalls.name(transactionalId, producerId, epoch),
+        answer -> done.accept(answer.error()));
+  }
+
+  /** The group or transactional id whose shard takes the whole request, if there is one. */
+  private static @Nullable String soleKey(ApiMessage request, short version) {
     return switch (request) {
       case OffsetCommitRequestData commit -> commit.groupId();
       case HeartbeatRequestData beat -> beat.groupId();
@@ -128,6 +188,11 @@ public final class GroupApi {
       case OffsetDeleteRequestData delete -> delete.groupId();
       case OffsetFetchRequestData fetch when version < OffsetFetchRequest.BATCH_MIN_VERSION ->
           fetch.groupId();
+      case TxnOffsetCommitRequestData commit -> commit.groupId();
+      case InitProducerIdRequestData init -> init.transactionalId();
+      case AddPartitionsToTxnRequestData add -> add.v3AndBelowTransactionalId();
+      case AddOffsetsToTxnRequestData add -> add.transactionalId();
+      case EndTxnRequestData end -> end.transactionalId();
       default -> null;
     };
   }
@@ -140,7 +205,10 @@ public final class GroupApi {
               byShard(
                   fetch.groups(),
                   OffsetFetchRequestGroup::groupId,
-                  own -> new OffsetFetchRequestData().setGroups(own)),
+                  own ->
+                      new OffsetFetchRequestData()
+                          .setGroups(own)
+                          .setRequireStable(fetch.requireStable())),
               new OffsetFetchResponseData(),
               (all, _, part) -> all.groups().addAll(((OffsetFetchResponseData) part).groups()),
               done);
@@ -178,13 +246,57 @@ public final class GroupApi {
                       .results()
                       .forEach(result -> all.results().add(result.duplicate())),
               done);
-      case ListGroupsRequestData list -> list(sender, list, done);
+      case DescribeTransactionsRequestData describe ->
+          scatter(
+              sender,
+              byShard(
+                  describe.transactionalIds(),
+                  id -> id,
+                  own -> new DescribeTransactionsRequestData().setTransactionalIds(own)),
+              new DescribeTransactionsResponseData(),
+              (all, _, part) ->
+                  all.transactionStates()
+                      .addAll(((DescribeTransactionsResponseData) part).transactionStates()),
+              done);
+      case ListGroupsRequestData _ ->
+          list(sender, request, new ListGroupsResponseData(), GroupApi::addGroups, done);
+      case ListTransactionsRequestData _ ->
+          list(
+              sender, request, new ListTransactionsResponseData(), GroupApi::addTransactions, done);
       default ->
           throw new IllegalArgumentException("Not a group request: " + sender.header().apiKey());
     }
   }
 
-  private void list(Sender sender, ListGroupsRequestData request, Consumer<ApiMessage> done) {
+  private static void addGroups(ListGroupsResponseData all, ApiMessage response, boolean isListed) {
+    var part = (ListGroupsResponseData) response;
+    if (isListed) {
+      all.groups().addAll(part.groups());
+    }
+    if (part.errorCode() != Errors.NONE.code()) {
+      all.setErrorCode(part.errorCode());
+    }
+  }
+
+  private static void addTransactions(
+      ListTransactionsResponseData all, ApiMessage response, boolean isListed) {
+    var part = (ListTransactionsResponseData) response;
+    if (isListed) {
+      all.transactionStates().addAll(part.transactionStates());
+    }
+    if (part.errorCode() == Errors.NONE.code()) {
+      all.setUnknownStateFilters(part.unknownStateFilters());
+    } else {
+      all.setErrorCode(part.errorCode());
+    }
+  }
+
+  private <R extends ApiMessage> void list(
+      Sender sender,
+      ApiMessage request,
+      R response,
+      Listing<R> listing,
+      Consumer<ApiMessage> done) {
     var parts = new TreeMap<PartitionId, ApiMessage>();
     var sure = new HashSet<PartitionId>();
     Set<Integer> newBrokers = sender.asker().newBrokers();
@@ -197,16 +309,9 @@ public final class GroupApi {
     scatter(
         sender,
         parts,
-        new ListGroupsResponseData(),
-        (all, shard, response) -> {
-          var part = (ListGroupsResponseData) response;
-          if (sure.contains(shard) || locator.lists(shard, newBrokers)) {
-            all.groups().addAll(part.groups());
-          }
-          if (part.errorCode() != Errors.NONE.code()) {
-            all.setErrorCode(part.errorCode());
-          }
-        },
+        response,
+        (all, shard, part) ->
+            listing.add(all, part, sure.contains(shard) || locator.lists(shard, newBrokers)),
         done);
   }
 

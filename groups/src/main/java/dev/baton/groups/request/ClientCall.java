@@ -40,7 +40,26 @@ public record ClientCall(Origin origin, short version, ApiMessage request, long 
   /** Whether the answer grows with what the coordinator holds, and not with the request. */
   public static boolean mayHaveLargeAnswer(ApiMessage request) {
     return switch (ApiKeys.forId(request.apiKey())) {
-      case OFFSET_FETCH, DESCRIBE_GROUPS, CONSUMER_GROUP_DESCRIBE, LIST_GROUPS -> true;
+      case OFFSET_FETCH,
+          DESCRIBE_GROUPS,
+          CONSUMER_GROUP_DESCRIBE,
+          LIST_GROUPS,
+          DESCRIBE_TRANSACTIONS,
+          LIST_TRANSACTIONS ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Whether a transactional producer sends it. Its coordinator knows a repeat by its number. */
+  public static boolean isTransactional(ApiMessage request) {
+    return switch (ApiKeys.forId(request.apiKey())) {
+      case INIT_PRODUCER_ID,
+          ADD_PARTITIONS_TO_TXN,
+          ADD_OFFSETS_TO_TXN,
+          TXN_OFFSET_COMMIT,
+          END_TXN ->
+          true;
       default -> false;
     };
   }

@@ -79,7 +79,8 @@ public final class CoordinatorLocator {
   private FindCoordinatorResponseData.Coordinator find(byte type, String key) {
     if (type == FindCoordinatorRequest.CoordinatorType.SHARE.id()) {
       return refuse(key, Errors.UNSUPPORTED_VERSION, "Baton does not support share groups.");
-    } else if (type != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
+    } else if (type != FindCoordinatorRequest.CoordinatorType.GROUP.id()
+        && type != FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()) {
       return refuse(key, Errors.INVALID_REQUEST, "Unknown coordinator type " + type + ".");
     }
     PartitionId shard = PartitionId.shardOf(key);

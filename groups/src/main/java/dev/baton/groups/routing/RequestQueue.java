@@ -49,7 +49,7 @@ public final class RequestQueue implements PendingRequest.Caller {
   static final long REPEAT_FOR_MS = 2_000;
 
   /** Within the 30 s that clients wait for an answer. The coordinator spares one that is back. */
-  private static final long REPEAT_LEAVE_FOR_MS = 20_000;
+  private static final long REPEAT_LONG_FOR_MS = 20_000;
 
   private static final long REPEAT_PAUSE_MS = 10;
 
@@ -91,6 +91,7 @@ public final class RequestQueue implements PendingRequest.Caller {
   private boolean mustReconnect;
   private @Nullable Refusal refusal;
   private long giveUpMs;
+  private long transactionalRequests;
 
   /** Joins that have been answered with no sync after them yet, and when the oldest was. */
   private int unsyncedJoins;
@@ -148,6 +149,9 @@ public final class RequestQueue implements PendingRequest.Caller {
     if (ClientCall.mayHaveLargeAnswer(request)) {
       call =
           call.from(origin.toBuilder().setAnswerLimitBytes(asker.room().nextPartBytes()).build());
+    }
+    if (ClientCall.isTransactional(request)) {
+      call = call.from(origin.toBuilder().setRequestNumber(++transactionalRequests).build());
     }
     if (asker.mayBeForced()) {
       call = call.from(call.origin().toBuilder().setMayBeForced(true).build());
@@ -351,7 +355,9 @@ public final class RequestQueue implements PendingRequest.Caller {
       mustReconnect = true;
     } else if (isAlone()) {
       // Java and all members go to the coordinator when told to, and need no token to stay here.
-      boolean stays = !origin.getJava() && !member;
+      // A producer's requests are judged by tokens alone.
+      boolean stays =
+          (!origin.getJava() && !member) || ClientCall.isTransactional(refused.request());
       refusal = new Refusal(refused.key(), broker.scheduler().nowMs(), stays ? token : null);
     }
   }
@@ -388,13 +394,19 @@ public final class RequestQueue implements PendingRequest.Caller {
     Scheduler scheduler = broker.scheduler();
     current = job.with(job.call().repeatedAt(scheduler.nowMs()));
     if (scheduler.nowMs() < giveUpMs) {
-      boolean isLeave = ClientCall.isLeave(job.call().request());
-      long spanMs = isLeave ? REPEAT_LEAVE_FOR_MS : REPEAT_FOR_MS;
+      long spanMs = isSentOnlyOnce(job) ? REPEAT_LONG_FOR_MS : REPEAT_FOR_MS;
       giveUpMs = Math.min(giveUpMs, scheduler.nowMs() + spanMs);
       scheduler.after(REPEAT_PAUSE_MS, this::attempt);
     } else {
       finish(job.call().failure(tryAgain(job.call().key())));
     }
+  }
+
+  /** No client repeats a leave, and kafkajs gives its transaction up at the first error. */
+  private static boolean isSentOnlyOnce(Job job) {
+    ApiMessage request = job.call().request();
+    return ClientCall.isLeave(request)
+        || (ClientCall.isTransactional(request) && job.asker().rejoinsToFollow());
   }
 
   private void finish(ApiMessage response) {
@@ -452,6 +464,9 @@ public final class RequestQueue implements PendingRequest.Caller {
   }
 
   private static boolean deservesAnotherTry(ClientCall call, Status status) {
+    if (ClientCall.isTransactional(call.request())) {
+      return true;
+    }
     return switch (status) {
       case OUTCOME_UNKNOWN -> isRepeatable(call);
       // No client repeats a leave, and Java does not repeat an asynchronous commit.
@@ -479,7 +494,7 @@ public final class RequestQueue implements PendingRequest.Caller {
   private Errors tryAgain(ApiKeys key) {
     return switch (key) {
       case HEARTBEAT, SYNC_GROUP, OFFSET_COMMIT -> Errors.NOT_COORDINATOR;
-      case LIST_GROUPS -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+      case LIST_GROUPS, LIST_TRANSACTIONS -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
       default ->
           locator.isOutOfReach(shard)
               ? Errors.NOT_COORDINATOR
