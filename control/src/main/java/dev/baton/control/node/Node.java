@@ -48,6 +48,7 @@ import dev.baton.core.history.EarlyCopies;
 import dev.baton.core.history.HistoryPeers;
 import dev.baton.core.history.HistoryRepair;
 import dev.baton.core.history.Leftovers;
+import dev.baton.core.history.PacedQueue;
 import dev.baton.core.history.ReadLeases;
 import dev.baton.core.history.Reader;
 import dev.baton.core.history.Releases;
@@ -136,6 +137,9 @@ public final class Node {
       GroupShard.CoordinatorFactory coordinators,
       Observer observer,
       Cleaner cleaner) {}
+
+  /** Entries of Kafka's history, of about 1 MiB each, that may be on their way to a commit. */
+  private static final int IMPORTS_AT_ONCE = 8;
 
   private final Host host;
   private final Replicas replicas;
@@ -293,6 +297,8 @@ public final class Node {
             replicas,
             reader,
             compactions,
+            new PacedQueue(
+                pacer, BackgroundPacer.Work.COPY, this::pacedCopyBytesPerSecond, IMPORTS_AT_ONCE),
             calls,
             catalog,
             broker,

@@ -4,6 +4,7 @@ import dev.baton.core.model.Digests;
 import dev.baton.core.proto.Deliver;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Scheduled;
+import dev.baton.core.proto.UpstreamChange;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -19,6 +20,12 @@ public final class Payloads {
         && areIntact(records.getScheduledList());
   }
 
+  public static boolean areIntact(UpstreamChange change) {
+    return (change.hasProve() ? change.getProve().getTail() : change.getImport())
+        .getBatchesList().stream()
+            .allMatch(batch -> Digests.checksum(batch.getPayload()) == batch.getChecksum());
+  }
+
   public static boolean areIntact(EncodedEntry entry) {
     return switch (entry.body()) {
       case RECORDS -> areIntact(entry.records());
@@ -26,6 +33,7 @@ public final class Payloads {
           entry.parse().getDeliver().getMessagesList().stream()
               .map(Deliver.Message::getBatch)
               .allMatch(batch -> Digests.checksum(batch.getPayload()) == batch.getChecksum());
+      case UPSTREAM -> areIntact(entry.parse().getUpstream());
       default -> true;
     };
   }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Starts reads of the store in their order, a few at a time, as a {@link BackgroundPacer} lets it.
@@ -18,7 +19,15 @@ public final class PacedQueue {
   private boolean starting;
 
   public PacedQueue(BackgroundPacer pacer, BackgroundPacer.Work work, int maxRunning) {
-    this.flow = pacer.flow(work, this::startSome);
+    this(pacer, work, () -> Long.MAX_VALUE, maxRunning);
+  }
+
+  public PacedQueue(
+      BackgroundPacer pacer,
+      BackgroundPacer.Work work,
+      LongSupplier maxBytesPerSecond,
+      int maxRunning) {
+    this.flow = pacer.flow(work, maxBytesPerSecond, this::startSome);
     this.maxRunning = maxRunning;
   }
 

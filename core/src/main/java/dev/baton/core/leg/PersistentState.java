@@ -344,6 +344,7 @@ final class PersistentState {
       EncodedEntry entry = log.entry(index);
       BodyCase body = entry.body();
       boolean answered = outcomes != Outcomes.IGNORE || !unsettled.isEmpty();
+      long importedStart = body == BodyCase.UPSTREAM ? state.data().startOffset() : -1;
       Reply reply = state.apply(entry, answered, index <= storeThrough ? toStore : BatchSink.NONE);
       if (!unsettled.isEmpty()) {
         unsettled.onFolded(index, log.leg(index), log.term(index), reply);
@@ -353,10 +354,14 @@ final class PersistentState {
         derive();
       }
       host.observer().applied(id, index, entry);
-      if (body == BodyCase.TRIM || body == BodyCase.WRITE_OFF || body == BodyCase.DELIVER) {
+      boolean drops =
+          body == BodyCase.TRIM
+              || body == BodyCase.WRITE_OFF
+              || (importedStart >= 0 && importedStart < state.data().startOffset());
+      if (drops || body == BodyCase.DELIVER) {
         removeExpired();
       }
-      if (body == BodyCase.TRIM || body == BodyCase.WRITE_OFF || body == BodyCase.COMPACT) {
+      if (drops || body == BodyCase.COMPACT) {
         compactionChanged |= state.data().cleaned().exists();
       }
       // No-ops that helped to commit a seal give up their places to the next leg.

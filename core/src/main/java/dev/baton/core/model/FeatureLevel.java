@@ -30,6 +30,9 @@ public final class FeatureLevel {
   /** Producers can use transactions. See docs/formats.md for the rest. */
   public static final int TRANSACTIONS = 8;
 
+  /** Partitions can be adopted from Apache Kafka. */
+  public static final int ADOPTION = 8;
+
   public static final int LATEST = TRANSACTIONS;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

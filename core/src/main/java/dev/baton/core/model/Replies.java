@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 /** The common kinds of {@link Reply}. */
 public final class Replies {
   public static final Reply OK = Reply.getDefaultInstance();
+  public static final Reply LED_BY_KAFKA = of(Status.LED_BY_KAFKA, "Kafka leads the partition");
 
   private Replies() {}
 

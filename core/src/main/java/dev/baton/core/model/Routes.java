@@ -4,6 +4,7 @@ import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
+import dev.baton.core.proto.Upstream;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -15,12 +16,18 @@ public final class Routes {
 
   /** The route of a partition that has no entry yet. */
   public static Route first(PartitionId partition, Leg leg) {
-    return Route.newBuilder()
-        .setPartition(partition.packed())
-        .setLeg(leg)
-        .setWave(leg.getWave())
-        .setLeader(leg.getMembers(0).getNode())
-        .build();
+    Route.Builder route =
+        Route.newBuilder()
+            .setPartition(partition.packed())
+            .setLeg(leg)
+            .setWave(leg.getWave())
+            .setLeader(leg.getMembers(0).getNode());
+    return (leg.getUpstream() ? route.setUpstream(Upstream.getDefaultInstance()) : route).build();
+  }
+
+  /** Whether the partition is Apache Kafka's, or between the two, so that Baton takes no write. */
+  public static boolean isOnKafka(Route route) {
+    return route.hasUpstream() && route.getUpstream().getPhase() != Upstream.Phase.ADOPTED;
   }
 
   public static PartitionId partition(Route route) {

@@ -149,7 +149,10 @@ public final class RouteTable {
 
   public void announce(Route before, Route route) {
     PartitionId partition = Routes.partition(route);
-    boolean elected = route.getOpen() && route.getLeaderEpoch() != before.getLeaderEpoch();
+    boolean elected =
+        route.getOpen()
+            && (route.getLeaderEpoch() != before.getLeaderEpoch()
+                || changesAdoptedWriter(before, route));
     boolean opened = elected || (route.getOpen() && !before.getOpen());
     if (elected
         || route.getDeleted()
@@ -182,6 +185,13 @@ public final class RouteTable {
 
   public static PeerMessage message(Route route) {
     return PeerMessage.newBuilder().setRoute(route).build();
+  }
+
+  /** An adopted partition shows Kafka's leader epoch, which does not rise with these changes. */
+  private static boolean changesAdoptedWriter(Route before, Route route) {
+    return route.hasUpstream()
+        && (route.getLeader() != before.getLeader()
+            || Routes.isOnKafka(route) != Routes.isOnKafka(before));
   }
 
   private static boolean spansClusters(Route route) {

@@ -3,9 +3,11 @@ package dev.baton.core.service;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.call.Calls;
+import dev.baton.core.call.Service;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.compaction.Compaction;
 import dev.baton.core.compaction.Compactions;
+import dev.baton.core.history.PacedQueue;
 import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
@@ -53,6 +55,7 @@ public final class LeaderServices {
   private final WriteBudget deliveries;
   private final RetentionChecks retentionChecks;
   private final Compactions compactions;
+  private final PacedQueue importedHistory;
   private final Calls calls;
   private final CatalogCopy catalog;
   private final Broker broker;
@@ -66,6 +69,7 @@ public final class LeaderServices {
       Replicas replicas,
       Reader reader,
       Compactions compactions,
+      PacedQueue importedHistory,
       Calls calls,
       CatalogCopy catalog,
       Broker broker,
@@ -81,6 +85,7 @@ public final class LeaderServices {
     this.groupBudget = new GroupBudget(host, replicas, heapBytes);
     this.retentionChecks = new RetentionChecks(host, catalog);
     this.compactions = compactions;
+    this.importedHistory = importedHistory;
     this.calls = calls;
     this.catalog = catalog;
     this.broker = broker;
@@ -127,7 +132,8 @@ public final class LeaderServices {
             compactions.stop(partition);
           });
       configure(partition, parts);
-      calls.serve(partition, term, parts.service());
+      calls.serve(
+          partition, term, replica.route().hasUpstream() ? withUpstream(parts) : parts.service());
     } else if (partition.equals(PartitionId.CATALOG)) {
       term.whenOpen(() -> calls.serve(partition, term, new CatalogService(host, replica, term)));
     } else if (partition.topic() != PartitionId.GROUPS_TOPIC) {
@@ -159,6 +165,18 @@ public final class LeaderServices {
     parts.service().configure(topic);
     parts.retention().configure(topic);
     compactions.configure(parts.replica(), parts.term(), parts, topic);
+  }
+
+  private Service withUpstream(Led parts) {
+    return new UpstreamService(
+        host,
+        parts.replica(),
+        parts.term(),
+        parts.service(),
+        parts.clocks(),
+        parts.retention(),
+        writes.open(parts.replica().route().getLeg(), parts.term()),
+        importedHistory);
   }
 
   private void openShard(Replica replica, Leadership term) {

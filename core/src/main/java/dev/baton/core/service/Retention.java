@@ -4,6 +4,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.RetentionLimits;
+import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Chunk;
@@ -79,6 +80,14 @@ final class Retention {
         : records().openChunkIfPast(chunkBytes, nowMs - chunkMs);
   }
 
+  long chunkBytes() {
+    return chunkBytes;
+  }
+
+  long chunkMs() {
+    return chunkMs;
+  }
+
   void onAppended() {
     boolean lacksTimer = expiry == null && keepMs != Long.MAX_VALUE;
     Chunk oldest = lacksTimer || data().bytes() >= keepBytes ? data().firstChunk() : null;
@@ -89,7 +98,8 @@ final class Retention {
 
   private void enforce() {
     cancelExpiry();
-    if (trimming != null || !term.takesWrites()) {
+    // While Apache Kafka leads, the copy follows its log start.
+    if (trimming != null || !term.takesWrites() || Routes.isOnKafka(replica.route())) {
       return;
     }
     var now = new Moment(clocks.passedMs(), host.scheduler().nowMs());

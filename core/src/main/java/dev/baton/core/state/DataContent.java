@@ -13,6 +13,7 @@ import dev.baton.core.proto.CleanedState;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Deliver;
 import dev.baton.core.proto.Gap;
+import dev.baton.core.proto.ImportState;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Refuse;
 import dev.baton.core.proto.Reply;
@@ -38,6 +39,7 @@ public final class DataContent implements Content {
   private final Crossings crossings;
   private final EpochStarts epochStarts;
   private CleanedChunks cleaned;
+  private ImportState imports;
   private long startOffset;
 
   DataContent(PartitionId partition, DataState state) {
@@ -50,6 +52,7 @@ public final class DataContent implements Content {
     crossings = new Crossings(state.getCrossingsList());
     epochStarts = new EpochStarts(state.getEpochStartsList());
     cleaned = CleanedChunks.of(partition, state.getCleaned());
+    imports = state.getImports();
     startOffset = state.getStartOffset();
   }
 
@@ -76,6 +79,9 @@ public final class DataContent implements Content {
         .addAllCrossings(crossings.all());
     if (cleaned.exists()) {
       state.setCleaned(cleaned.state());
+    }
+    if (!imports.equals(ImportState.getDefaultInstance())) {
+      state.setImports(imports);
     }
     schedule.writeTo(state);
     producers.writeTo(state);
@@ -107,6 +113,14 @@ public final class DataContent implements Content {
 
   public CleanedChunks cleaned() {
     return cleaned;
+  }
+
+  ImportState imports() {
+    return imports;
+  }
+
+  void setImports(ImportState state) {
+    imports = state;
   }
 
   void setCleaned(CleanedState state) {

@@ -33,6 +33,16 @@ public final class EpochStarts {
     }
   }
 
+  /** The epoch of the last record before an offset, or -1 if that is not known. */
+  public int before(long offset) {
+    for (int i = starts.size() - 1; i >= 0; i--) {
+      if (starts.get(i).getOffset() < offset) {
+        return starts.get(i).getEpoch();
+      }
+    }
+    return -1;
+  }
+
   /** The latest known epoch up to this one, or else this one, as Kafka answers. */
   public int floor(int epoch) {
     return starts.stream()

@@ -258,6 +258,22 @@ public final class History {
     endOffset = last == null ? gaps.getFirst().getFrom() : last.getEndOffset();
   }
 
+  /** Leaves a gap, so that the next batch gets this offset if it would have got a lower one. */
+  void skipTo(long offset) {
+    if (offset > nextOffset()) {
+      closeChunk();
+      Gap gap =
+          Gap.newBuilder()
+              .setFrom(nextOffset())
+              .setUnconfirmedFrom(nextOffset())
+              .setTo(offset)
+              .build();
+      gaps = Stream.concat(gaps.stream(), Stream.of(gap)).toList();
+      gapEnds = joined(gaps);
+      resumeOffset = offset;
+    }
+  }
+
   /** The offsets of a chunk that some parts of it, in order, leave out. */
   static List<Gap> gapsAround(List<Chunk> parts, Chunk whole) {
     var lost = new ArrayList<Gap>();

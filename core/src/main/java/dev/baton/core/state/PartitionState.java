@@ -7,6 +7,7 @@ import dev.baton.core.model.Ballot;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Hot;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Plan;
@@ -14,6 +15,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
+import dev.baton.core.proto.UpstreamChange;
 import java.util.function.Consumer;
 
 /** Everything that moves with a partition, as of one committed entry. */
@@ -85,6 +87,9 @@ public final class PartitionState {
     check(encoded.leg() == route.getLeg().getNumber(), "an entry belongs to the open leg", route);
     check(!route.getDeleted(), "nothing follows a final seal", route);
     terms.add(++index, encoded);
+    if (Routes.isOnKafka(route) && encoded.body() == Entry.BodyCase.RECORDS) {
+      return Replies.LED_BY_KAFKA;
+    }
     return switch (encoded.body()) {
       case RECORDS ->
           data()
@@ -116,6 +121,7 @@ public final class PartitionState {
       case SEAL -> seal(entry.getSeal());
       case WEIGH -> reroute(route.toBuilder().setWeight(entry.getWeigh().getWeight()));
       case RELEASE -> release();
+      case UPSTREAM -> followKafka(entry.getUpstream(), store);
       case RECORDS, COMMIT, BEGIN, MARKER, NO_OP, BODY_NOT_SET ->
           throw new IllegalStateException("cannot fold " + entry);
     };
@@ -124,10 +130,22 @@ public final class PartitionState {
   private Reply open(Entry entry) {
     endCompactionPass();
     Route.Builder next = RouteFold.open(route, entry.getOpen(), entry.getTerm());
-    if (entry.getFeatureLevel() >= FeatureLevel.PROOFS && content instanceof DataContent data) {
+    if (entry.getFeatureLevel() >= FeatureLevel.PROOFS
+        && !route.hasUpstream()
+        && content instanceof DataContent data) {
       data.epochStarts().begin(next.getLeaderEpoch(), data.records().nextOffset());
     }
     return reroute(next);
+  }
+
+  /** Most steps only add records. A new route for each would be announced to every node. */
+  private Reply followKafka(UpstreamChange change, BatchSink store) {
+    var fold = new UpstreamFold(route, data(), store);
+    Reply reply = fold.apply(change);
+    if (!fold.route().equals(route)) {
+      reroute(fold.route().toBuilder());
+    }
+    return reply;
   }
 
   private Reply plan(Plan plan) {

@@ -168,6 +168,33 @@ public final class ProducerTable {
     return null;
   }
 
+  /**
+   * Makes a batch that Apache Kafka has stored known to its retries. Kafka has judged it already,
+   * and its cleaner leaves gaps in the sequences, so nothing is checked.
+   */
+  void noteImported(long id, int epoch, int first, int count, long offset) {
+    leaveLegacyRules();
+    byte[] row = rows.getOrDefault(id, Sequences.NO_ROW);
+    Sequences known =
+        row.length == 0 || Sequences.of(row).epoch() != epoch
+            ? Sequences.startingAt(epoch, 0)
+            : Sequences.of(row);
+    known.skipStoredTo(first).add(offset, count, 0, 0, week, (int) (steadyMs / 1000));
+    rows.put(id, known.pack(row));
+    refusals.onStored(id, epoch, known.next());
+  }
+
+  /** The same for a producer that Kafka remembers, though its batches have expired there. */
+  void seed(long id, int epoch, int nextSequence) {
+    byte[] row = rows.get(id);
+    if (row == null
+        || Sequences.of(row).epoch() < epoch
+        || (Sequences.of(row).epoch() == epoch
+            && Sequences.precedes(Sequences.of(row).next(), nextSequence))) {
+      noteImported(id, epoch, nextSequence, 0, DataContent.NO_OFFSET);
+    }
+  }
+
   /** The fold of a refusal: REFUSED if it stands, and else what the batch's producer is told. */
   Reply refuse(Refuse batch, long index) {
     leaveLegacyRules();

@@ -37,11 +37,11 @@ public final class RouteFold {
 
   /** The seal has already given the first leader its epoch. Each elected one takes the next. */
   public static Route.Builder open(Route route, Open open, long term) {
-    int epoch = route.getLeaderEpoch() + (term == Ballot.FIRST_TERM ? 0 : 1);
+    int epoch = term == Ballot.FIRST_TERM ? route.getLeaderEpoch() : nextEpoch(route);
     Route.Builder next =
         route.toBuilder().setOpen(true).setLeader(open.getLeader()).setLeaderEpoch(epoch);
     if (open.getRestartIndex() == 0) {
-      return open.getRestartAtMs() == 0 || term == Ballot.FIRST_TERM
+      return open.getRestartAtMs() == 0 || term == Ballot.FIRST_TERM || route.hasUpstream()
           ? next
           : restarted(next, open.getRestartAtMs());
     }
@@ -61,6 +61,11 @@ public final class RouteFold {
     return route
         .setLeaderEpoch(epoch)
         .setRestart(Restart.newBuilder().setLeaderEpoch(epoch).setAtMs(atMs));
+  }
+
+  /** Kafka's followers stop at a batch whose epoch is above the one that their controller gave. */
+  private static int nextEpoch(Route route) {
+    return route.getLeaderEpoch() + (route.hasUpstream() ? 0 : 1);
   }
 
   static boolean admits(Route route, Plan plan) {
@@ -111,7 +116,7 @@ public final class RouteFold {
     }
     return next.setLeg(leg)
         .setLeader(leg.getMembers(0).getNode())
-        .setLeaderEpoch(route.getLeaderEpoch() + 1)
+        .setLeaderEpoch(nextEpoch(route))
         .setOpen(false)
         .setUnreleased(true)
         .clearFormer()

@@ -276,6 +276,12 @@ final class Sequences {
     }
   }
 
+  /** Goes on after sequences that were stored elsewhere, so their retries are acknowledged. */
+  Sequences skipStoredTo(int sequence) {
+    next = sequence;
+    return this;
+  }
+
   /** Goes on after sequences that were lost. The batches before them stay known. */
   Sequences resumingAt(int sequence) {
     next = sequence;

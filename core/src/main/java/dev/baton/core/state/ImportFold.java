@@ -1,0 +1,149 @@
+package dev.baton.core.state;
+
+import dev.baton.core.port.BatchSink;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.Import;
+import dev.baton.core.proto.KafkaBatch;
+import dev.baton.core.proto.KafkaProducer;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Trim;
+
+/**
+ * Adds batches of Apache Kafka's log to a partition, at their offsets and with their ages.
+ *
+ * <p>Kafka's cleaner leaves gaps between batches, far too many to list. So a stored batch also
+ * spans the offsets that are missing before it, as one does that Baton has compacted. A batch with
+ * no record left counts as such a gap, because some consumers never get past an empty batch.
+ */
+final class ImportFold {
+  /** The most offsets in a chunk, so that compaction can rewrite it into one slot. */
+  static final long MAX_CHUNK_SPAN = Slots.MAX_SPAN / 2;
+
+  private final DataContent data;
+  private final History records;
+  private final BatchSink store;
+
+  ImportFold(DataContent data, BatchSink store) {
+    this.data = data;
+    this.records = data.records();
+    this.store = store;
+  }
+
+  /** The offset to fetch next, and the epoch before it, by which Kafka notices a diverged log. */
+  Reply position() {
+    return Reply.newBuilder()
+        .setOffset(copiedTo())
+        .setStartOffset(data.startOffset())
+        .setEndedEpoch(data.epochStarts().before(copiedTo()))
+        .build();
+  }
+
+  /** Whether the batches follow what has been copied, or all between has expired in Kafka. */
+  boolean continuesWith(Import batches) {
+    long from = batches.getFromOffset();
+    if (from < copiedTo() || from > Math.max(copiedTo(), batches.getLogStartOffset())) {
+      return false;
+    }
+    long end = records.nextOffset();
+    for (KafkaBatch batch : batches.getBatchesList()) {
+      if (batch.getBaseOffset() < end || batch.getCount() <= 0) {
+        return false;
+      }
+      end = endOf(batch);
+    }
+    return true;
+  }
+
+  void append(Import batches) {
+    long copiedTo = batches.getFromOffset();
+    long logStart = batches.getLogStartOffset();
+    if (batches.getBatchesCount() > 0) {
+      trim(Math.min(logStart, batches.getBatches(0).getBaseOffset()));
+    }
+    for (KafkaBatch batch : batches.getBatchesList()) {
+      if (batch.getLeaderEpoch() > data.epochStarts().before(Long.MAX_VALUE)) {
+        data.epochStarts().begin(batch.getLeaderEpoch(), batch.getBaseOffset());
+      }
+      noteProducer(batch);
+      if (!batch.getPayload().isEmpty()) {
+        store(batch, batches);
+      }
+      copiedTo = endOf(batch);
+    }
+    for (KafkaProducer known : batches.getProducersList()) {
+      data.producers().seed(known.getId(), known.getEpoch(), known.getNextSequence());
+    }
+    trim(Math.min(logStart, copiedTo));
+    data.setImports(data.imports().toBuilder().setCopiedTo(copiedTo).build());
+  }
+
+  void keepTail(Import tail) {
+    data.setImports(data.imports().toBuilder().setTail(tail).build());
+  }
+
+  void dropTail() {
+    data.setImports(data.imports().toBuilder().clearTail().build());
+  }
+
+  /** Baton's first record must get an offset that Kafka has not used, even for an empty batch. */
+  void appendTail() {
+    append(data.imports().getTail());
+    dropTail();
+    records.skipTo(copiedTo());
+  }
+
+  private long copiedTo() {
+    return Math.max(data.imports().getCopiedTo(), records.nextOffset());
+  }
+
+  private void noteProducer(KafkaBatch batch) {
+    if (batch.hasProducerId() && batch.getFirstSequence() >= 0) {
+      data.producers()
+          .noteImported(
+              batch.getProducerId(),
+              batch.getProducerEpoch(),
+              batch.getFirstSequence(),
+              batch.getCount(),
+              batch.getBaseOffset());
+    }
+  }
+
+  private void store(KafkaBatch batch, Import limits) {
+    // Kafka counts retention from a record's timestamp, and from the append if it has none.
+    long appendMs =
+        batch.getMaxTimestamp() > 0
+            ? Math.min(batch.getMaxTimestamp(), limits.getAppendTimeMs())
+            : limits.getAppendTimeMs();
+    if (endOf(batch) - records.nextOffset() > MAX_CHUNK_SPAN) {
+      records.skipTo(batch.getBaseOffset());
+    }
+    Chunk open = records.open();
+    if (records.openChunkIfPast(limits.getChunkBytes(), appendMs - limits.getChunkMs()) >= 0
+        || (open != null && endOf(batch) - open.getFirstOffset() > MAX_CHUNK_SPAN)) {
+      records.closeChunk();
+    }
+    records.append(
+        Batch.newBuilder()
+            .setCount((int) (endOf(batch) - records.nextOffset()))
+            .setLeaderEpoch(batch.getLeaderEpoch())
+            .setMaxTimestamp(batch.getMaxTimestamp())
+            .setChecksum(batch.getChecksum())
+            .setPayload(batch.getPayload()),
+        appendMs,
+        store);
+  }
+
+  private void trim(long beforeOffset) {
+    if (beforeOffset > records.endOffset()) {
+      records.dropBefore(beforeOffset);
+    }
+    if (beforeOffset > data.startOffset()) {
+      data.trim(Trim.newBuilder().setBeforeOffset(beforeOffset).build());
+    }
+  }
+
+  private static long endOf(KafkaBatch batch) {
+    return batch.getBaseOffset() + batch.getCount();
+  }
+}

@@ -1,0 +1,207 @@
+package dev.baton.core.state;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.BatchSink;
+import dev.baton.core.proto.Import;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Upstream;
+import dev.baton.core.proto.Upstream.Phase;
+import dev.baton.core.proto.UpstreamChange;
+import java.util.TreeSet;
+
+/**
+ * Folds in one step of taking a partition over from Apache Kafka, or of giving it back.
+ *
+ * <pre>
+ * SHADOWING --Prove-->   PROVED      Kafka has elected one of Baton's nodes, and its own leader knows
+ * PROVED    --Epoch-->   SHADOWING   a Kafka broker leads again: the cut was cancelled
+ * PROVED    --Adopt-->   ADOPTED     Kafka can elect none of its brokers
+ * ADOPTED   --Return-->  RETURNED    the operator wants it back on Kafka
+ * RETURNED  --Epoch-->   SHADOWING   a Kafka broker leads again
+ * ADOPTED   --Epoch-->   BROKEN      a Kafka broker leads, by an unclean election
+ * SHADOWING --Diverge--> BROKEN      Kafka has lost records that were copied
+ * ADOPTED   --Detach-->              once released: the route has no upstream any more
+ * </pre>
+ *
+ * Every step names the Kafka epoch that it rests on, and is refused if the route has gone past
+ * that. So a step from a deposed leader of Baton, or a repeated one, does no harm.
+ */
+final class UpstreamFold {
+  /** Kafka's controllers may go on electing, unheard, until they are stopped. */
+  static final int EPOCH_LEAP = 1_000;
+
+  private static final Reply OVERTAKEN = Replies.refused("a later step has overtaken this one");
+
+  private final Route.Builder route;
+  private final DataContent data;
+  private final ImportFold imports;
+
+  UpstreamFold(Route route, DataContent data, BatchSink store) {
+    this.route = route.toBuilder();
+    this.data = data;
+    this.imports = new ImportFold(data, store);
+  }
+
+  /** The route after {@link #apply}. */
+  Route route() {
+    return route.build();
+  }
+
+  Reply apply(UpstreamChange change) {
+    if (!route.hasUpstream()) {
+      return change.hasDetach() ? Replies.OK : Replies.refused("the partition is not Kafka's");
+    }
+    return switch (change.getStepCase()) {
+      case WISH -> wish(change.getWish());
+      case EPOCH -> noteEpoch(change.getEpoch());
+      case IMPORT -> copy(change.getImport());
+      case CAUGHT_UP -> noteCaughtUp(change.getCaughtUp());
+      case PROVE -> prove(change.getProve());
+      case ADOPT -> adopt(change.getAdopt());
+      case RETURN -> giveBack(change.getReturn());
+      case DIVERGE -> diverge(change.getDiverge());
+      case DETACH -> detach(change.getDetach());
+      case STEP_NOT_SET -> Replies.refused("the entry has no step");
+    };
+  }
+
+  private Reply wish(Upstream.Wish wish) {
+    if (wish.getMoveId() < route.getMoveId()) {
+      return Replies.refused("a later move has overtaken this one");
+    }
+    if (upstream().getWish().getReleased()) {
+      return wish.getOnBaton() ? Replies.OK : Replies.refused("Kafka's copies have been released");
+    }
+    if (wish.getReleased() && !(wish.getOnBaton() && isIn(Phase.ADOPTED))) {
+      return Replies.refused("only a partition that Baton has adopted can be released");
+    }
+    route
+        .setMoveId(wish.getMoveId())
+        .setWave(wish.getWave() == 0 ? route.getWave() : wish.getWave());
+    upstream().setWish(wish);
+    return Replies.OK;
+  }
+
+  /** While Kafka leads, the reply says where the copy is to go on. */
+  private Reply noteEpoch(UpstreamChange.Epoch seen) {
+    boolean isLater = seen.getEpoch() > route.getLeaderEpoch();
+    if (isIn(Phase.BROKEN) || !(isLater || shadows(seen.getEpoch()))) {
+      return OVERTAKEN;
+    }
+    if (!seen.hasKafkaLeader()) {
+      if (!isIn(Phase.ADOPTED) && !isIn(Phase.RETURNED)) {
+        return OVERTAKEN;
+      }
+      beginEpoch(seen.getEpoch());
+      return Replies.OK;
+    }
+    route.setLeaderEpoch(seen.getEpoch());
+    upstream().setKafkaLeader(seen.getKafkaLeader());
+    if (isIn(Phase.ADOPTED)) {
+      return fail(
+          "Kafka elected its broker %d in epoch %d while Baton took writes, up to offset %d"
+              .formatted(seen.getKafkaLeader(), seen.getEpoch(), data.endOffset()));
+    }
+    var followers = new TreeSet<>(seen.getFollowersList());
+    if (isLater) {
+      imports.dropTail();
+      upstream().setPhase(Phase.SHADOWING).clearCaughtUp();
+    } else {
+      followers.addAll(upstream().getFollowersList());
+    }
+    upstream().clearFollowers().addAllFollowers(followers);
+    return imports.position();
+  }
+
+  private Reply copy(Import batches) {
+    if (!shadows(batches.getEpoch()) || !imports.continuesWith(batches)) {
+      return OVERTAKEN;
+    }
+    imports.append(batches);
+    return imports.position();
+  }
+
+  private Reply noteCaughtUp(UpstreamChange.CaughtUp note) {
+    if (!shadows(note.getEpoch())) {
+      return OVERTAKEN;
+    }
+    upstream().setCaughtUp(note.getCaughtUp());
+    return Replies.OK;
+  }
+
+  /** A leader between the noted one and Baton's could have taken writes that nobody has read. */
+  private Reply prove(UpstreamChange.Prove proof) {
+    if (!shadows(proof.getEpoch() - 1)
+        || !upstream().hasKafkaLeader()
+        || !upstream().getWish().getOnBaton()
+        || !imports.continuesWith(proof.getTail())) {
+      return OVERTAKEN;
+    }
+    imports.keepTail(proof.getTail());
+    route.setLeaderEpoch(proof.getEpoch());
+    upstream().setPhase(Phase.PROVED).clearKafkaLeader();
+    return Replies.OK;
+  }
+
+  private Reply adopt(UpstreamChange.Adopt adopt) {
+    if (!isIn(Phase.PROVED)
+        || adopt.getProvedEpoch() != route.getLeaderEpoch()
+        || adopt.getEpoch() < adopt.getProvedEpoch()) {
+      return OVERTAKEN;
+    }
+    imports.appendTail();
+    beginEpoch(adopt.getEpoch());
+    upstream()
+        .setPhase(Phase.ADOPTED)
+        .clearFollowers()
+        .setAdoptedEpoch(adopt.getEpoch())
+        .setAdoptedOffset(data.records().nextOffset());
+    return Replies.OK;
+  }
+
+  private Reply giveBack(UpstreamChange.Return order) {
+    if (!isIn(Phase.ADOPTED)
+        || order.getAdoptedEpoch() != upstream().getAdoptedEpoch()
+        || upstream().getWish().getOnBaton()) {
+      return OVERTAKEN;
+    }
+    upstream().setPhase(Phase.RETURNED).clearCaughtUp();
+    return Replies.OK;
+  }
+
+  private Reply diverge(UpstreamChange.Diverge found) {
+    return shadows(found.getEpoch()) ? fail(found.getFault()) : OVERTAKEN;
+  }
+
+  private Reply detach(UpstreamChange.Detach order) {
+    if (!isIn(Phase.ADOPTED) || !upstream().getWish().getReleased()) {
+      return Replies.refused("Kafka's copies of the partition have not been released");
+    }
+    beginEpoch(Math.max(order.getEpoch(), route.getLeaderEpoch()) + EPOCH_LEAP);
+    route.clearUpstream();
+    return Replies.OK;
+  }
+
+  private Reply fail(String fault) {
+    upstream().setPhase(Phase.BROKEN).clearCaughtUp().setFault(fault);
+    return Replies.refused(fault);
+  }
+
+  private void beginEpoch(int epoch) {
+    route.setLeaderEpoch(epoch);
+    data.epochStarts().begin(epoch, data.records().nextOffset());
+  }
+
+  private boolean shadows(int epoch) {
+    return isIn(Phase.SHADOWING) && epoch == route.getLeaderEpoch();
+  }
+
+  private boolean isIn(Phase phase) {
+    return upstream().getPhase() == phase;
+  }
+
+  private Upstream.Builder upstream() {
+    return route.getUpstreamBuilder();
+  }
+}
