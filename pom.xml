@@ -198,6 +198,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- Many tests wait for timers, and later modules wait for them. -->
+          <forkCount>0.125C</forkCount>
         </configuration>
       </plugin>
       <plugin>

@@ -7,10 +7,12 @@ import dev.baton.bench.report.Limits;
 import dev.baton.bench.report.Report;
 import dev.baton.bench.run.Bench;
 import dev.baton.cli.local.NodeListing;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Order(1)
 class CrashIT {
   @RegisterExtension final TestRealm realm = new TestRealm();
 

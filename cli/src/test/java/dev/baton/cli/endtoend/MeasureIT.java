@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Small versions of the jobs of scripts/measure. They check every answer, and no speed. */
 @Execution(ExecutionMode.CONCURRENT)
+@Order(1)
 class MeasureIT {
   private static final Map<String, String> SMALL =
       Map.of(

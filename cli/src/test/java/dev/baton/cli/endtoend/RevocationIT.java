@@ -34,10 +34,12 @@ import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Stock clients on real nodes, with TLS, SCRAM and ACLs, while a move is half done. */
+@Order(1)
 class RevocationIT {
   private static final String PASSWORD = "never-in-a-log";
   private static final List<String> TOPICS = List.of("app.moved", "app.staying");
