@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * those and went on elsewhere would keep a deleted key for good.
  *
  * <p>So a replica serves only while it has all that had committed a short time ago, and tombstones
- * are kept for that time longer.
+ * are kept for that time longer. That lasts after the topic's policy has changed, as an old disk can turn up at any time.
  */
 public final class ReadLeases {
   private static final long MIN_MS = 1_000;
@@ -32,12 +32,18 @@ public final class ReadLeases {
 
   private static final long POLL_MS = 2;
 
+  /**
+   * When a replica was last known to be up to date. A higher {@code delete.retention.ms} does not
+   * lengthen a lease, as tombstones may have gone under the lower one.
+   */
+  private record Lease(long atMs, long lengthMs) {}
+
   private final Scheduler scheduler;
   private final Calls calls;
   private final IntFunction<@Nullable Topic> topics;
 
-  /** When each replica was last known to be up to date, oldest first. */
-  private final SequencedMap<PartitionId, Long> currentAtMs = new LinkedHashMap<>();
+  /** Oldest first. */
+  private final SequencedMap<PartitionId, Lease> leases = new LinkedHashMap<>();
 
   public ReadLeases(Scheduler scheduler, Calls calls, IntFunction<@Nullable Topic> topics) {
     this.scheduler = scheduler;
@@ -51,20 +57,20 @@ public final class ReadLeases {
 
   boolean appliesTo(PartitionId partition) {
     Topic topic = topics.apply(partition.topic());
-    return topic != null && CleanupPolicy.compacts(topic);
+    return topic != null && (topic.getWasCompacted() || CleanupPolicy.compacts(topic));
   }
 
   boolean needsRenewal(Replica replica) {
     if (!appliesTo(replica.id())) {
       return false;
     }
-    Topic topic = requireNonNull(topics.apply(replica.id().topic()));
-    Long atMs = currentAtMs.get(replica.id());
-    return atMs == null || nowMs() - atMs >= lengthMs(CleanupPolicy.of(topic));
+    Lease lease = leases.get(replica.id());
+    return lease == null
+        || nowMs() - lease.atMs() >= Math.min(lease.lengthMs(), presentLengthMs(replica.id()));
   }
 
   void renew(Replica replica, Runnable renewed, Runnable refused) {
-    long askedAtMs = nowMs();
+    var lease = new Lease(nowMs(), presentLengthMs(replica.id()));
     calls.call(
         replica.id(),
         Requests.BARRIER,
@@ -75,7 +81,7 @@ public final class ReadLeases {
                 CATCH_UP_MS,
                 () -> {
                   if (Replies.isOk(reply) && replica.state().index() >= reply.getIndex()) {
-                    grant(replica.id(), askedAtMs);
+                    grant(replica.id(), lease);
                   }
                   (needsRenewal(replica) ? refused : renewed).run();
                 }));
@@ -89,11 +95,15 @@ public final class ReadLeases {
     }
   }
 
-  private void grant(PartitionId partition, long atMs) {
-    currentAtMs.putLast(partition, atMs);
-    while (atMs - currentAtMs.firstEntry().getValue() > MAX_MS) {
-      currentAtMs.pollFirstEntry();
+  private void grant(PartitionId partition, Lease lease) {
+    leases.putLast(partition, lease);
+    while (lease.atMs() - leases.firstEntry().getValue().atMs() > MAX_MS) {
+      leases.pollFirstEntry();
     }
+  }
+
+  private long presentLengthMs(PartitionId partition) {
+    return lengthMs(CleanupPolicy.of(requireNonNull(topics.apply(partition.topic()))));
   }
 
   private long nowMs() {

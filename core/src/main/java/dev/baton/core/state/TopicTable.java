@@ -1,5 +1,7 @@
 package dev.baton.core.state;
 
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.RealmSettings;
@@ -137,19 +139,19 @@ public final class TopicTable {
         });
   }
 
-  Reply configure(CatalogChange.Configure configure) {
+  Reply configure(CatalogChange.Configure configure, int featureLevel) {
     return change(
         configure.getTopic(),
         topic -> {
           Topic.Builder changed = topic.toBuilder().putAllConfigs(configure.getSetMap());
           configure.getUnsetList().forEach(changed::removeConfigs);
-          return put(changed.build());
+          return reconfigure(topic, changed.build(), featureLevel);
         });
   }
 
-  Reply configureRealm(CatalogChange.Configure configure) {
+  Reply configureRealm(CatalogChange.Configure configure, int featureLevel) {
     setRealmConfigs(configure.getSetMap(), configure.getUnsetList());
-    List.copyOf(byNumber.values()).forEach(this::put);
+    List.copyOf(byNumber.values()).forEach(topic -> reconfigure(topic, topic, featureLevel));
     return Replies.OK;
   }
 
@@ -219,6 +221,15 @@ public final class TopicTable {
     return topic == null || topic.getDeleting()
         ? Replies.of(Status.NOT_FOUND, "the topic has been deleted")
         : change.apply(topic);
+  }
+
+  /** A replica that was away throughout learns only from this that tombstones may have gone. */
+  private Reply reconfigure(Topic before, Topic after, int featureLevel) {
+    boolean endsCompaction =
+        featureLevel >= FeatureLevel.TRANSACTIONS
+            && CleanupPolicy.compacts(before)
+            && !CleanupPolicy.compacts(inheriting(after, inherited));
+    return put(endsCompaction ? after.toBuilder().setWasCompacted(true).build() : after);
   }
 
   private Reply add(Topic.Builder topic, int newPartitions) {

@@ -1,5 +1,6 @@
 package dev.baton.sim;
 
+import dev.baton.core.model.CleanupPolicy;
 import static dev.baton.core.model.CleanupPolicy.CLEANUP_POLICY;
 import static dev.baton.core.model.CleanupPolicy.DELETE_RETENTION_MS;
 import static dev.baton.core.model.CleanupPolicy.MIN_COMPACTION_LAG_MS;
@@ -312,6 +313,30 @@ class CompactionSafetyStoriesTest extends CompactionStories {
 
     realm.heal();
     assertThat(KeyedTopics.records(readFrom(away))).containsExactly("b@1", "c@3");
+  }
+
+  @Test
+  void norOnceTheTopicIsNoLongerCompacted() {
+    begin(3, 3);
+    write("a,b");
+    move(true);
+    scenario.runFor(3_000);
+    Machine away = realm.machine(3);
+    isolate(away);
+    compact();
+    write("-a,c");
+    awaitRecords("b@1", "c@3");
+    compact(CleanupPolicy.CLEANUP_POLICY, "delete");
+
+    realm.heal();
+    wires.alter(
+        (_, to, it) -> it.getPartition() == partition.packed() && realm.machine(to).equals(away),
+        it -> it.toBuilder().clearKind().build());
+    scenario.runFor(3_000);
+
+    Optional<Broker.Reading> stale =
+        scenario.ask(away.process(), (via, next) -> errands.read(via, partition, 0, 10_000, next));
+    assertThat(stale.stream().flatMap(it -> it.batches().stream())).isEmpty();
   }
 
   @Test
