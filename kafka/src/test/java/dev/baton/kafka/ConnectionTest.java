@@ -226,6 +226,24 @@ class ConnectionTest extends OnFakeRealm {
     assertThat(Samples.only(client.receive(ProduceResponseData.class)).baseOffset()).isOne();
   }
 
+  /** kafkajs asks only its first node for versions. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false})
+  void andTheFirstBatchThatKafkajsSendsThere(boolean isFirstNode) throws Exception {
+    if (isFirstNode) {
+      client.call(new ApiVersionsRequestData(), 2, ApiVersionsResponseData.class);
+    }
+    try (var other = new RawClient(realm.old)) {
+      other.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+      realm.run(() -> realm.old.starved = realm.old.cutOff = true);
+      assertThat(other.isEndedByBroker()).isTrue();
+    }
+
+    var answer = client.call(produce(0, batch(1)), 7, ProduceResponseData.class);
+
+    assertThat(Samples.only(answer).baseOffset()).isZero();
+  }
+
   @Test
   void aPlainProducerOutlastsTheLinksThatAStallHasTakenDown() throws IOException {
     realm.stopClock();

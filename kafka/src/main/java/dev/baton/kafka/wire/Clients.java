@@ -86,9 +86,8 @@ public final class Clients {
     if (profile.produceVersion() >= 0) {
       return client.isHarmedByRetry() ? isShort : isolatedMs <= RELINK_MS && !losesOnlyTime(client);
     }
-    // kafkajs dials a node in the middle of a send, and retries the whole send if that fails. And
-    // any producer's first batches on this connection may have lain through a stall.
-    return (isShort && !profile.hasDoneWork() && profile.has(Trait.DIALS_WITHIN_SEND))
+    // Any producer's first batches on this connection may have lain through a stall.
+    return (isShort && mayBeWithinSend(profile))
         || (isolatedMs <= RELINK_MS && client.hasBacklog());
   }
 
@@ -111,7 +110,16 @@ public final class Clients {
   private static boolean losesOnlyTime(Client client) {
     ClientProfile profile = client.profile();
     return profile.produceVersion() < 0
-        || (profile.isIdempotentProducer() && profile.has(Trait.SURVIVES_CLOSE));
+        ? !mayBeWithinSend(profile)
+        : profile.isIdempotentProducer() && profile.has(Trait.SURVIVES_CLOSE);
+  }
+
+  /**
+   * kafkajs may have a batch on its way before it has shown itself as a producer. If that fails,
+   * its retry skips the nodes that have answered, and so drops the batch if one of them now leads.
+   */
+  private static boolean mayBeWithinSend(ClientProfile profile) {
+    return !profile.hasDoneWork() && profile.has(Trait.DIALS_WITHIN_SEND);
   }
 
   /** Closes every connection behind its answers. {@code done} runs once producers have theirs. */
