@@ -217,6 +217,9 @@ final class Abandonment {
     if (acts && losses.isEmpty()) {
       unrecorded.ifPresent(change -> catalog.change(change, _ -> {}));
     }
+    if (!retired && nodesOf(lost).noneMatch(inventory::wasHeardServing)) {
+      noteWhatMayBeForgotten();
+    }
     var found =
         new Losses(
             lost,
@@ -225,6 +228,17 @@ final class Abandonment {
             losses,
             word.needed());
     orders.then(() -> done.accept(found));
+  }
+
+  /**
+   * Nodes on unmarked snapshots have no trace of a later move. Only the lost cluster could have
+   * told them that they went back, and it has not met them since they started.
+   */
+  private void noteWhatMayBeForgotten() {
+    String detail =
+        "if these nodes are on snapshots, all that moved to %s since: none has heard it since its own start"
+            .formatted(lost);
+    losses.add(new Losses.Loss(Losses.UNKNOWN_PARTITIONS, Kind.EVERYTHING, detail));
   }
 
   /** Where what has no copy starts again. A cluster that a move has emptied may be about to go. */

@@ -8,6 +8,7 @@ import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ChunkOrBuilder;
 import dev.baton.core.proto.Crossing;
 import dev.baton.core.proto.Holdings;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.ControlContent;
@@ -23,6 +24,10 @@ record HoldingsCollector(Host host, Replicas replicas) {
     host.directory().nodes().stream()
         .flatMap(node -> Stream.ofNullable(host.directory().incarnation(node.getId())))
         .forEach(holdings::addReachable);
+    host.directory().nodes().stream()
+        .flatMap(node -> Stream.ofNullable(host.directory().link(node.getId())))
+        .filter(link -> link.nodeState.getStage() == NodeState.Stage.SERVING)
+        .forEach(link -> holdings.addHeardServing(link.node()));
     for (Replica replica : replicas.all()) {
       Holdings.Copy.Builder copy =
           holdings

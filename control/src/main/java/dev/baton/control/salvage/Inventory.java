@@ -96,6 +96,11 @@ public final class Inventory {
         .anyMatch(it -> Routes.names(route, it.getKey()) && !informed.contains(it.getKey()));
   }
 
+  /** Whether some node has heard this one serve, and has kept running since. */
+  public boolean wasHeardServing(int node) {
+    return holdings.values().stream().anyMatch(it -> it.getHeardServingList().contains(node));
+  }
+
   public List<Copy> copies(PartitionId partition) {
     return copies.getOrDefault(partition, List.of());
   }

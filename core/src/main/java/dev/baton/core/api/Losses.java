@@ -16,6 +16,9 @@ public record Losses(
     boolean raisesFeatureLevel,
     List<Loss> partitions,
     List<UnheardNode> mustBeStopped) {
+  /** The name under which the survivors list what they may have forgotten. No topic has it. */
+  public static final String UNKNOWN_PARTITIONS = "(unknown)";
+
   /** A node of an earlier release leaves {@code mustBeStopped} out of its answer. */
   public Losses {
     mustBeStopped = Objects.requireNonNullElse(mustBeStopped, List.of());

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * those and went on elsewhere would keep a deleted key for good.
  *
  * <p>So a replica serves only while it has all that had committed a short time ago, and tombstones
- * are kept for that time longer. That lasts after the topic's policy has changed, as an old disk can turn up at any time.
+ * are kept for that time longer. That lasts after the topic's policy has changed, as an old disk
+ * can turn up at any time.
  */
 public final class ReadLeases {
   private static final long MIN_MS = 1_000;

@@ -168,8 +168,10 @@ public final class CatalogContent implements Content {
       case GROW_TOPIC ->
           unlessRetired(
               change.getGrowTopic().getFirstLegs(0), () -> topics.grow(change.getGrowTopic()));
-      case CONFIGURE_TOPIC -> topics.configure(change.getConfigureTopic(), maintenance.featureLevel());
-      case CONFIGURE_REALM -> topics.configureRealm(change.getConfigureRealm(), maintenance.featureLevel());
+      case CONFIGURE_TOPIC ->
+          topics.configure(change.getConfigureTopic(), maintenance.featureLevel());
+      case CONFIGURE_REALM ->
+          topics.configureRealm(change.getConfigureRealm(), maintenance.featureLevel());
       case ASSIGN -> topics.assign(change.getAssign());
       case DELETE_TOPIC -> topics.delete(change.getDeleteTopic());
       case PURGE_TOPIC ->

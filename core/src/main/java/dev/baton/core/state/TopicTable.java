@@ -1,7 +1,7 @@
 package dev.baton.core.state;
 
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.CleanupPolicy;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.RealmSettings;

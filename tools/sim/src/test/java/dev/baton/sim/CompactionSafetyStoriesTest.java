@@ -1,6 +1,5 @@
 package dev.baton.sim;
 
-import dev.baton.core.model.CleanupPolicy;
 import static dev.baton.core.model.CleanupPolicy.CLEANUP_POLICY;
 import static dev.baton.core.model.CleanupPolicy.DELETE_RETENTION_MS;
 import static dev.baton.core.model.CleanupPolicy.MIN_COMPACTION_LAG_MS;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Inspection;
+import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer.Event;

@@ -5,6 +5,7 @@ import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.FeatureLevel;
@@ -18,6 +19,7 @@ import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.storage.simulated.MemoryDisk;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that have left start again on old snapshots, and later meet those that went on. */
@@ -111,6 +114,36 @@ class RevivalStoriesTest extends Stories {
     assertThat(scenario.inspect(Inspection.Depth.ALL)).isEmpty();
     assertThat(realm.serving()).map(Incarnation::machine).isEqualTo(realm.cluster(OLD));
     assertThat(causesAt(realm.machine(1)).getFirst()).startsWith("node 1 went back to snapshots");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonListsWhatNodesThatMayHaveGoneBackCannotKnow(boolean wentBack) {
+    start(3, 3);
+    if (wentBack) {
+      Map<Machine, MemoryDisk> snapshots = new LinkedHashMap<>();
+      realm.cluster(OLD).forEach(it -> snapshots.put(it, it.drive().backup()));
+      scenario.startMove(OLD, NEW);
+      new Recovery(scenario).demandThatTheMoveEnds();
+      scenario.write(partition, 3);
+      scenario.checks().witnesses().forEach(realm::removeWitness);
+      realm.machines().forEach(Machine::powerOff);
+      snapshots.forEach(Machine::restore);
+      realm.cluster(OLD).forEach(Machine::start);
+    } else {
+      realm.cluster(NEW).forEach(Machine::powerOff);
+    }
+    scenario.runFor(12_000);
+
+    var lists = new ArrayList<Losses>();
+    Incarnation server = realm.machine(1).process();
+    server.run(
+        () -> server.operator().abandon(scenario.abandonment(NEW, false), lists::add, _ -> {}));
+    scenario.runUntil("it answers", () -> !lists.isEmpty());
+
+    assertThat(lists.getFirst().partitions())
+        .extracting(Losses.Loss::partition)
+        .isEqualTo(wentBack ? List.of(Losses.UNKNOWN_PARTITIONS) : List.of());
   }
 
   @Test
