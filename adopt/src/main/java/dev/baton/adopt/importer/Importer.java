@@ -1,0 +1,137 @@
+package dev.baton.adopt.importer;
+
+import dev.baton.adopt.link.KafkaCluster;
+import dev.baton.adopt.standby.Standbys;
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Requests;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Upstream;
+import dev.baton.core.proto.UpstreamChange;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link Takeover} for each of Kafka's partitions that this node leads in Baton. */
+public final class Importer implements AutoCloseable {
+  /** Each takes three requests in turn, on the link that cuts use too. */
+  static final int MAX_SURVEYS = 32;
+
+  /** For what no event announces: a time that has passed, or a survey's turn. */
+  private static final long TICK_MS = 100;
+
+  private final Context context;
+  private final long maxBufferedBytes;
+  private final Map<PartitionId, Takeover> led = new LinkedHashMap<>();
+  private final Map<Takeover.Source, Fetcher> fetchers = new HashMap<>();
+  private boolean closed;
+
+  Importer(Context context, long maxBufferedBytes) {
+    this.context = context;
+    this.maxBufferedBytes = maxBufferedBytes;
+    context.standbys.onProgress(this::onStandbyProgress);
+    tick();
+  }
+
+  /** Call it on the protocol loop, which {@code loop} runs tasks on. */
+  public static Importer start(
+      Broker broker, KafkaCluster cluster, Standbys standbys, Executor loop) {
+    var kafka = new LinkedSource(broker, cluster, loop);
+    var context =
+        new Context(
+            broker.self().getId(), broker.scheduler(), new BrokerLogs(broker), kafka, standbys);
+    var importer =
+        new Importer(
+            context, Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16 << 20, 256 << 20));
+    broker.watchRoutes(id -> broker.scheduler().soon(() -> importer.onRoute(id)));
+    List.copyOf(broker.routes()).forEach(route -> importer.onRoute(Routes.partition(route)));
+    cluster.onChange(() -> loop.execute(importer::advanceAll));
+    return importer;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    led.values().forEach(Takeover::stop);
+    led.clear();
+  }
+
+  void onRoute(PartitionId id) {
+    Route route = context.logs.route(id);
+    if (!closed && route != null && hasWork(route)) {
+      led.computeIfAbsent(id, _ -> new Takeover(context, id, this::enlist)).advance();
+    } else if (led.containsKey(id)) {
+      led.remove(id).stop();
+      context.standbys.forget(id);
+    }
+  }
+
+  void advanceAll() {
+    List.copyOf(led.values()).forEach(Takeover::advance);
+  }
+
+  /**
+   * A copy that has begun goes on, whatever the wish. If it paused, Kafka's cleaner could remove a
+   * tombstone unread, and the key's old value would come back with the next cut.
+   */
+  private boolean hasWork(Route route) {
+    Upstream upstream = route.getUpstream();
+    return route.hasUpstream()
+        && route.getLeader() == context.self
+        && !route.getDeleted()
+        && (upstream.getWish().getOnBaton()
+            || upstream.hasKafkaLeader()
+            || upstream.getPhase() != Upstream.Phase.SHADOWING);
+  }
+
+  private void onStandbyProgress(PartitionId id) {
+    Route route = context.logs.route(id);
+    if (route != null && !route.getUpstream().getWish().getOnBaton()) {
+      onRoute(id);
+    }
+  }
+
+  private void enlist(Takeover partition) {
+    Takeover.Source source = partition.source();
+    if (source != null) {
+      fetchers
+          .computeIfAbsent(source, _ -> new Fetcher(context, source, maxBufferedBytes))
+          .add(partition);
+    }
+  }
+
+  private void tick() {
+    if (!closed) {
+      advanceAll();
+      context.scheduler.after(TICK_MS, this::tick);
+    }
+  }
+
+  private record BrokerLogs(Broker broker) implements LocalLogs {
+    @Override
+    public @Nullable Route route(PartitionId id) {
+      return broker.route(id);
+    }
+
+    @Override
+    public long endOffset(PartitionId id) {
+      return broker.endOffset(id);
+    }
+
+    /** The core replies in the middle of its fold, before it has published the route. */
+    @Override
+    public void write(PartitionId id, UpstreamChange.Builder change, Consumer<Reply> done) {
+      broker.call(
+          id,
+          Requests.write(Entry.newBuilder().setUpstream(change)),
+          reply -> broker.scheduler().soon(() -> done.accept(reply)));
+    }
+  }
+}

@@ -1,0 +1,281 @@
+package dev.baton.adopt.importer;
+
+import dev.baton.adopt.link.KafkaCluster;
+import dev.baton.adopt.link.KafkaLink;
+import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.adopt.link.KafkaView;
+import dev.baton.core.api.RealmView;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.KafkaProducer;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.request.TopicIds;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.DescribeProducersRequest;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks Kafka's brokers in their protocol. Answers are checked and copied on the links' threads. */
+final class LinkedSource implements KafkaSource {
+  private static final int MAX_ANSWER_BYTES = 4 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(LinkedSource.class);
+
+  private final RealmView realm;
+  private final KafkaCluster cluster;
+  private final Executor loop;
+
+  // A connection answers in order, so a cut must not share one with long polls or with history.
+  private final KafkaLink consumer;
+  private final KafkaLink follower;
+  private final KafkaLink questions;
+
+  private final Set<TopicPartition> complainedOf = ConcurrentHashMap.newKeySet();
+
+  LinkedSource(RealmView realm, KafkaCluster cluster, Executor loop) {
+    this.realm = realm;
+    this.cluster = cluster;
+    this.loop = loop;
+    consumer = cluster.newLink("consumer");
+    follower = cluster.newLink("follower");
+    questions = cluster.newLink("cut");
+  }
+
+  @Override
+  public @Nullable KafkaPartition partition(PartitionId id) {
+    Topic topic = realm.catalog().topic(id.topic());
+    return topic == null
+        ? null
+        : cluster.view().partition(TopicIds.of(realm.catalog(), topic), id.index());
+  }
+
+  /** An operator can unregister a node in Kafka, which does not make it one of Kafka's brokers. */
+  @Override
+  public boolean isBaton(int broker) {
+    KafkaView.Broker registered = cluster.view().broker(broker);
+    return registered == null ? realm.node(broker) != null : registered.isBaton();
+  }
+
+  @Override
+  public OptionalLong liveEpoch(int broker) {
+    KafkaView.Broker it = cluster.view().broker(broker);
+    return it == null || it.fenced() ? OptionalLong.empty() : OptionalLong.of(it.epoch());
+  }
+
+  @Override
+  public boolean allowsUncleanElection(KafkaPartition partition) {
+    return cluster.view().allowsUncleanElection(partition.topic());
+  }
+
+  @Override
+  public int minInSync(KafkaPartition partition) {
+    return cluster.view().minInSync(partition.topic());
+  }
+
+  @Override
+  public void fetch(
+      int broker, Role role, List<Wanted> wanted, int maxWaitMs, Consumer<List<Fetched>> done) {
+    var request =
+        new FetchRequestData().setMaxWaitMs(maxWaitMs).setMinBytes(1).setMaxBytes(MAX_ANSWER_BYTES);
+    int self = realm.self().getId();
+    KafkaLink link =
+        switch (role) {
+          case CONSUMER -> consumer;
+          case FOLLOWER -> {
+            request.replicaState().setReplicaId(self).setReplicaEpoch(liveEpoch(self).orElse(-1));
+            yield follower;
+          }
+          case LOCAL_COPY -> {
+            request.replicaState().setReplicaId(FetchRequest.FUTURE_LOCAL_REPLICA_ID);
+            yield questions;
+          }
+        };
+    for (Wanted it : wanted) {
+      Uuid topicId = it.partition().topicId();
+      if (request.topics().isEmpty() || !request.topics().getLast().topicId().equals(topicId)) {
+        request.topics().add(new FetchRequestData.FetchTopic().setTopicId(topicId));
+      }
+      request
+          .topics()
+          .getLast()
+          .partitions()
+          .add(
+              new FetchRequestData.FetchPartition()
+                  .setPartition(it.partition().index())
+                  .setCurrentLeaderEpoch(it.partition().leaderEpoch())
+                  .setFetchOffset(it.offset())
+                  .setLastFetchedEpoch(it.lastEpoch())
+                  .setLogStartOffset(it.logStartOffset())
+                  .setPartitionMaxBytes(Copy.IMPORT_BYTES));
+    }
+    ask(
+        link,
+        broker,
+        new FetchRequest.SimpleBuilder(request),
+        answer -> inOrder(wanted, (FetchResponseData) answer),
+        got ->
+            done.accept(
+                got.orElseGet(() -> Collections.nCopies(wanted.size(), Refusal.TRY_AGAIN))));
+  }
+
+  @Override
+  public void offset(
+      int broker, KafkaPartition partition, Bound bound, Consumer<Optional<Long>> done) {
+    var asked =
+        new ListOffsetsPartition()
+            .setPartitionIndex(partition.index())
+            .setCurrentLeaderEpoch(partition.leaderEpoch())
+            .setTimestamp(
+                bound == Bound.END
+                    ? ListOffsetsRequest.LATEST_TIMESTAMP
+                    : ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    var topic = new ListOffsetsTopic().setName(partition.topic()).setPartitions(List.of(asked));
+    // Only this replica id is answered by a broker that does not lead.
+    var request =
+        ListOffsetsRequest.Builder.forReplica(
+                ApiKeys.LIST_OFFSETS.latestVersion(false), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
+            .setTargetTimes(List.of(topic));
+    ask(
+        questions,
+        broker,
+        request,
+        answer -> {
+          var found =
+              ((ListOffsetsResponseData) answer).topics().getFirst().partitions().getFirst();
+          requireNoError(partition, found.errorCode());
+          return found.offset();
+        },
+        done);
+  }
+
+  @Override
+  public void producers(KafkaPartition partition, Consumer<Optional<List<KafkaProducer>>> done) {
+    var topic =
+        new DescribeProducersRequestData.TopicRequest()
+            .setName(partition.topic())
+            .setPartitionIndexes(List.of(partition.index()));
+    var request = new DescribeProducersRequestData();
+    request.topics().add(topic);
+    ask(
+        questions,
+        partition.leader(),
+        new DescribeProducersRequest.Builder(request),
+        answer -> {
+          var found =
+              ((DescribeProducersResponseData) answer).topics().getFirst().partitions().getFirst();
+          requireNoError(partition, found.errorCode());
+          return found.activeProducers().stream()
+              .map(
+                  it ->
+                      KafkaProducer.newBuilder()
+                          .setId(it.producerId())
+                          .setEpoch(it.producerEpoch())
+                          .setNextSequence((it.lastSequence() + 1) & Integer.MAX_VALUE)
+                          .build())
+              .toList();
+        },
+        done);
+  }
+
+  @Override
+  public void setIsr(KafkaPartition seen, List<Integer> isr, Consumer<Boolean> done) {
+    onLoop(cluster.setIsr(seen, isr), epoch -> done.accept(epoch.isPresent()));
+  }
+
+  private List<Fetched> inOrder(List<Wanted> wanted, FetchResponseData answer) {
+    var parts = new HashMap<Map.Entry<Uuid, Integer>, FetchResponseData.PartitionData>();
+    for (var topic : answer.responses()) {
+      topic
+          .partitions()
+          .forEach(it -> parts.put(Map.entry(topic.topicId(), it.partitionIndex()), it));
+    }
+    return wanted.stream()
+        .map(Wanted::partition)
+        .map(it -> read(it, parts.get(Map.entry(it.topicId(), it.index()))))
+        .toList();
+  }
+
+  private Fetched read(KafkaPartition partition, FetchResponseData.@Nullable PartitionData part) {
+    if (part == null) {
+      return Refusal.TRY_AGAIN;
+    } else if (part.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+      return Refusal.OUT_OF_RANGE;
+    } else if (FetchResponse.isDivergingEpoch(part)) {
+      return Refusal.DIVERGED;
+    }
+    try {
+      Errors.forCode(part.errorCode()).maybeThrow();
+      return new Batches(
+          KafkaBatches.of(FetchResponse.recordsOrFail(part)),
+          part.logStartOffset(),
+          part.highWatermark());
+    } catch (KafkaException e) {
+      complain(partition, e);
+      return Refusal.TRY_AGAIN;
+    }
+  }
+
+  private void requireNoError(KafkaPartition partition, short code) {
+    if (code != Errors.NONE.code()) {
+      complain(partition, Errors.forCode(code).exception());
+      throw Errors.forCode(code).exception();
+    }
+  }
+
+  /** Once for a partition, and not of the errors that every election brings. */
+  private void complain(KafkaPartition partition, KafkaException cause) {
+    boolean passes =
+        cause instanceof RetriableException && !(cause instanceof CorruptRecordException);
+    if (!passes && complainedOf.add(partition.name())) {
+      LOG.warn("Cannot copy {} from Kafka: {}", partition.name(), cause.getMessage());
+    }
+  }
+
+  private <T> void ask(
+      KafkaLink link,
+      int broker,
+      AbstractRequest.Builder<?> request,
+      Function<ApiMessage, T> read,
+      Consumer<Optional<T>> done) {
+    KafkaView.Broker known = cluster.view().broker(broker);
+    if (known == null) {
+      loop.execute(() -> done.accept(Optional.empty()));
+    } else {
+      onLoop(link.send(known.node(), request).thenApply(it -> read.apply(it.data())), done);
+    }
+  }
+
+  private <T> void onLoop(CompletableFuture<T> answer, Consumer<Optional<T>> done) {
+    var _ =
+        answer.whenComplete((it, _) -> loop.execute(() -> done.accept(Optional.ofNullable(it))));
+  }
+}

@@ -1,0 +1,154 @@
+package dev.baton.adopt.standby;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Upstream.Phase;
+import dev.baton.kafka.wire.OutgoingRecords;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.ReplicaState;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/**
+ * One partition of a Kafka broker's fetch.
+ *
+ * <p>Until {@code Adopt} the broker gets an empty answer. Told where Baton's log ends, the old
+ * leader would cut off the tail that Baton has yet to read. An error would make it pause for a
+ * second.
+ */
+final class StandbyRead {
+  private enum State {
+    UNCHECKED,
+    CHECKING,
+    /** The broker's log is the same as Baton's, as far as it goes. */
+    MATCHES,
+    REFUSED
+  }
+
+  private final Broker broker;
+  private final Standbys standbys;
+  private final ReplicaState follower;
+  private final PartitionId id;
+  private final FetchPartition wanted;
+  private final FetchResponseData.PartitionData answer;
+  private State state = State.UNCHECKED;
+  private Reply epochEnd = Replies.OK;
+
+  StandbyRead(
+      Broker broker,
+      Standbys standbys,
+      ReplicaState follower,
+      PartitionId id,
+      FetchPartition wanted) {
+    this.broker = broker;
+    this.standbys = standbys;
+    this.follower = follower;
+    this.id = id;
+    this.wanted = wanted;
+    answer =
+        new FetchResponseData.PartitionData()
+            .setPartitionIndex(id.index())
+            .setRecords(MemoryRecords.EMPTY);
+  }
+
+  /** Only {@link #check} and {@link #read} change it. */
+  FetchResponseData.PartitionData answer() {
+    return answer;
+  }
+
+  boolean isRefused() {
+    return state == State.REFUSED;
+  }
+
+  boolean isBehind() {
+    return state == State.MATCHES && wanted.fetchOffset() < answer.highWatermark();
+  }
+
+  int bytes() {
+    return answer.records().sizeInBytes();
+  }
+
+  void check() {
+    Route route = broker.route(id);
+    long end = broker.endOffset(id);
+    answer.setHighWatermark(end).setLastStableOffset(end).setLogStartOffset(broker.startOffset(id));
+    if (route == null || !route.hasUpstream() || end < 0) {
+      refuse(Errors.NOT_LEADER_OR_FOLLOWER);
+    } else if (wanted.currentLeaderEpoch() < route.getLeaderEpoch()) {
+      refuse(Errors.FENCED_LEADER_EPOCH);
+    } else if (wanted.currentLeaderEpoch() == route.getLeaderEpoch() && hasWholeLog(route)) {
+      compareLogs();
+    }
+  }
+
+  void read(int maxBytes, Runnable done) {
+    broker.read(
+        id,
+        wanted.fetchOffset(),
+        Math.clamp(wanted.partitionMaxBytes(), 1, maxBytes),
+        reading -> {
+          List<Batch> batches = reading.batches();
+          var bytes =
+              ByteBuffer.allocate(batches.stream().mapToInt(it -> it.getPayload().size()).sum());
+          batches.forEach(batch -> OutgoingRecords.write(batch, bytes));
+          answer.setRecords(MemoryRecords.readableRecords(bytes.flip()));
+          done.run();
+        });
+  }
+
+  private static boolean hasWholeLog(Route route) {
+    Phase phase = route.getUpstream().getPhase();
+    return phase == Phase.ADOPTED || phase == Phase.RETURNED;
+  }
+
+  private void compareLogs() {
+    if (state == State.UNCHECKED && isKnownToMatch()) {
+      state = State.MATCHES;
+    } else if (state == State.UNCHECKED) {
+      state = State.CHECKING;
+      var question = Request.Barrier.newBuilder().setEndOfEpoch(wanted.lastFetchedEpoch());
+      broker.call(id, Request.newBuilder().setBarrier(question).build(), reply -> epochEnd = reply);
+    } else if (state == State.CHECKING && epochEnd.hasEndedEpoch()) {
+      boolean diverges =
+          epochEnd.getEndedEpoch() < wanted.lastFetchedEpoch()
+              || epochEnd.getEpochEndOffset() < wanted.fetchOffset();
+      state = diverges ? State.REFUSED : State.MATCHES;
+      if (diverges) {
+        answer
+            .divergingEpoch()
+            .setEpoch(epochEnd.getEndedEpoch())
+            .setEndOffset(epochEnd.getEpochEndOffset());
+      }
+    }
+    if (state == State.MATCHES && wanted.fetchOffset() < answer.logStartOffset()) {
+      refuse(Errors.OFFSET_OUT_OF_RANGE);
+    } else if (state == State.MATCHES) {
+      standbys.note(id, follower.replicaId(), position(), answer.highWatermark());
+    }
+  }
+
+  /** Batches of the present epoch can have come only from Baton, which sends what has committed. */
+  private boolean isKnownToMatch() {
+    Standbys.Progress last = standbys.of(id, follower.replicaId());
+    return wanted.lastFetchedEpoch() == wanted.currentLeaderEpoch()
+        || (last != null && last.position().equals(position()));
+  }
+
+  private void refuse(Errors error) {
+    state = State.REFUSED;
+    answer.setErrorCode(error.code());
+  }
+
+  private Standbys.Position position() {
+    return new Standbys.Position(
+        wanted.currentLeaderEpoch(), follower.replicaEpoch(), wanted.fetchOffset());
+  }
+}

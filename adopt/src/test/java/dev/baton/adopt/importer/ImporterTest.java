@@ -1,0 +1,358 @@
+package dev.baton.adopt.importer;
+
+import static dev.baton.core.testing.Samples.PARTITION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.baton.adopt.importer.KafkaSource.Role;
+import dev.baton.adopt.standby.Standbys;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerPosition;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.KafkaBatch;
+import dev.baton.core.proto.KafkaProducer;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Upstream;
+import dev.baton.core.proto.Upstream.Phase;
+import dev.baton.core.proto.UpstreamChange;
+import dev.baton.core.state.PartitionState;
+import dev.baton.core.testing.ManualScheduler;
+import dev.baton.core.testing.Samples;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The real importer and the real fold, against a model of Kafka. */
+class ImporterTest implements LocalLogs {
+  private static final List<Integer> NODES = List.of(1, 2, 3);
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final ModelKafka kafka = new ModelKafka(scheduler);
+  private final Standbys standbys = new Standbys(scheduler);
+  private final List<String> stored = new ArrayList<>();
+  private final PartitionState state =
+      new PartitionState(
+          Samples.emptyPartition().toBuilder()
+              .setRoute(
+                  Routes.first(
+                      PARTITION,
+                      Samples.leg(1, Samples.CLUSTER, NODES).toBuilder().setUpstream(true).build()))
+              .build());
+  private Context context = new Context(1, scheduler, this, kafka, standbys);
+  private Importer importer = new Importer(context, 64 << 20);
+  private int repliesToLose;
+
+  @BeforeEach
+  void shadow() {
+    kafka.append("a");
+    kafka.commit();
+    wish(true);
+  }
+
+  @Test
+  void aCutSavesWhatOnlyTheOldLeaderHad() {
+    join();
+    kafka.append("tail");
+    kafka.elect(1);
+
+    assertThat(settle()).isEqualTo(Phase.ADOPTED);
+    assertThat(stored).containsExactly("a", "tail");
+    assertThat(kafka.isr).isEqualTo(NODES);
+    assertThat(kafka.rolesSeen).containsExactly(Role.values());
+    assertThat(context.bufferedBytes).isZero();
+  }
+
+  @Test
+  void whatIsAboveTheHighWatermarkIsNotLoggedAndGoesWithItsLeader() {
+    join();
+    kafka.append("lost");
+    settle();
+    kafka.log.removeLast();
+    kafka.elect(101);
+    kafka.append("b");
+    kafka.commit();
+
+    assertThat(settle()).isEqualTo(Phase.SHADOWING);
+    assertThat(stored).containsExactly("a", "b");
+  }
+
+  @Test
+  void nothingIsLockedUntilTheOldLeaderHasHeardOfTheElection() {
+    join();
+    kafka.electUnheard(1);
+    assertThat(settle()).isEqualTo(Phase.SHADOWING);
+    assertThat(kafka.isr).containsAll(ModelKafka.BROKERS);
+
+    kafka.append("taken while cut off");
+    kafka.heardEpoch = kafka.leaderEpoch;
+
+    assertThat(settle()).isEqualTo(Phase.ADOPTED);
+    assertThat(stored).containsExactly("a", "taken while cut off");
+  }
+
+  @Test
+  void aCutIsGivenUpIfAnotherLeaderCameBetween() {
+    join();
+    kafka.elect(101);
+    kafka.elect(1);
+
+    assertThat(settle()).isEqualTo(Phase.SHADOWING);
+    assertThat(kafka.isr).containsAll(ModelKafka.BROKERS);
+  }
+
+  @Test
+  void thereIsNoAdoptWhileTheIsrOrTheEligibleReplicasNameABroker() {
+    proveWithNoLock();
+    kafka.isr = List.of(1);
+    kafka.elr = List.of(100);
+    assertThat(settle()).isEqualTo(Phase.PROVED);
+
+    kafka.controllerAnswers = true;
+    assertThat(settle()).isEqualTo(Phase.ADOPTED);
+  }
+
+  @Test
+  void thereIsNoLockWithFewerNodesThanMinInSyncReplicas() {
+    join();
+    kafka.brokerEpochs.put(2, OptionalLong.empty());
+    kafka.brokerEpochs.put(3, OptionalLong.empty());
+    kafka.elect(1);
+
+    assertThat(settle()).isEqualTo(Phase.SHADOWING);
+  }
+
+  @Test
+  void thereIsNoLockWhileUncleanElectionsAreAllowed() {
+    proveWithNoLock();
+    kafka.unclean = true;
+    kafka.controllerAnswers = true;
+
+    assertThat(settle()).isEqualTo(Phase.PROVED);
+    assertThat(kafka.isr).containsAll(ModelKafka.BROKERS);
+  }
+
+  @Test
+  void anUncleanElectionOfABrokerStopsTheWrites() {
+    adopt();
+    kafka.elect(100);
+
+    assertThat(settle()).isEqualTo(Phase.BROKEN);
+  }
+
+  @Test
+  void aCancelledCutLeavesNoTailAndCanBeTriedAgain() {
+    proveWithNoLock();
+    kafka.log.removeLast();
+    kafka.cancelReassignment();
+    kafka.append("b");
+    kafka.commit();
+    kafka.controllerAnswers = true;
+    settle();
+
+    adopt();
+    assertThat(stored).containsExactly("a", "b");
+  }
+
+  @Test
+  void aNewLeaderOfBatonGoesOnWithTheProof() {
+    join();
+    kafka.append("tail");
+    kafka.elect(1);
+    failOverTo(2);
+
+    assertThat(settle()).isEqualTo(Phase.ADOPTED);
+    assertThat(stored).containsExactly("a", "tail");
+  }
+
+  @Test
+  void afterTheLockANewLeaderAdoptsInALaterEpochWithoutTheOldLeader() {
+    proveWithNoLock();
+    kafka.isr = List.of(2, 3);
+    kafka.electUnheard(2);
+    failOverTo(2);
+
+    assertThat(settle()).isEqualTo(Phase.ADOPTED);
+    assertThat(stored).containsExactly("a", "tail");
+    assertThat(state.route().getLeaderEpoch()).isEqualTo(kafka.leaderEpoch);
+  }
+
+  @Test
+  void aProofDoesNotOutliveAKafkaLeaderThatNobodySaw() {
+    proveWithNoLock();
+    kafka.elect(100);
+    kafka.append("unseen");
+    kafka.isr = List.of(1);
+    kafka.elect(1);
+    kafka.controllerAnswers = true;
+
+    assertThat(settle()).isEqualTo(Phase.PROVED);
+  }
+
+  @Test
+  void brokersGoIntoTheIsrOnlyAfterReturnAndWithEveryWrite() {
+    adopt();
+    wish(false);
+    assertThat(phase()).isEqualTo(Phase.ADOPTED);
+
+    fetched(100, 1);
+    apply(Entry.newBuilder().setRecords(Samples.records("on Baton", 1)));
+    standbys.note(PARTITION, 101, new Standbys.Position(kafka.leaderEpoch, 1, 1), 1);
+    assertThat(settle()).isEqualTo(Phase.RETURNED);
+    assertThat(kafka.isr).isEqualTo(NODES);
+
+    kafka.append("on Baton");
+    fetched(100, 2);
+    kafka.brokerEpochs.put(100, OptionalLong.of(2));
+    fetched(101, 2);
+    fetched(102, 2);
+    settle();
+    assertThat(kafka.isr).containsExactly(1, 101, 102);
+
+    kafka.cancelReassignment();
+    kafka.append("on Kafka");
+    kafka.commit();
+    assertThat(settle()).isEqualTo(Phase.SHADOWING);
+    assertThat(stored).containsExactly("a", "on Baton", "on Kafka");
+  }
+
+  @Test
+  void aLogThatHasLostCommittedRecordsIsNeverAdopted() {
+    kafka.log.clear();
+    kafka.elect(101);
+    kafka.append("other");
+
+    assertThat(settle()).isEqualTo(Phase.BROKEN);
+  }
+
+  @Test
+  void whatExpiresUnreadIsSkipped() {
+    List.of("b", "c", "d").forEach(kafka::append);
+    kafka.commit();
+    kafka.logStart = 3;
+    settle();
+
+    assertThat(stored).containsExactly("a", "d");
+    assertThat(state.data().startOffset()).isEqualTo(3);
+
+    kafka.logStart = 4;
+    settle();
+    assertThat(state.data().startOffset()).isEqualTo(4);
+  }
+
+  @Test
+  void anImportWhoseOutcomeIsUnknownIsNotStoredTwice() {
+    repliesToLose = 1;
+    kafka.append("b");
+    kafka.commit();
+    settle();
+    kafka.append("c");
+    kafka.commit();
+    settle();
+
+    assertThat(stored).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void producersAreThoseThatKafkaListsOnceTheirBatchesHaveCommitted() {
+    kafka.append(
+        KafkaBatch.newBuilder().setProducerId(7).setPayload(ByteString.copyFromUtf8("old")));
+    kafka.commit();
+    kafka.append("not committed");
+    kafka.producers.add(KafkaProducer.newBuilder().setId(8).setNextSequence(5).build());
+    kafka.elect(101);
+    settle();
+    assertThat(state.data().producers().positions()).isEmpty();
+    assertThat(state.route().getUpstream().getCaughtUp()).isFalse();
+
+    kafka.commit();
+    settle();
+    assertThat(state.data().producers().positions()).containsExactly(new ProducerPosition(8, 0, 4));
+    assertThat(state.route().getUpstream().getCaughtUp()).isTrue();
+  }
+
+  @Override
+  public Route route(PartitionId id) {
+    return state.route();
+  }
+
+  @Override
+  public long endOffset(PartitionId id) {
+    return state.data().endOffset();
+  }
+
+  @Override
+  public void write(PartitionId id, UpstreamChange.Builder change, Consumer<Reply> done) {
+    Reply reply = apply(Entry.newBuilder().setUpstream(change));
+    boolean isLost = repliesToLose-- > 0;
+    scheduler.after(1, () -> done.accept(isLost ? Replies.of(Status.OUTCOME_UNKNOWN) : reply));
+  }
+
+  private Reply apply(Entry.Builder entry) {
+    return state.apply(
+        entry.setLeg(1).setTerm(2).build(),
+        (_, batch) -> stored.add(batch.getPayload().toStringUtf8()));
+  }
+
+  private void wish(boolean onBaton) {
+    write(
+        PARTITION,
+        UpstreamChange.newBuilder().setWish(Upstream.Wish.newBuilder().setOnBaton(onBaton)),
+        _ -> {});
+    settle();
+  }
+
+  /** As the envoy's reassignment does, and then Kafka's leader. */
+  private void join() {
+    kafka.replicas = List.of(1, 2, 3, 100, 101, 102);
+    settle();
+    kafka.isr = List.of(1, 100, 101, 102);
+  }
+
+  private void adopt() {
+    join();
+    kafka.elect(1);
+    assertThat(settle()).isEqualTo(Phase.ADOPTED);
+  }
+
+  private void proveWithNoLock() {
+    join();
+    kafka.append("tail");
+    kafka.controllerAnswers = false;
+    kafka.elect(1);
+    assertThat(settle()).isEqualTo(Phase.PROVED);
+  }
+
+  private void fetched(int broker, long offset) {
+    standbys.note(
+        PARTITION,
+        broker,
+        new Standbys.Position(kafka.leaderEpoch, 1, offset),
+        endOffset(PARTITION));
+  }
+
+  private void failOverTo(int node) {
+    importer.close();
+    Entry.Builder open = Entry.newBuilder();
+    open.getOpenBuilder().setLeader(node);
+    apply(open);
+    context = new Context(node, scheduler, this, kafka, standbys);
+    importer = new Importer(context, 64 << 20);
+  }
+
+  private Phase settle() {
+    importer.onRoute(PARTITION);
+    scheduler.runFor(1_000);
+    return phase();
+  }
+
+  private Phase phase() {
+    return state.route().getUpstream().getPhase();
+  }
+}
