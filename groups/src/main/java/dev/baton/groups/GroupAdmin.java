@@ -10,6 +10,7 @@ import dev.baton.groups.offsets.Committers;
 import dev.baton.groups.offsets.GroupTopicIndex;
 import dev.baton.groups.offsets.OffsetCleaner;
 import dev.baton.groups.offsets.OffsetStore;
+import dev.baton.groups.offsets.PendingOffsets;
 import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.RequestContext;
@@ -36,7 +37,6 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +59,7 @@ final class GroupAdmin {
   private final Committers committers;
   private final OffsetStore store;
   private final StartingPoints starts;
+  private final PendingOffsets pendingOffsets;
 
   /** The groups without members that the sweep has yet to look for offsets of, one at a time. */
   private final Queue<String> unchecked = new ArrayDeque<>();
@@ -74,7 +75,9 @@ final class GroupAdmin {
       Committers committers,
       OffsetStore store,
       StartingPoints starts,
+      PendingOffsets pendingOffsets,
       long sweepIntervalMs) {
+    this.pendingOffsets = pendingOffsets;
     this.starts = starts;
     this.sweepIntervalMs = sweepIntervalMs;
     this.store = store;
@@ -131,7 +134,7 @@ final class GroupAdmin {
             groups ->
                 groups.listGroups(
                     request.statesFilter(), request.typesFilter(), KafkaShard.LATEST));
-    answerIfRoom(pending, new ListGroupsResponseData().setGroups(listed));
+    log.answerIfRoom(pending, new ListGroupsResponseData().setGroups(listed));
   }
 
   void describe(PendingRequest pending, DescribeGroupsRequestData request) {
@@ -139,7 +142,7 @@ final class GroupAdmin {
         kafka.read(
             groups ->
                 groups.describeGroups(pending.context(), request.groups(), KafkaShard.LATEST));
-    answerIfRoom(pending, new DescribeGroupsResponseData().setGroups(described));
+    log.answerIfRoom(pending, new DescribeGroupsResponseData().setGroups(described));
   }
 
   void describe(PendingRequest pending, ConsumerGroupDescribeRequestData request) {
@@ -148,15 +151,7 @@ final class GroupAdmin {
     described.stream()
         .filter(group -> group.groupId().isEmpty())
         .forEach(group -> group.setErrorCode(Errors.INVALID_GROUP_ID.code()).setErrorMessage(null));
-    answerIfRoom(pending, new ConsumerGroupDescribeResponseData().setGroups(described));
-  }
-
-  private void answerIfRoom(PendingRequest pending, ApiMessage response) {
-    if (pending.hasRoomFor(response)) {
-      log.answerProven(pending, response);
-    } else {
-      pending.refuseAsTooLarge();
-    }
+    log.answerIfRoom(pending, new ConsumerGroupDescribeResponseData().setGroups(described));
   }
 
   /**
@@ -269,6 +264,7 @@ final class GroupAdmin {
         none -> {
           if (none
               && untouched.getAsBoolean()
+              && !pendingOffsets.hasAny(group)
               && !log.isEnded()
               && entry.equals(topicIndex.of(group))) {
             sweepUp(group);

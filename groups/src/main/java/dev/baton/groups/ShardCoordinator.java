@@ -7,6 +7,7 @@ import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.BrokenInvariant;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.groups.offsets.CommitCollector;
 import dev.baton.groups.offsets.Committers;
@@ -15,6 +16,8 @@ import dev.baton.groups.offsets.OffsetCleaner;
 import dev.baton.groups.offsets.OffsetReader;
 import dev.baton.groups.offsets.OffsetStore;
 import dev.baton.groups.offsets.OffsetWriter;
+import dev.baton.groups.offsets.PendingOffsets;
+import dev.baton.groups.offsets.TransactionalCommits;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.request.PendingRequest;
@@ -25,6 +28,9 @@ import dev.baton.groups.shard.Membership;
 import dev.baton.groups.shard.Sequencer;
 import dev.baton.groups.shard.ShardLog;
 import dev.baton.groups.shard.StartingPoints;
+import dev.baton.groups.transactions.RequestOrder;
+import dev.baton.groups.transactions.ServedClock;
+import dev.baton.groups.transactions.TransactionCoordinator;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Set;
@@ -42,6 +48,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
@@ -58,6 +65,16 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
           ApiKeys.LEAVE_GROUP,
           ApiKeys.CONSUMER_GROUP_HEARTBEAT);
 
+  /** These need nothing of the shard's groups. */
+  private static final Set<ApiKeys> TRANSACTIONS =
+      Set.of(
+          ApiKeys.INIT_PRODUCER_ID,
+          ApiKeys.ADD_PARTITIONS_TO_TXN,
+          ApiKeys.ADD_OFFSETS_TO_TXN,
+          ApiKeys.END_TXN,
+          ApiKeys.DESCRIBE_TRANSACTIONS,
+          ApiKeys.LIST_TRANSACTIONS);
+
   private final GroupShard shard;
   private final ShardLog log;
   private final KafkaShard kafka;
@@ -67,6 +84,10 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
   private final OffsetReader reader;
   private final GroupAdmin admin;
   private final CommitCollector collector;
+  private final ServedClock clock;
+  private final TransactionCoordinator transactions;
+  private final PendingOffsets pendingOffsets;
+  private final TransactionalCommits transactionalCommits;
 
   /** The requests that wait for the groups to load: at most one for each connection. */
   private final Queue<PendingRequest> early = new ArrayDeque<>(0);
@@ -92,12 +113,30 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     writer =
         new OffsetWriter(
             broker, log, kafka, topicIndex, store, sequencer, committers, starts, evictions);
-    reader = new OffsetReader(broker, log, kafka, topicIndex, store, starts, evictions);
+    clock = new ServedClock(shard, log);
+    var order = new RequestOrder(sequencer);
+    transactions = new TransactionCoordinator(shard, log, kafka.budget(), clock, order);
+    pendingOffsets = new PendingOffsets(shard, log, kafka.budget(), clock, topicIndex, committers);
+    transactionalCommits =
+        new TransactionalCommits(
+            broker, log, kafka, topicIndex, committers, pendingOffsets, order, clock);
+    reader =
+        new OffsetReader(broker, log, kafka, topicIndex, store, starts, evictions, pendingOffsets);
     var cleaner = new OffsetCleaner(shard, log, topicIndex, store);
     admin =
         new GroupAdmin(
-            broker, log, kafka, topicIndex, cleaner, committers, store, starts, sweepIntervalMs);
+            broker,
+            log,
+            kafka,
+            topicIndex,
+            cleaner,
+            committers,
+            store,
+            starts,
+            pendingOffsets,
+            sweepIntervalMs);
     collector = new CommitCollector(shard, log, topicIndex, this::onIndexDelayed, this::onIndexed);
+    transactions.start();
     kafka.load(shard, this::start);
   }
 
@@ -133,9 +172,19 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     GroupCall call = readable(request);
     if (call == null) {
       done.accept(Replies.refused("The group request comes from a newer version of Baton."));
-    } else {
+    } else if (!call.hasTransaction()) {
       handle(PendingRequest.forwarded(call, sequencer::next, done));
+    } else if (call.getTransaction().hasMarker()) {
+      pendingOffsets.mark(call.getTransaction().getMarker(), done);
+    } else {
+      shard.countRequest();
+      transactions.handle(call.getTransaction(), done);
     }
+  }
+
+  @Override
+  public void resolve(Request.Resolve question, Consumer<Reply> done) {
+    transactions.resolve(question, done);
   }
 
   @Override
@@ -148,6 +197,9 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     try {
       if (log.isEnded()) {
         pending.fail(Status.NO_LEADER);
+      } else if (TRANSACTIONS.contains(pending.call().key())) {
+        shard.countRequest();
+        log.step(pending, () -> transactions.handle(pending));
       } else if (!loaded) {
         early.add(pending);
       } else if (!indexed && !MEMBERSHIP.contains(pending.call().key())) {
@@ -179,6 +231,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     log.end();
     kafka.close();
     admin.close();
+    clock.close();
     membership.close();
     takeUp(awaitingIndex, this::handle);
     takeUpEarlyRequests();
@@ -187,6 +240,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
   private void dispatch(PendingRequest pending) {
     switch (pending.call().request()) {
       case OffsetCommitRequestData commit -> writer.commit(pending, commit);
+      case TxnOffsetCommitRequestData commit -> transactionalCommits.commit(pending, commit);
       case HeartbeatRequestData beat -> membership.heartbeat(pending, beat);
       case ConsumerGroupHeartbeatRequestData beat -> membership.heartbeat(pending, beat);
       case JoinGroupRequestData join -> membership.join(pending, join);
@@ -213,14 +267,19 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     } catch (InvalidProtocolBufferException e) {
       return null;
     }
-    GroupApi.Versions versions =
-        ApiKeys.hasId(call.getApiKey())
-            ? GroupApi.supported().get(ApiKeys.forId(call.getApiKey()))
-            : null;
     boolean known =
-        call.getFormat() == ClientCall.FORMAT
-            && versions != null
-            && call.getApiVersion() <= versions.max();
+        call.getFormat() == ClientCall.FORMAT && (call.hasTransaction() || isSupported(call));
     return known ? call : null;
+  }
+
+  private static boolean isSupported(GroupCall call) {
+    if (!ApiKeys.hasId(call.getApiKey())) {
+      return false;
+    }
+    ApiKeys key = ApiKeys.forId(call.getApiKey());
+    GroupApi.Versions versions =
+        (GroupApi.supported().containsKey(key) ? GroupApi.supported() : GroupApi.transactionApis())
+            .get(key);
+    return versions != null && call.getApiVersion() <= versions.max();
   }
 }

@@ -97,7 +97,7 @@ final class Connection {
     }
   }
 
-  private final FakeNode node;
+  final FakeNode node;
   private final FakeClock clock;
   private final GroupClient client;
 

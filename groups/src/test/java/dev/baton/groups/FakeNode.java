@@ -2,6 +2,8 @@ package dev.baton.groups;
 
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.Broker.Reading;
+import dev.baton.core.api.Broker.Watch;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
@@ -54,6 +56,7 @@ final class FakeNode implements Broker {
 
   boolean vacating;
   int dataCalls;
+  Request lastShardCall;
   int accepted;
 
   private final FakeRealm realm;
@@ -113,20 +116,29 @@ final class FakeNode implements Broker {
     } else if (realm.shardsDown || cutOff) {
       scheduler().after(2_000, () -> done.accept(Replies.of(Status.NO_LEADER)));
     } else {
-      term(partition)
-          .coordinator
-          .handle(
-              request.getGroup(),
-              reply -> {
-                if (reply.getStatus() == Status.NO_LEADER) {
-                  scheduler().after(1, () -> call(partition, request, done));
-                } else if (losesNextReply) {
-                  losesNextReply = false;
-                  scheduler().after(100, () -> done.accept(Replies.of(Status.OUTCOME_UNKNOWN)));
-                } else {
-                  done.accept(reply);
-                }
-              });
+      lastShardCall = request;
+      ask(
+          term(partition).coordinator,
+          request,
+          reply -> {
+            if (reply.getStatus() == Status.NO_LEADER) {
+              scheduler().after(1, () -> call(partition, request, done));
+            } else if (losesNextReply) {
+              losesNextReply = false;
+              scheduler().after(100, () -> done.accept(Replies.of(Status.OUTCOME_UNKNOWN)));
+            } else {
+              done.accept(reply);
+            }
+          });
+    }
+  }
+
+  private static void ask(
+      GroupShard.Coordinator coordinator, Request request, Consumer<Reply> done) {
+    if (request.hasResolve()) {
+      coordinator.resolve(request.getResolve(), done);
+    } else {
+      coordinator.handle(request.getGroup(), done);
     }
   }
 
@@ -138,7 +150,9 @@ final class FakeNode implements Broker {
   }
 
   private FakeShard.Term term(PartitionId shard) {
-    return staleTerm != null && !staleTerm.closed ? staleTerm : realm.shard(shard).current();
+    return staleTerm != null && !staleTerm.closed && staleTerm.index() == shard.index()
+        ? staleTerm
+        : realm.shard(shard).current();
   }
 
   @Override
@@ -332,7 +346,7 @@ final class FakeNode implements Broker {
 
   @Override
   public OptionalLong nextProducerId() {
-    throw unused();
+    return OptionalLong.of(++realm.lastProducerId);
   }
 
   @Override

@@ -11,17 +11,22 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The part of a data partition's fold that concerns commits. */
+/** The part of a data partition's fold that concerns coordinators. */
 final class FakePartition {
   private static final Comparator<Token> ORDER =
       Comparator.comparingInt(Token::getShardEpoch).thenComparingLong(Token::getCounter);
 
+  final FakeTransactions transactions = new FakeTransactions();
   private final Map<String, Commit> commits = new HashMap<>();
   private final Map<Integer, Integer> fences = new HashMap<>();
 
   Reply apply(Request request) {
     if (request.hasListCommits()) {
       return list(request.getListCommits());
+    } else if (request.getWrite().hasBegin()) {
+      return Replies.of(transactions.begin(request.getWrite().getBegin().getTransaction()));
+    } else if (request.getWrite().hasMarker()) {
+      return Replies.of(transactions.mark(request.getWrite().getMarker()));
     }
     return request.hasReadCommit()
         ? read(request.getReadCommit())

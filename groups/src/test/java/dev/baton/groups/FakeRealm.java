@@ -1,5 +1,6 @@
 package dev.baton.groups;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Leg;
@@ -26,6 +27,7 @@ final class FakeRealm {
   final List<FakeNode> serving = new ArrayList<>(List.of(one, two, three));
   final List<FakeNode> shedding = new ArrayList<>();
   long catalogVersion;
+  long lastProducerId;
   int partitionEpoch;
   long startOffset;
   long endOffset;
@@ -39,6 +41,16 @@ final class FakeRealm {
   private final Map<PartitionId, FakePartition> partitions = new HashMap<>();
   private final Map<PartitionId, FakeShard> shards = new HashMap<>();
   private int nextTopic = PartitionId.FIRST_USER_TOPIC;
+
+  private final int featureLevel;
+
+  FakeRealm() {
+    this(FeatureLevel.FENCES);
+  }
+
+  FakeRealm(int featureLevel) {
+    this.featureLevel = featureLevel;
+  }
 
   /** Creates the topic, or grows it. */
   Topic topic(String name, int partitionCount) {
@@ -69,7 +81,7 @@ final class FakeRealm {
   }
 
   FakeShard shard(PartitionId id) {
-    return shards.computeIfAbsent(id, _ -> new FakeShard(id.index(), one));
+    return shards.computeIfAbsent(id, _ -> new FakeShard(id.index(), one, featureLevel));
   }
 
   Reply apply(PartitionId partition, Request request) {
@@ -84,6 +96,10 @@ final class FakeRealm {
     }
     return partitionsDown || partition.index() == downIndex
         ? Replies.of(Status.NO_LEADER)
-        : partitions.computeIfAbsent(partition, _ -> new FakePartition()).apply(request);
+        : partition(partition).apply(request);
+  }
+
+  FakePartition partition(PartitionId id) {
+    return partitions.computeIfAbsent(id, _ -> new FakePartition());
   }
 }

@@ -2,7 +2,6 @@ package dev.baton.groups;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.GroupShard;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Reply;
@@ -14,6 +13,7 @@ import java.util.Random;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 
 /** A group shard whose appends and barriers take a millisecond, and a succession of terms on it. */
 final class FakeShard {
@@ -22,11 +22,12 @@ final class FakeShard {
   private Term current;
   private int epoch;
   int appends;
-  int featureLevel = FeatureLevel.FENCES;
+  int featureLevel;
   long heapLimitBytes = Long.MAX_VALUE;
 
-  FakeShard(int index, FakeNode leader) {
+  FakeShard(int index, FakeNode leader, int featureLevel) {
     this.index = index;
+    this.featureLevel = featureLevel;
     elect(leader);
   }
 
@@ -60,6 +61,13 @@ final class FakeShard {
       this.node = node;
       this.termEpoch = termEpoch;
       random = new Random(termEpoch);
+    }
+
+    /** As a seal's commit does for the entries before it. */
+    void commitAll() {
+      while (!unanswered.isEmpty()) {
+        unanswered.remove().accept(Replies.OK);
+      }
     }
 
     void close() {

@@ -2,6 +2,7 @@ package dev.baton.groups.offsets;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.Moment;
 
@@ -167,6 +168,17 @@ public final class Committer {
         && commit.getOffset() == storedOffset
         && commit.getLeaderEpoch() == storedLeaderEpoch
         && commit.getMetadata().isEmpty();
+  }
+
+  /** A transaction's offset may replace the last write. That write's connection can carry on. */
+  void onTransactionalCommit(Token token) {
+    if (token.getShardEpoch() == epoch
+        ? token.getCounter() > counter
+        : token.getShardEpoch() > epoch) {
+      epoch = token.getShardEpoch();
+      counter = token.getCounter();
+      storedInEpoch = NOT_STORED;
+    }
   }
 
   boolean isAbove(long other) {

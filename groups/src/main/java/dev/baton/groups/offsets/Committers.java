@@ -5,6 +5,7 @@ import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.CommitOrBuilder;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.GroupTopics;
@@ -60,6 +61,9 @@ public final class Committers {
 
     /** The connection that last took over any of its offsets. */
     long lastAdmitted;
+
+    /** How many offsets of transactions this term has taken or stored. */
+    private long transactionalCommits;
 
     private Group(String name) {
       this.name = name;
@@ -168,8 +172,29 @@ public final class Committers {
         || of(group).lastAdmitted == pending.origin().getConnection();
   }
 
+  /** Call it before the group's entry in the topic index changes for the commit. */
+  void onTransactionalCommit(PartitionId partition, CommitOrBuilder commit) {
+    Group group = of(commit.getGroup());
+    groups.put(group.name, group);
+    group.transactionalCommits++;
+    Committer last = group.last(partition);
+    if (last != null) {
+      last.onTransactionalCommit(commit.getToken());
+      group.keep(partition, last);
+    }
+  }
+
+  /** Logs those of the topics that are new to the group, and returns its creation id. */
+  long enterTopics(String group, List<PartitionId> partitions) {
+    GroupTopics entry = topicIndex.of(group);
+    List<Integer> topics = partitions.stream().map(PartitionId::topic).toList();
+    return topics.stream().allMatch(topic -> GroupTopicIndex.has(entry, topic))
+        ? entry.getCreation()
+        : topicIndex.enter(group, topics, deletedBy(group));
+  }
+
   /** A token after which no group of this name was deleted. */
-  Token deletedBy(String group) {
+  private Token deletedBy(String group) {
     GroupTopics entry = topicIndex.of(group);
     boolean exists = entry.getTopicsCount() > 0;
     return Token.newBuilder()
@@ -254,10 +279,12 @@ public final class Committers {
   /** Returns a test of whether the group's offsets have been left alone since this call. */
   public BooleanSupplier watch(String name) {
     Token now = sequencer.next();
+    long transactionalCommits = of(name).transactionalCommits;
     return () ->
-        of(name).partitions.values().stream()
-            .noneMatch(
-                last -> last.epoch == now.getShardEpoch() && last.counter > now.getCounter());
+        of(name).transactionalCommits == transactionalCommits
+            && of(name).partitions.values().stream()
+                .noneMatch(
+                    last -> last.epoch == now.getShardEpoch() && last.counter > now.getCounter());
   }
 
   private void read(Group group, PartitionId partition, Consumer<Status> done) {

@@ -328,11 +328,7 @@ final class OffsetBatch {
     GroupTopics entry = term.topicIndex().of(group);
     for (Write write : writes) {
       if (!GroupTopicIndex.has(entry, write.partition.topic())) {
-        return term.topicIndex()
-            .enter(
-                group,
-                partitions().stream().map(PartitionId::topic).toList(),
-                term.committers().deletedBy(group));
+        return term.committers().enterTopics(group, partitions());
       }
     }
     return entry.getCreation();

@@ -8,6 +8,7 @@ import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.Transaction;
 import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.TopicIds;
@@ -18,6 +19,7 @@ import dev.baton.groups.shard.StartingPoints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +59,7 @@ public final class OffsetReader {
   private final OffsetStore store;
   private final StartingPoints starts;
   private final Evictions evictions;
+  private final PendingOffsets pendingOffsets;
 
   public OffsetReader(
       Broker broker,
@@ -65,7 +68,9 @@ public final class OffsetReader {
       GroupTopicIndex topicIndex,
       OffsetStore store,
       StartingPoints starts,
-      Evictions evictions) {
+      Evictions evictions,
+      PendingOffsets pendingOffsets) {
+    this.pendingOffsets = pendingOffsets;
     this.starts = starts;
     this.evictions = evictions;
     this.broker = broker;
@@ -217,6 +222,11 @@ public final class OffsetReader {
 
     private final Set<OffsetFetchResponsePartitions> found =
         Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** The partitions of {@link #slots}, once a transaction has offsets of the group pending. */
+    private final Set<PartitionId> wanted = new HashSet<>();
+
+    private final Set<PartitionId> unstable = new HashSet<>();
     private Errors error = Errors.NONE;
     private boolean fenced;
 
@@ -281,7 +291,8 @@ public final class OffsetReader {
 
     Stream<Slot> uncommitted() {
       return Stream.concat(slots.stream(), unread.stream())
-          .filter(slot -> slot.result().committedOffset() < 0);
+          .filter(
+              slot -> slot.result().committedOffset() < 0 && !unstable.contains(slot.partition()));
     }
 
     /** See {@link StartingPoints}. */
@@ -295,6 +306,39 @@ public final class OffsetReader {
 
     void run(Gather groups) {
       groups.partStarted();
+      var settling = new Gather();
+      pendingOffsets
+          .of(asked.groupId())
+          .forEach((transaction, partitions) -> settle(transaction, partitions, settling));
+      settling.then(() -> readAll(groups));
+    }
+
+    /**
+     * A producer is told of its commit before the marker gets here, so only its coordinator knows
+     * whether the offsets count. While they may yet, a consumer that reads the last ones would
+     * process the transaction's input again.
+     */
+    private void settle(Transaction transaction, List<PartitionId> partitions, Gather settling) {
+      if (wanted.isEmpty()) {
+        slots.forEach(slot -> wanted.add(slot.partition()));
+      }
+      if (partitions.stream().noneMatch(wanted::contains)) {
+        return;
+      }
+      boolean requireStable = ((OffsetFetchRequest) pending.request()).requireStable();
+      pendingOffsets.settle(
+          transaction,
+          settling.part(
+              outcome -> {
+                if (outcome != PendingOffsets.Outcome.SETTLED && requireStable) {
+                  unstable.addAll(partitions);
+                } else if (outcome == PendingOffsets.Outcome.UNKNOWN) {
+                  error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+                }
+              }));
+    }
+
+    private void readAll(Gather groups) {
       store.afterCommits(
           asked.groupId(),
           () -> {
@@ -316,6 +360,10 @@ public final class OffsetReader {
 
     private void read(Slot slot, Runnable done) {
       if (error != Errors.NONE || fetch.isTooLarge()) {
+        done.run();
+        return;
+      } else if (unstable.contains(slot.partition())) {
+        found.add(slot.result().setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code()));
         done.run();
         return;
       }

@@ -147,7 +147,7 @@ public final class OffsetWriter {
   }
 
   /** A recreated topic's partitions would take a 0 for a position in the deleted topic. */
-  private static int meantEpoch(Origin origin, Topic topic, int epoch) {
+  static int meantEpoch(Origin origin, Topic topic, int epoch) {
     return epoch == 0 && topic.getFirstEpoch() > 0 && origin.getEpochDefaultsToZero() ? -1 : epoch;
   }
 

@@ -35,6 +35,7 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -282,6 +283,28 @@ public final class KafkaShard {
   public CommitPartitionValidator validateCommit(
       PendingRequest pending, OffsetCommitRequestData request, boolean mayCreateGroup) {
     return read(_ -> validate(pending, request, mayCreateGroup));
+  }
+
+  /** Refuses a transaction's commit as Kafka does. */
+  public CommitPartitionValidator validateCommit(
+      PendingRequest pending, TxnOffsetCommitRequestData request) {
+    Group group = group(request.groupId());
+    if (group == null) {
+      // Kafka creates the group for a non-member, and refuses a member.
+      read(
+          _ ->
+              groups.commitTransactionalOffset(
+                  pending.context(), request.duplicate().setTopics(List.of())));
+      return CommitPartitionValidator.NO_OP;
+    }
+    return read(
+        _ ->
+            group.validateOffsetCommit(
+                request.memberId(),
+                request.groupInstanceId(),
+                request.generationIdOrMemberEpoch(),
+                true,
+                pending.version()));
   }
 
   private CommitPartitionValidator validate(

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * of its recursion nor the product of nested repeats, so 23 characters can fill any heap. This errs
  * on the high side, and leaves bad syntax to the compiler.
  */
-final class RegexCost {
+public final class RegexCost {
   private static final int MAX_SIZE = 50_000;
   private static final int MAX_DEPTH = 100;
 
@@ -49,7 +49,7 @@ final class RegexCost {
    *
    * @throws InvalidRegularExpression if it is beyond a limit
    */
-  static int of(String regex) {
+  public static int of(String regex) {
     var scanner = new RegexCost(regex);
     Cost cost = scanner.sequence(0);
     // RE2/J never finishes folding some such characters, and no topic's name has any.

@@ -57,6 +57,7 @@ public final class ShardBudget {
   private long joinBytes;
   private long objectBytes;
   private long copiedBytes;
+  private long transactionBytes;
 
   ShardBudget(GroupShard shard, LoopTasks tasks) {
     this.shard = shard;
@@ -79,23 +80,43 @@ public final class ShardBudget {
   private long ownBytes() {
     return joinBytes
         + objectBytes
+        + transactionBytes
         + (long) tasks.size() * BYTES_PER_TIMER
         + tasks.keyChars() * BYTES_PER_KEY_CHAR;
   }
 
   /** For a new member, or a group's first commit. */
   public void requireForNewcomer() {
-    require(shard.state().size() < MAX_KEYS && usedBytes() < shard.heapLimitBytes());
+    require(hasRoomForNewcomer());
+  }
+
+  private boolean hasRoomForNewcomer() {
+    return shard.state().size() < MAX_KEYS && usedBytes() < shard.heapLimitBytes();
+  }
+
+  /** Takes a change in what the rows of transactional ids need in memory. */
+  public void addTransactionBytes(long bytes) {
+    transactionBytes += bytes;
+  }
+
+  /** Transactional ids must leave room for groups. */
+  public boolean hasRoomForTransactionalId() {
+    return hasRoomForNewcomer() && transactionBytes < shard.heapLimitBytes() / 2;
+  }
+
+  /** For a transaction of a known id, which waits only as a last resort. */
+  public boolean hasRoomToGrow() {
+    return usedBytes() / 2 < shard.heapLimitBytes();
   }
 
   /** For what groups can do without, which must leave room for newcomers. */
-  boolean hasRoomToSpare() {
+  public boolean hasRoomToSpare() {
     return shard.state().size() < MAX_KEYS / 2 && usedBytes() < shard.heapLimitBytes() / 2;
   }
 
   /** For a member that may bring more metadata. It is refused only as a last resort. */
   void requireForChange(long bytes) {
-    require(bytes <= BYTES_PER_TIMER || usedBytes() / 2 < shard.heapLimitBytes());
+    require(bytes <= BYTES_PER_TIMER || hasRoomToGrow());
   }
 
   /** For topics that a KIP-848 group may not have yet. One request can name a heap's worth. */

@@ -6,6 +6,8 @@ import com.google.protobuf.Parser;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
 import dev.baton.groups.proto.CatalogMark;
 import dev.baton.groups.request.PendingRequest;
 import java.util.ArrayDeque;
@@ -35,9 +37,14 @@ public final class ShardLog {
   static final ByteString ROSTER_TOPICS_PREFIX = ByteString.fromHex("ff0a");
   static final ByteString ENDS_PREFIX = ByteString.fromHex("ff0b");
   static final ByteString EVICTIONS_PREFIX = ByteString.fromHex("ff0c");
+  public static final ByteString TRANSACTION_CLOCK_KEY = ByteString.fromHex("ff0e");
+  public static final ByteString TRANSACTIONS_PREFIX = ByteString.fromHex("ff0f");
+  public static final ByteString PENDING_OFFSETS_PREFIX = ByteString.fromHex("ff10");
   private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");
 
-  private record Waiter(long appends, @Nullable PendingRequest pending, Runnable action) {}
+  private static final Reply LOST = Replies.of(Status.OUTCOME_UNKNOWN);
+
+  private record Waiter(long appends, Runnable action, Runnable onEnd) {}
 
   private final GroupShard shard;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -124,8 +131,29 @@ public final class ShardLog {
     } else if (committed == appended) {
       action.run();
     } else {
-      waiters.add(new Waiter(appended, pending, action));
+      waiters.add(new Waiter(appended, action, () -> handBack(pending)));
     }
+  }
+
+  /** Answers a node's call once the writes so far have committed, or else has it repeated. */
+  public void replyAfterWrites(Reply reply, Consumer<Reply> done) {
+    if (ended || committed == appended) {
+      done.accept(ended ? LOST : reply);
+    } else {
+      waiters.add(new Waiter(appended, () -> done.accept(reply), () -> done.accept(LOST)));
+    }
+  }
+
+  /** The same, and only if no later term had begun when this was called. */
+  public void replyProven(Reply reply, Consumer<Reply> done) {
+    proveWithOthers(
+        current -> {
+          if (current) {
+            replyAfterWrites(reply, done);
+          } else {
+            done.accept(LOST);
+          }
+        });
   }
 
   /** As {@link #afterWrites}, and only if no later term had begun when this was called. */
@@ -176,6 +204,15 @@ public final class ShardLog {
     afterProof(pending, () -> pending.answer(response));
   }
 
+  /** The same for an answer that may be larger than the client's node has room for. */
+  public void answerIfRoom(PendingRequest pending, ApiMessage response) {
+    if (pending.hasRoomFor(response)) {
+      answerProven(pending, response);
+    } else {
+      pending.refuseAsTooLarge();
+    }
+  }
+
   /**
    * "Carry on" needs no proof: it grants nothing, and a deposed coordinator's commits are fenced.
    */
@@ -218,7 +255,7 @@ public final class ShardLog {
   public void end() {
     ended = true;
     while (!waiters.isEmpty()) {
-      handBack(waiters.remove().pending());
+      waiters.remove().onEnd().run();
     }
   }
 

@@ -1,0 +1,301 @@
+package dev.baton.groups.offsets;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.Transaction;
+import dev.baton.groups.proto.AcceptedRequest;
+import dev.baton.groups.proto.OffsetsRow;
+import dev.baton.groups.proto.OffsetsRow.Offset;
+import dev.baton.groups.proto.OffsetsRow.Pending;
+import dev.baton.groups.request.PendingRequest;
+import dev.baton.groups.request.TopicIds;
+import dev.baton.groups.request.TransactionCalls;
+import dev.baton.groups.request.TransactionCalls.Answer;
+import dev.baton.groups.shard.KafkaShard;
+import dev.baton.groups.shard.ShardLog;
+import dev.baton.groups.transactions.RequestOrder;
+import dev.baton.groups.transactions.RowTable;
+import dev.baton.groups.transactions.ServedClock;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.StaleMemberEpochException;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponsePartition;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.coordinator.group.CommitPartitionValidator;
+import org.jspecify.annotations.Nullable;
+
+/** TxnOffsetCommit: it adds to the {@link PendingOffsets}, and enrols the group's shard. */
+public final class TransactionalCommits {
+  /**
+   * From this version on the request itself enrols the shard, with no AddOffsetsToTxn before it.
+   */
+  private static final short ENROLS_VERSION = 5;
+
+  /** For all that one transactional id has pending in a shard. */
+  private static final int MAX_ROW_BYTES = 4 << 20;
+
+  /** What an offset takes of that at most, beside its group and metadata. */
+  private static final int BYTES_PER_OFFSET = 100;
+
+  private static final Comparator<Transaction> ORDER =
+      Comparator.comparingInt(Transaction::getProducerEpoch)
+          .thenComparingLong(Transaction::getSerial);
+
+  private record Asked(Topic topic, TxnOffsetCommitRequestPartition offset) {
+    PartitionId partition() {
+      return new PartitionId(topic.getNumber(), offset.partitionIndex());
+    }
+  }
+
+  /** A request, with those of its offsets that can be stored. */
+  private record Job(
+      PendingRequest pending,
+      TxnOffsetCommitRequestData request,
+      List<Asked> offsets,
+      TxnOffsetCommitResponseData response) {
+    Transaction name() {
+      return TransactionCalls.name(
+          request.transactionalId(), request.producerId(), request.producerEpoch());
+    }
+  }
+
+  private final Broker broker;
+  private final ShardLog log;
+  private final KafkaShard kafka;
+  private final GroupTopicIndex topicIndex;
+  private final Committers committers;
+  private final PendingOffsets pendingOffsets;
+  private final RowTable<OffsetsRow> rows;
+  private final RequestOrder order;
+  private final ServedClock clock;
+
+  public TransactionalCommits(
+      Broker broker,
+      ShardLog log,
+      KafkaShard kafka,
+      GroupTopicIndex topicIndex,
+      Committers committers,
+      PendingOffsets pendingOffsets,
+      RequestOrder order,
+      ServedClock clock) {
+    this.broker = broker;
+    this.log = log;
+    this.kafka = kafka;
+    this.topicIndex = topicIndex;
+    this.committers = committers;
+    this.pendingOffsets = pendingOffsets;
+    this.rows = pendingOffsets.rows();
+    this.order = order;
+    this.clock = clock;
+  }
+
+  public void commit(PendingRequest pending, TxnOffsetCommitRequestData request) {
+    commit(pending, request, /* catalogIsCurrent= */ false);
+  }
+
+  private void commit(
+      PendingRequest pending, TxnOffsetCommitRequestData request, boolean catalogIsCurrent) {
+    var job = new Job(pending, request, new ArrayList<>(), new TxnOffsetCommitResponseData());
+    boolean allExist = true;
+    for (var asked : request.topics()) {
+      Topic topic = broker.catalog().topic(asked.name());
+      var results = new TxnOffsetCommitResponseTopic().setName(asked.name());
+      job.response().topics().add(results);
+      for (var offset : asked.partitions()) {
+        var result =
+            new TxnOffsetCommitResponsePartition().setPartitionIndex(offset.partitionIndex());
+        results.partitions().add(result);
+        if (topic == null || !TopicIds.has(topic, offset.partitionIndex())) {
+          allExist = false;
+          result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+        } else if (metadataOf(offset).length() > KafkaShard.MAX_METADATA_CHARS) {
+          result.setErrorCode(Errors.OFFSET_METADATA_TOO_LARGE.code());
+        } else {
+          job.offsets().add(new Asked(topic, offset));
+        }
+      }
+    }
+    if (!allExist && !catalogIsCurrent) {
+      log.stepWithCurrentCatalog(pending, () -> commit(pending, request, true));
+    } else if (job.offsets().isEmpty()) {
+      pending.answer(job.response());
+    } else if (pending.version() >= ENROLS_VERSION && isNextEpoch(job.name())) {
+      stampWhileEnrolling(job);
+    } else {
+      enrol(job, answer -> log.step(pending, () -> stampEnrolled(job, answer)));
+    }
+  }
+
+  /** Whether the request is most likely the first in a transaction that its epoch alone names. */
+  private boolean isNextEpoch(Transaction name) {
+    OffsetsRow row = rows.get(name.getId());
+    return row != null && row.getLatest().getSerial() == 0 && hasLaterEpoch(name, row);
+  }
+
+  private static boolean hasLaterEpoch(Transaction name, OffsetsRow row) {
+    return name.getProducerId() == row.getLatest().getProducerId()
+        && name.getProducerEpoch() > row.getLatest().getProducerEpoch();
+  }
+
+  /** Both shards write at once. If the enrolment fails, the offsets get no commit marker. */
+  private void stampWhileEnrolling(Job job) {
+    if (!stamp(job, job.name())) {
+      return;
+    }
+    enrol(
+        job,
+        answer -> {
+          if (answer.error() == Errors.NONE && answer.serial() == 0) {
+            answerOnceLogged(job);
+          } else {
+            pendingOffsets.settle(job.name(), _ -> {});
+            log.step(job.pending(), () -> stampEnrolled(job, answer));
+          }
+        });
+  }
+
+  private void enrol(Job job, Consumer<Answer> done) {
+    List<PartitionId> self = List.of(PartitionId.shardOf(job.request().groupId()));
+    TransactionCalls.enrol(
+        broker, job.name(), self, job.pending().version() >= ENROLS_VERSION, done);
+  }
+
+  private void stampEnrolled(Job job, Answer answer) {
+    if (answer.error() == Errors.COORDINATOR_NOT_AVAILABLE) {
+      job.pending().tryLater();
+    } else if (answer.error() != Errors.NONE) {
+      job.pending().answer(job.pending().failure(answer.error().exception()));
+    } else if (stamp(job, job.name().toBuilder().setSerial(answer.serial()).build())) {
+      answerOnceLogged(job);
+    }
+  }
+
+  private void answerOnceLogged(Job job) {
+    log.afterWrites(job.pending(), () -> job.pending().answer(job.response()));
+  }
+
+  /**
+   * Logs the offsets as pending, or else answers the request and returns false. The member is
+   * validated in the same step. A rebalance could pass during any wait between the two, and the
+   * partition's next owner would process the same input.
+   */
+  private boolean stamp(Job job, Transaction name) {
+    PendingRequest pending = job.pending();
+    OffsetsRow row = rows.get(name.getId());
+    if (row != null && !hasLaterEpoch(name, row) && order.turnsAway(pending, row.getRequest())) {
+      return false;
+    } else if ((row != null && hasEnded(name, row)) || !kafka.budget().hasRoomToGrow()) {
+      // The repeat's enrolment says what has become of the transaction.
+      pending.tryLater();
+      return false;
+    }
+    requireRoom(job, row);
+    validateMember(job);
+    AcceptedRequest accepted = order.accept(pending);
+    List<Offset> offsets = offsetsOf(job, accepted);
+    var next = row == null ? OffsetsRow.newBuilder() : row.toBuilder();
+    int index = row == null ? -1 : PendingOffsets.indexOf(row, name);
+    if (index < 0) {
+      next.addPendingBuilder()
+          .setTransaction(name)
+          .setSinceMs(clock.nowMs())
+          .addAllOffsets(offsets);
+    } else {
+      replace(next.getPendingBuilder(index), job.request().groupId(), offsets);
+    }
+    rows.put(name.getId(), next.setLatest(name).setLatestEnded(false).setRequest(accepted).build());
+    return true;
+  }
+
+  /**
+   * A repeat of its marker would store the offsets, with a token that beats those of later ones.
+   */
+  private static boolean hasEnded(Transaction name, OffsetsRow row) {
+    int order = ORDER.compare(name, row.getLatest());
+    return name.getProducerId() == row.getLatest().getProducerId()
+        && (order < 0 || (order == 0 && row.getLatestEnded()));
+  }
+
+  private void requireRoom(Job job, @Nullable OffsetsRow row) {
+    String group = job.request().groupId();
+    if (topicIndex.of(group).getTopicsCount() == 0) {
+      kafka.budget().requireForNewcomer();
+    }
+    long bytes = row == null ? 0 : row.getSerializedSize();
+    bytes += (long) job.offsets().size() * (BYTES_PER_OFFSET + Utils.utf8Length(group));
+    for (Asked asked : job.offsets()) {
+      bytes += Utils.utf8Length(metadataOf(asked.offset()));
+    }
+    if (bytes > MAX_ROW_BYTES || (row == null && !rows.makeRoom())) {
+      throw OffsetWriter.REFUSED.exception();
+    }
+  }
+
+  private void validateMember(Job job) {
+    try {
+      CommitPartitionValidator validator = kafka.validateCommit(job.pending(), job.request());
+      for (Asked asked : job.offsets()) {
+        Uuid id = TopicIds.of(broker.catalog(), asked.topic());
+        validator.validate(asked.topic().getName(), id, asked.offset().partitionIndex());
+      }
+    } catch (StaleMemberEpochException e) {
+      throw Errors.ILLEGAL_GENERATION.exception(e.getMessage());
+    }
+  }
+
+  /** One for each partition: the last that the request has for it. */
+  private List<Offset> offsetsOf(Job job, AcceptedRequest accepted) {
+    String group = job.request().groupId();
+    var commit =
+        Commit.newBuilder()
+            .setGroup(group)
+            .setToken(accepted.getToken())
+            .setConnection(accepted.getConnection())
+            .setGeneration(Math.max(0, job.request().generationIdOrMemberEpoch()));
+    List<PartitionId> partitions = job.offsets().stream().map(Asked::partition).toList();
+    partitions.forEach(partition -> committers.onTransactionalCommit(partition, commit));
+    commit.setGroupCreation(committers.enterTopics(group, partitions));
+    var offsets = new LinkedHashMap<PartitionId, Offset>();
+    for (Asked asked : job.offsets()) {
+      int epoch = asked.offset().committedLeaderEpoch();
+      commit
+          .setOffset(asked.offset().committedOffset())
+          .setLeaderEpoch(OffsetWriter.meantEpoch(job.pending().origin(), asked.topic(), epoch))
+          .setMetadata(metadataOf(asked.offset()));
+      offsets.put(
+          asked.partition(),
+          Offset.newBuilder().setPartition(asked.partition().packed()).setCommit(commit).build());
+    }
+    return List.copyOf(offsets.values());
+  }
+
+  private static void replace(Pending.Builder pending, String group, List<Offset> offsets) {
+    Set<Long> partitions = offsets.stream().map(Offset::getPartition).collect(Collectors.toSet());
+    List<Offset> kept =
+        pending.getOffsetsList().stream()
+            .filter(
+                it ->
+                    !partitions.contains(it.getPartition())
+                        || !it.getCommit().getGroup().equals(group))
+            .toList();
+    pending.clearOffsets().addAllOffsets(kept).addAllOffsets(offsets);
+  }
+
+  private static String metadataOf(TxnOffsetCommitRequestPartition offset) {
+    return Objects.requireNonNullElse(offset.committedMetadata(), "");
+  }
+}

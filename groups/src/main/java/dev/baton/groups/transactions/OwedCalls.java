@@ -1,0 +1,74 @@
+package dev.baton.groups.transactions;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.request.TopicIds;
+import dev.baton.groups.shard.ShardLog;
+import java.util.function.Consumer;
+
+/**
+ * Calls that carry a decision out. Each must commit in the end, unless its partition is deleted.
+ */
+public final class OwedCalls {
+  private static final long FIRST_PAUSE_MS = 10;
+  private static final long LONGEST_PAUSE_MS = 250;
+
+  private final Broker broker;
+  private final ShardLog log;
+
+  public OwedCalls(Broker broker, ShardLog log) {
+    this.broker = broker;
+    this.log = log;
+  }
+
+  /** Repeats the call until it is owed no longer, or the term ends and leaves it to the next. */
+  void send(PartitionId partition, Request request, Runnable done) {
+    send(partition, request, FIRST_PAUSE_MS, done);
+  }
+
+  private void send(PartitionId partition, Request request, long pauseMs, Runnable done) {
+    if (log.isEnded()) {
+      return;
+    }
+    attempt(
+        partition,
+        request,
+        isSettled -> {
+          if (isSettled) {
+            done.run();
+          } else {
+            long nextMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
+            broker.scheduler().after(pauseMs, () -> send(partition, request, nextMs, done));
+          }
+        });
+  }
+
+  /** Makes the call once, and says whether it is owed no longer. */
+  public void attempt(PartitionId partition, Request request, Consumer<Boolean> done) {
+    broker.call(
+        partition,
+        request,
+        reply -> {
+          switch (reply.getStatus()) {
+            case OK, NOT_FOUND, SUPERSEDED -> done.accept(true);
+            default -> confirmAbsence(partition, done);
+          }
+        });
+  }
+
+  private void confirmAbsence(PartitionId partition, Consumer<Boolean> done) {
+    if (isAbsent(partition)) {
+      broker.topics().confirm(reply -> done.accept(Replies.isOk(reply) && isAbsent(partition)));
+    } else {
+      done.accept(false);
+    }
+  }
+
+  private boolean isAbsent(PartitionId partition) {
+    Topic topic = broker.catalog().topic(partition.topic());
+    return partition.isData() && (topic == null || !TopicIds.has(topic, partition.index()));
+  }
+}

@@ -1,0 +1,282 @@
+package dev.baton.groups.transactions;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Gather;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Marker;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Transaction;
+import dev.baton.groups.proto.TransactionCall;
+import dev.baton.groups.proto.TransactionRow;
+import dev.baton.groups.proto.TransactionRow.Owed;
+import dev.baton.groups.proto.TransactionRow.Producer;
+import dev.baton.groups.proto.TransactionRowOrBuilder;
+import dev.baton.groups.request.TransactionCalls;
+import dev.baton.groups.shard.ShardBudget;
+import dev.baton.groups.shard.ShardLog;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactional ids of one shard, and the steps by which their rows change.
+ *
+ * <pre>
+ * closed --enrol--&gt; open --enrol--&gt; open
+ * open or closed --decide--&gt; closed, with a marker owed to each participant
+ * </pre>
+ *
+ * The commit of the write with the decision ends the transaction. Its markers are sent only then,
+ * and the row keeps them until every participant has committed its own. Otherwise the next
+ * coordinator would abort what is left of a committed transaction. The next one may begin
+ * meanwhile.
+ */
+final class Transactions {
+  static final int MAX_PARTITIONS = 20_000;
+
+  /** Kafka's clients never get the highest epoch, which is kept for fencing the one before. */
+  private static final int MAX_EPOCH = Short.MAX_VALUE - 1;
+
+  /** A producer with this many transactions that await their markers can begin no more. */
+  private static final int MAX_OWED = 16;
+
+  private static final RowTable.Kind<TransactionRow> ROWS =
+      new RowTable.Kind<>(
+          ShardLog.TRANSACTIONS_PREFIX,
+          TransactionRow.parser(),
+          row -> isOpen(row) || row.getOwedCount() > 0,
+          TransactionRow::getWrittenMs,
+          (row, ms) -> row.toBuilder().setWrittenMs(ms).build());
+
+  private final GroupShard shard;
+  private final ShardLog log;
+  private final ShardBudget budget;
+  private final ServedClock clock;
+  private final RowTable<TransactionRow> rows;
+  private final OwedCalls calls;
+
+  Transactions(GroupShard shard, ShardLog log, ShardBudget budget, ServedClock clock) {
+    this.shard = shard;
+    this.log = log;
+    this.budget = budget;
+    this.clock = clock;
+    rows = new RowTable<>(ROWS, shard, log, budget, clock);
+    calls = new OwedCalls(shard.broker(), log);
+  }
+
+  /** Takes over from the last term. */
+  void start() {
+    clock.onTick(this::abortOverdue);
+    for (TransactionRow row : rows.busyRows().values()) {
+      row.getOwedList().forEach(this::sendMarkers);
+    }
+  }
+
+  RowTable<TransactionRow> rows() {
+    return rows;
+  }
+
+  static boolean isOpen(TransactionRowOrBuilder row) {
+    return row.getPartitionsCount() > 0;
+  }
+
+  static Producer producer(long id, int epoch) {
+    return Producer.newBuilder().setId(id).setEpoch(epoch).build();
+  }
+
+  static Producer producerOf(Transaction transaction) {
+    return producer(transaction.getProducerId(), transaction.getProducerEpoch());
+  }
+
+  /** Why the producer may not use the transactional id, or {@code NONE}. */
+  static Errors check(@Nullable TransactionRow row, Producer producer) {
+    if (row == null) {
+      return Errors.INVALID_PRODUCER_ID_MAPPING;
+    } else if (row.getProducer().equals(producer)) {
+      return Errors.NONE;
+    }
+    boolean wasOwner =
+        producer.getId() == row.getProducer().getId()
+            || (row.hasFormerProducerId() && producer.getId() == row.getFormerProducerId());
+    return wasOwner ? Errors.INVALID_PRODUCER_EPOCH : Errors.INVALID_PRODUCER_ID_MAPPING;
+  }
+
+  /** Those that are not participants yet, each once. */
+  static Set<Long> missing(TransactionRow row, List<Long> partitions) {
+    var missing = new LinkedHashSet<>(partitions);
+    for (int i = 0; i < row.getPartitionsCount() && !missing.isEmpty(); i++) {
+      missing.remove(row.getPartitions(i));
+    }
+    return missing;
+  }
+
+  static boolean areTooMany(TransactionRow row, Set<Long> missing) {
+    return row.getPartitionsCount() + missing.size() > MAX_PARTITIONS;
+  }
+
+  /** Whether new participants must wait for markers to commit, or for the shard to have room. */
+  boolean mustWait(TransactionRow row) {
+    return row.getOwedCount() >= MAX_OWED || !budget.hasRoomToGrow();
+  }
+
+  /**
+   * A deposed coordinator may have opened a transaction in a partition, under a serial that it
+   * never logged. The partition will abort that and refuse its name, so each term has serials of
+   * its own.
+   */
+  long nextSerial(TransactionRow row) {
+    return Math.max(row.getSerial(), (long) shard.epoch() << Integer.SIZE) + 1;
+  }
+
+  /** Adds participants. If no transaction is open, one begins with that serial. */
+  TransactionRow.Builder enrol(TransactionRow row, long serial, Set<Long> missing) {
+    var next = row.toBuilder();
+    if (!isOpen(row)) {
+      begin(next, serial);
+    }
+    return next.addAllPartitions(missing);
+  }
+
+  private void begin(TransactionRow.Builder row, long serial) {
+    row.setSerial(serial)
+        .setBeganMs(clock.nowMs())
+        .setBeganWallMs(shard.broker().scheduler().wallClockMs());
+  }
+
+  static Transaction nameOf(String id, TransactionRowOrBuilder row) {
+    return Transaction.newBuilder()
+        .setId(id)
+        .setProducerId(row.getProducer().getId())
+        .setProducerEpoch(row.getProducer().getEpoch())
+        .setSerial(row.getSerial())
+        .build();
+  }
+
+  /** Who follows the row's producer, or null while this node has no producer id to give. */
+  @Nullable Producer successor(@Nullable TransactionRow row) {
+    if (shard.featureLevel() < FeatureLevel.TRANSACTIONS) {
+      // The client's node has heard of the level before this one.
+      return null;
+    } else if (row != null && row.getProducer().getEpoch() < MAX_EPOCH) {
+      return producer(row.getProducer().getId(), row.getProducer().getEpoch() + 1);
+    }
+    OptionalLong id = shard.broker().nextProducerId();
+    return id.isPresent() ? producer(id.getAsLong(), 0) : null;
+  }
+
+  /** Hands the row to the next producer, which may be the same. */
+  private static void succeed(TransactionRow.Builder row, Producer next) {
+    Producer producer = row.getProducer();
+    if (row.hasProducer() && !producer.equals(next)) {
+      row.setPrevious(producer);
+      if (producer.getId() != next.getId()) {
+        row.setFormerProducerId(producer.getId());
+      }
+    }
+    row.setProducer(next);
+  }
+
+  /**
+   * Aborts any open transaction, and logs the row with its next producer.
+   *
+   * @param resumes whether that is the same process as the last, which is fenced otherwise
+   */
+  void initialize(String id, TransactionRow.Builder row, Producer next, boolean resumes) {
+    Owed owed = isOpen(row) ? close(id, row, /* commit= */ false, next) : null;
+    succeed(row.clearBeganWallMs(), next);
+    write(id, resumes ? row : row.clearPrevious(), owed);
+  }
+
+  /** Ends the open transaction, or else an empty one, and logs the row with its next producer. */
+  void decide(String id, TransactionRow.Builder row, boolean commit, Producer next) {
+    if (!isOpen(row)) {
+      begin(row, 0);
+    }
+    Owed owed = close(id, row, commit, next);
+    succeed(row, next);
+    write(id, row, owed);
+  }
+
+  /** Returns what the row now owes for the transaction, if it has participants. */
+  private @Nullable Owed close(
+      String id, TransactionRow.Builder row, boolean commit, Producer next) {
+    int epoch = row.getProducer().getEpoch();
+    Marker marker =
+        Marker.newBuilder()
+            .setTransaction(nameOf(id, row))
+            .setCommit(commit)
+            .setNextEpoch(next.equals(row.getProducer()) ? epoch : epoch + 1)
+            .setCoordinatorEpoch(shard.epoch())
+            .build();
+    row.setLast(marker);
+    if (!isOpen(row)) {
+      return null;
+    }
+    Owed owed =
+        Owed.newBuilder().setMarker(marker).addAllPartitions(row.getPartitionsList()).build();
+    row.addOwed(owed).clearPartitions();
+    return owed;
+  }
+
+  private void write(String id, TransactionRow.Builder row, @Nullable Owed owed) {
+    rows.put(id, row.build());
+    if (owed != null) {
+      log.afterWrites(null, () -> sendMarkers(owed));
+    }
+  }
+
+  /**
+   * Aborts without the producer's asking. Its epoch rises, or the rest of its transaction would
+   * commit as one of its own. Returns false if that must wait for a new producer id.
+   */
+  boolean abort(String id, TransactionRow row) {
+    Producer next = successor(row);
+    if (next != null) {
+      decide(id, row.toBuilder(), /* commit= */ false, next);
+    }
+    return next != null;
+  }
+
+  /** For how long the open or last transaction has been served. */
+  long ageMs(TransactionRow row) {
+    return clock.nowMs() - row.getBeganMs();
+  }
+
+  private void abortOverdue() {
+    rows.busyRows()
+        .forEach(
+            (id, row) -> {
+              if (isOpen(row) && ageMs(row) > row.getTimeoutMs()) {
+                abort(id, row);
+              }
+            });
+  }
+
+  static Request markerFor(PartitionId participant, Marker marker) {
+    return participant.isData()
+        ? Requests.marker(marker)
+        : TransactionCalls.request(TransactionCall.newBuilder().setMarker(marker));
+  }
+
+  private void sendMarkers(Owed owed) {
+    var gather = new Gather();
+    for (long packed : owed.getPartitionsList()) {
+      PartitionId participant = PartitionId.unpack(packed);
+      gather.partStarted();
+      calls.send(participant, markerFor(participant, owed.getMarker()), gather::partDone);
+    }
+    gather.then(
+        () -> {
+          String id = owed.getMarker().getTransaction().getId();
+          TransactionRow row = requireNonNull(rows.get(id));
+          rows.putLazily(id, row.toBuilder().removeOwed(row.getOwedList().indexOf(owed)).build());
+        });
+  }
+}

@@ -1,0 +1,146 @@
+package dev.baton.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.proto.Request;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that lay at a paused node while their producer carried on through another. */
+class LateTransactionRequestTest extends TransactionFixture {
+  /** KAFKA-17754. */
+  @ParameterizedTest
+  @CsvSource({"true,false", "true,true", "false,false", "false,true"})
+  void anOldClientsLateEndDoesNotEndItsNextTransaction(boolean isJava, boolean afterHandoff) {
+    var producer = start(false);
+    succeeds(producer.add(orders, 0));
+    var late = producer.on(isJava ? Connection.ofJava(realm.one) : new Connection(realm.one));
+    late.connection.closeIsHeldBack = true;
+    producer.connection = Connection.ofJava(realm.one);
+    succeeds(producer.commit());
+    succeeds(producer.add(orders, 0));
+    if (afterHandoff) {
+      shard.handOff(realm.three);
+    }
+
+    assertThat(late.commit().exception()).isInstanceOf(RetriableException.class);
+    succeeds(producer.abort());
+    assertThat(outcomes(0)).containsExactly(true, false);
+  }
+
+  @Test
+  void aNewClientsLateEndDoesNotEndItsNextTransaction() {
+    var producer = start(true);
+    var late = producer.on(client);
+    succeeds(producer.add(orders, 0));
+    succeeds(producer.commit());
+    succeeds(producer.add(orders, 0));
+
+    succeeds(late.commit());
+    assertThat(outcomes(0)).containsExactly(true);
+    assertThat(state()).isEqualTo("Ongoing");
+  }
+
+  @Test
+  void aNodesFirstCopyOfAnEndThatItRepeatedDoesNotEndTheNextTransaction() {
+    var producer = new TransactionalProducer(Connection.ofJava(realm.two), false);
+    succeeds(producer.init());
+    succeeds(producer.add(orders, 0));
+    succeeds(producer.commit());
+    Request copy = realm.two.lastShardCall;
+    succeeds(producer.add(orders, 0));
+
+    shard.current().coordinator.handle(copy.getGroup(), _ -> {});
+    assertThat(outcomes(0)).containsExactly(true);
+  }
+
+  @Test
+  void aLateAddOpensNoTransaction() {
+    var producer = start(false);
+    var late = producer.on(Connection.ofJava(realm.two));
+    succeeds(producer.add(orders, 0));
+    succeeds(producer.commit());
+
+    assertThat(late.add(orders, 0).exception()).isInstanceOf(RetriableException.class);
+    assertThat(outcomes(0)).containsExactly(true);
+    assertThat(state()).isEqualTo("CompleteCommit");
+  }
+
+  @Test
+  void aLateInitDoesNotFenceTheProducerThatSentIt() {
+    var late = new TransactionalProducer(Connection.ofJava(realm.two), true);
+    var producer = start(true);
+    succeeds(producer.add(orders, 0));
+
+    assertThat(late.init().exception()).isInstanceOf(RetriableException.class);
+    succeeds(producer.commit());
+  }
+
+  @Test
+  void aBusyZombieDoesNotKeepItsSuccessorOut() {
+    var next = new TransactionalProducer(Connection.ofJava(realm.one), false);
+    var zombie = start(false);
+    assertThat(next.init()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    succeeds(zombie.add(orders, 0));
+
+    succeeds(next.init());
+    assertThat(zombie.commit()).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  @Test
+  void javaShowsByARetryThatItHasTurnedToAnOlderConnection() {
+    Connection older = Connection.ofJava(realm.three);
+    var producer = start(false);
+    succeeds(producer.add(orders, 0));
+    shard.handOff(realm.three);
+
+    assertThat(producer.on(older).commit()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    succeeds(producer.on(older).commit());
+  }
+
+  @Test
+  void kafkajsGetsNoErrorWhenItTurnsToAnOlderConnection() {
+    Connection older = Connection.ofKafkajs(realm.three);
+    var producer = start(false);
+    succeeds(producer.add(orders, 0));
+    shard.handOff(realm.three);
+
+    succeeds(producer.on(older).commit());
+    assertThat(outcomes(0)).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateOffsetDoesNotReplaceALaterOneOfItsTransaction(boolean isKip890) {
+    var producer = start(isKip890);
+    var late = producer.on(Connection.ofJava(realm.two));
+    succeeds(producer.offset(Connection.Member.NONE, 100));
+    succeeds(producer.offset(Connection.Member.NONE, 200));
+    realm.shardOf(Connection.GROUP).handOff(realm.three);
+
+    Errors error = client.await(late.sendOffset(Connection.Member.NONE, 100));
+    assertThat(error.exception()).isInstanceOf(RetriableException.class);
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAbortedTransactionsLateOffsetDoesNotJoinTheNext(boolean isKip890) {
+    var producer = start(isKip890);
+    var late = producer.on(Connection.ofJava(realm.two));
+    succeeds(producer.offset(Connection.Member.NONE, 100));
+    succeeds(producer.abort());
+    succeeds(producer.add(orders, 0));
+    succeeds(producer.addOffsets());
+
+    assertThat(client.await(late.sendOffset(Connection.Member.NONE, 100)))
+        .isNotEqualTo(Errors.NONE);
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(-1);
+  }
+}

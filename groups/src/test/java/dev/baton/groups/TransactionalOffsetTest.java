@@ -1,0 +1,196 @@
+package dev.baton.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.groups.Connection.Member;
+import java.util.List;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Offsets that count once their transaction commits. */
+class TransactionalOffsetTest extends TransactionFixture {
+  private final FakeShard groups = realm.shardOf(Connection.GROUP);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOffsetCountsFromItsCommitAndNeverAfterAnAbort(boolean isKip890) {
+    var producer = start(isKip890);
+    Member member = client.join();
+    succeeds(producer.offset(member, 10));
+    assertThat(client.committed()).isEqualTo(-1);
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(10);
+
+    succeeds(producer.offset(member, 20));
+    succeeds(producer.abort());
+    assertThat(stable(0).committedOffset()).isEqualTo(10);
+  }
+
+  @Test
+  void aStableReadIsRefusedWhileAnOffsetIsPendingInAnyTerm() {
+    var producer = start(true);
+    succeeds(producer.offset(Member.NONE, 10));
+    groups.handOff(realm.three);
+
+    assertThat(stable(0).errorCode()).isEqualTo(Errors.UNSTABLE_OFFSET_COMMIT.code());
+    assertThat(stable(1).errorCode()).isZero();
+    succeeds(producer.commit());
+    assertThat(stable(0).committedOffset()).isEqualTo(10);
+  }
+
+  @Test
+  void aReadAfterTheCommitShowsTheOffsetThoughItsMarkerIsLate() {
+    var producer = start(true);
+    succeeds(producer.offset(Member.NONE, 10));
+    shard.handOff(realm.two);
+    realm.two.cutOff = true;
+    succeeds(producer.commit());
+
+    assertThat(client.committed()).isEqualTo(10);
+    assertThat(state()).isEqualTo("PrepareCommit");
+  }
+
+  @Test
+  @ExpectedToFail("Commit has no field yet that takes it past a fence")
+  void anOffsetPassesTheFenceOfALaterCoordinator() {
+    var producer = start(true);
+    succeeds(producer.offset(Member.NONE, 10));
+    groups.handOff(realm.three);
+    assertThat(client.committed()).isEqualTo(-1);
+
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(10);
+  }
+
+  @Test
+  void theOffsetThatCameLastWinsWhicheverCommitsLast() {
+    var first = start(true);
+    var second = start(true, "another");
+    succeeds(first.offset(Member.NONE, 10));
+    succeeds(second.offset(Member.NONE, 20));
+    groups.handOff(realm.three);
+
+    succeeds(second.commit());
+    assertThat(client.committed()).isEqualTo(20);
+    succeeds(first.commit());
+    assertThat(client.committed()).isEqualTo(20);
+  }
+
+  @Test
+  void aMembersPlainCommitOfItsEarlierOffsetIsNotTakenForARepeat() {
+    var producer = start(true);
+    Member member = client.join();
+    succeeds(client.commit(member, 5));
+    succeeds(producer.offset(member, 10));
+    succeeds(producer.commit());
+
+    succeeds(client.commit(member, 5));
+    assertThat(client.committed()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatLeavesWhileItsOffsetWaitsIsRefused(boolean isKip890) {
+    var producer = start(isKip890);
+    Member member = client.join();
+    succeeds(producer.addOffsets());
+    var offset = producer.sendOffset(member, 10);
+    client.leave(member);
+
+    assertThat(client.await(offset)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(-1);
+  }
+
+  @Test
+  void aDeposedGroupCoordinatorDoesNotSwallowTheMarker() {
+    var producer = start(true);
+    realm.one.staleTerm = groups.elect(realm.two);
+    succeeds(producer.on(Connection.ofJava(realm.two)).offset(Member.NONE, 10));
+    succeeds(producer.commit());
+    realm.clock.advance(100);
+    realm.one.staleTerm.close();
+    realm.clock.advance(20_000);
+
+    assertThat(client.committed()).isEqualTo(10);
+  }
+
+  @Test
+  void aCommittedOffsetOutlastsItsPartitionsOutageAndBothCoordinators() {
+    var producer = start(true);
+    succeeds(producer.offset(Member.NONE, 10));
+    realm.partitionsDown = true;
+    succeeds(producer.commit());
+    realm.clock.advance(20_000);
+    assertThat(stable(0).errorCode()).isEqualTo(Errors.UNSTABLE_OFFSET_COMMIT.code());
+    shard.handOff(realm.two);
+    groups.handOff(realm.three);
+    realm.partitionsDown = false;
+    realm.clock.advance(1_000);
+
+    assertThat(state()).isEqualTo("CompleteCommit");
+    assertThat(client.committed()).isEqualTo(10);
+  }
+
+  @Test
+  void aZombiesOffsetIsRefusedAndLeavesNothingPending() {
+    var zombie = start(true);
+    succeeds(zombie.offset(Member.NONE, 10));
+    succeeds(zombie.commit());
+    start(true);
+
+    assertThat(zombie.offset(Member.NONE, 20)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+    assertThat(stable(0).committedOffset()).isEqualTo(10);
+  }
+
+  @Test
+  void anOldClientMustAddTheGroupFirst() {
+    var producer = start(false);
+    succeeds(producer.add(orders, 0));
+    assertThat(client.await(producer.sendOffset(Member.NONE, 10)))
+        .isEqualTo(Errors.INVALID_TXN_STATE);
+  }
+
+  @Test
+  void aGroupWithOnlyPendingOffsetsIsNotSweptUp() {
+    var producer = new TransactionalProducer(client, true);
+    producer.timeoutMs = 3_600_000;
+    succeeds(producer.init());
+    succeeds(producer.offset(Member.NONE, 10));
+    realm.clock.advance(3 * GroupAdmin.SWEEP_INTERVAL_MS);
+
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(10);
+  }
+
+  @Test
+  void deletingAGroupDeletesItsPendingOffsets() {
+    var producer = start(true);
+    succeeds(producer.offset(Member.NONE, 10));
+    succeeds(new Connection(realm.one).deleteGroup());
+
+    succeeds(producer.commit());
+    assertThat(stable(0).committedOffset()).isEqualTo(-1);
+    assertThat(client.listGroups()).isEmpty();
+  }
+
+  private OffsetFetchResponsePartitions stable(int partition) {
+    var topic =
+        new OffsetFetchRequestTopics()
+            .setName(Connection.TOPIC)
+            .setPartitionIndexes(List.of(partition));
+    var group =
+        new OffsetFetchRequestGroup().setGroupId(Connection.GROUP).setTopics(List.of(topic));
+    var request = new OffsetFetchRequestData().setGroups(List.of(group)).setRequireStable(true);
+    var response = client.await(client.send(request, 9, OffsetFetchResponseData.class));
+    return response.groups().get(0).topics().get(0).partitions().get(0);
+  }
+}
