@@ -121,7 +121,7 @@ class ArchitectureTest {
         .resideInAPackage("dev.baton.kafka..")
         .and()
         .haveNameNotMatching(
-            ".*\\.(GroupHandler|KafkaListener|ClientInquiries|ClientServices(\\$Shared)?)")
+            ".*\\.(GroupHandler|KafkaService|ClientInquiries|ClientServices(\\$Shared)?)")
         .should()
         .dependOnClassesThat()
         .haveFullyQualifiedName("dev.baton.groups.GroupApi")

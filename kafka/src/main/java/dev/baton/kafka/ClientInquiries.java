@@ -7,18 +7,18 @@ import dev.baton.groups.RejoinCheck;
 import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.roster.Listing;
 import dev.baton.kafka.stranding.ArrivalWatch;
-import io.netty.channel.EventLoop;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Answers any node's questions about this node's clients. */
 record ClientInquiries(
     Broker broker,
-    EventLoop protocolLoop,
+    Executor protocolLoop,
     ClientServices.Shared shared,
     ArrivalWatch arrivals,
-    Map<EventLoop, ClientServices> services)
+    Map<Executor, ClientServices> services)
     implements Broker.ClientPort {
   @Override
   public void answer(ClientInquiry inquiry, Consumer<ClientFinding> done) {
@@ -47,7 +47,7 @@ record ClientInquiries(
 
   private void list(
       Listing listing,
-      Iterator<Map.Entry<EventLoop, ClientServices>> loops,
+      Iterator<Map.Entry<Executor, ClientServices>> loops,
       Consumer<ClientFinding> done) {
     if (loops.hasNext()) {
       var loop = loops.next();

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.baton.core.port.Scheduler;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 
 /** A client loop's timers, on the node's clock. What an action throws halts the node. */
 final class LoopScheduler implements Scheduler {
@@ -15,14 +16,15 @@ final class LoopScheduler implements Scheduler {
   private final TaskQueue later;
   private final TimerWheel shortTimers;
 
-  LoopScheduler(ScheduledExecutorService loop, Scheduler clock, Executor protocolLoop) {
+  LoopScheduler(
+      ScheduledExecutorService loop, Scheduler clock, LongSupplier nanos, Executor protocolLoop) {
     this.loop = loop;
     this.clock = clock;
     this.protocolLoop = protocolLoop;
     this.later = new TaskQueue(loop, actions -> actions.forEach(this::guard));
     this.shortTimers =
         new TimerWheel(
-            System::nanoTime,
+            nanos,
             (delayNanos, action) -> {
               var _ = loop.schedule(action, delayNanos, NANOSECONDS);
             },

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,8 +142,8 @@ public final class Publisher implements AutoCloseable {
   }
 
   /** A mirror that only this loop may use. */
-  public Mirror mirrorOn(ScheduledExecutorService loop) {
-    var scheduler = new LoopScheduler(loop, broker.scheduler(), protocolLoop);
+  public Mirror mirrorOn(ScheduledExecutorService loop, LongSupplier nanos) {
+    var scheduler = new LoopScheduler(loop, broker.scheduler(), nanos, protocolLoop);
     var toProtocol =
         new TaskQueue(
             loop, tasks -> TaskQueue.offer(protocolLoop, () -> tasks.forEach(Runnable::run)));

@@ -2,7 +2,6 @@ package dev.baton.kafka.socket;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.channel.unix.Socket;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 
@@ -23,7 +22,7 @@ public final class ClientLivenessCheck {
     FAILED
   }
 
-  private final Socket socket;
+  private final TcpState socket;
   private final ScheduledExecutorService loop;
   private final BooleanSupplier sendByte;
   private final Runnable done;
@@ -34,7 +33,7 @@ public final class ClientLivenessCheck {
    * @param sendByte is asked again and again, and says whether the kernel has the byte by now
    */
   public ClientLivenessCheck(
-      Socket socket, ScheduledExecutorService loop, BooleanSupplier sendByte, Runnable done) {
+      TcpState socket, ScheduledExecutorService loop, BooleanSupplier sendByte, Runnable done) {
     this.socket = socket;
     this.loop = loop;
     this.sendByte = sendByte;
@@ -55,9 +54,9 @@ public final class ClientLivenessCheck {
   }
 
   private void look() {
-    boolean answered = socket.isOpen() && sendByte.getAsBoolean() && isAllAcknowledged();
+    boolean answered = socket.isOpen() && sendByte.getAsBoolean() && socket.isAllAcknowledged();
     // A reset empties the kernel's queue too, so this is asked afterwards.
-    boolean open = ClientSocket.isEstablished(socket);
+    boolean open = socket.isEstablished();
     if (open && !answered && waitedMs < PATIENCE_MS) {
       long pauseMs = Math.clamp(waitedMs / 8, 1, LONGEST_PAUSE_MS);
       waitedMs += pauseMs;
@@ -66,9 +65,5 @@ public final class ClientLivenessCheck {
       state = open && answered ? State.ANSWERED : State.FAILED;
       done.run();
     }
-  }
-
-  private boolean isAllAcknowledged() {
-    return TcpInfo.of(socket).filter(TcpInfo::isAllAcknowledged).isPresent();
   }
 }

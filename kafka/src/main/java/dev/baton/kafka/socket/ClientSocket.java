@@ -26,29 +26,13 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An accepted socket. For its loop only, which never calls its owner from inside one of the owner's
- * own calls.
+ * An accepted socket.
  *
  * <p>Its events are edge-triggered, so a request costs one read and one send, and pausing costs no
  * system call. Each edge comes once: {@code readable} remembers it until a read has come up short.
  * It extends its file descriptor, since every further object would be a cache miss.
  */
-public final class ClientSocket extends Socket implements EpollIoHandle {
-  /** What speaks through the socket. */
-  public interface Owner {
-    /** The bytes last only until this returns. */
-    void received(ByteBuffer bytes);
-
-    /** It has become writable again. */
-    void drained();
-
-    /** Something other than the network has failed, and the socket is about to close. */
-    void failed(Throwable cause);
-
-    /** Comes once, whichever end closed it. */
-    void closed();
-  }
-
+public final class ClientSocket extends Socket implements ClientStream, EpollIoHandle {
   private static final int IN = EpollIoOps.EPOLLIN.value();
   private static final int OUT = EpollIoOps.EPOLLOUT.value();
   private static final int HUNG_UP = EpollIoOps.EPOLLRDHUP.with(EpollIoOps.EPOLLERR).value();
@@ -97,7 +81,7 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     this.owner = owner;
   }
 
-  /** Call it from a task. Among sockets' events, one may be for this number's last holder. */
+  @Override
   public void start(InetAddress client, @Nullable TlsPort port) {
     loop.open.add(this);
     try {
@@ -116,10 +100,7 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     }
   }
 
-  /**
-   * For a client that writes and never reads. After a plain close its next write would succeed, and
-   * be lost. After a reset it fails, and is sent again. The end of this process resets it too.
-   */
+  @Override
   public void resetOnClose() {
     if (!resetsOnClose && isOpen()) {
       resetsOnClose = true;
@@ -131,7 +112,7 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     }
   }
 
-  /** In a pause, bytes wait in the kernel. */
+  @Override
   public void setReading(boolean on) {
     reading = on;
     if (on && readable) {
@@ -139,20 +120,32 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     }
   }
 
-  /** For whom signposts say that they pass this connection on. Any thread may ask. */
+  @Override
   public List<InetAddress> introduced() {
     return introduced;
   }
 
-  /** Whether the kernel may hold bytes that have been announced, and not read. */
+  @Override
   public boolean hasUnread() {
     return readable;
   }
 
-  /**
-   * Whether neither end has closed it. This asks the kernel, which knows before the loop does. Any
-   * thread may ask.
-   */
+  @Override
+  public boolean isAllAcknowledged() {
+    return TcpState.of(this).isAllAcknowledged();
+  }
+
+  @Override
+  public int queueDelayMicros() {
+    return TcpInfo.of(this).map(TcpInfo::queueDelayMicros).orElse(0);
+  }
+
+  @Override
+  public boolean isEstablished() {
+    return isEstablished(this);
+  }
+
+  /** See {@link TcpState#isEstablished}. */
   public static boolean isEstablished(Socket socket) {
     try {
       // The state is the first byte. If the socket is open afterwards, the number was still its
@@ -164,19 +157,17 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     }
   }
 
-  /** Whether its client keeps up with its answers. */
+  @Override
   public boolean isWritable() {
     return sendQueue == null || sendQueue.bytes() < WRITABLE_BACKLOG_BYTES;
   }
 
+  @Override
   public long unsentBytes() {
     return sendQueue == null ? 0 : sendQueue.bytes();
   }
 
-  /**
-   * The buffer in which to add so many bytes. The loop's sockets share it, so {@link #flush} must
-   * follow before another is written to.
-   */
+  @Override
   public ByteBuffer outgoing(int maxBytes) {
     if (loop.outgoing.bufferFor(this).bytes().remaining() < maxBytes) {
       flush();
@@ -185,6 +176,7 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     return loop.outgoing.bufferFor(this).bytes();
   }
 
+  @Override
   public void flush() {
     NativeBuffer out = loop.outgoing.bufferFor(this);
     try {
@@ -205,7 +197,7 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     }
   }
 
-  /** Shuts this half of the socket, once all that was flushed has gone. */
+  @Override
   public void finishOutput() {
     if (tls != null && !mute) {
       tls.sendCloseNotify();

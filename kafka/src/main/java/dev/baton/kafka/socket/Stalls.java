@@ -30,7 +30,8 @@ public final class Stalls implements AutoCloseable {
   /** For the first pause, and for a network that returns after its machine. */
   private static final long RESEND_SLACK_MS = 10_000;
 
-  private final long originNanos = BootClock.nanos();
+  private final LongSupplier bootNanos;
+  private final long originNanos;
   private final LongSupplier lostMs;
   private final long lostAtStartMs;
   private final List<Pulse> pulses;
@@ -42,7 +43,12 @@ public final class Stalls implements AutoCloseable {
   /**
    * @param lostMs gives the time that has passed unseen by this machine's clocks
    */
-  public Stalls(Collection<? extends ScheduledExecutorService> loops, LongSupplier lostMs) {
+  public Stalls(
+      Collection<? extends ScheduledExecutorService> loops,
+      LongSupplier bootNanos,
+      LongSupplier lostMs) {
+    this.bootNanos = bootNanos;
+    originNanos = bootNanos.getAsLong();
     this.lostMs = lostMs;
     lostAtStartMs = lostMs.getAsLong();
     pulses = loops.stream().distinct().map(Pulse::new).toList();
@@ -70,7 +76,7 @@ public final class Stalls implements AutoCloseable {
   }
 
   public long nowMs() {
-    return (BootClock.nanos() - originNanos) / 1_000_000 + lostMs.getAsLong() - lostAtStartMs;
+    return (bootNanos.getAsLong() - originNanos) / 1_000_000 + lostMs.getAsLong() - lostAtStartMs;
   }
 
   @Override

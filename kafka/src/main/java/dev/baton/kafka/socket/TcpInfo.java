@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
 import java.util.Optional;
 
 /** One reading of Linux's {@code struct tcp_info}. */
-public final class TcpInfo {
+final class TcpInfo {
   static final int IPPROTO_TCP = 6;
   static final int TCP_INFO = 11;
 
@@ -24,7 +24,7 @@ public final class TcpInfo {
   private TcpInfo() {}
 
   /** Empty if the socket has closed. */
-  public static Optional<TcpInfo> of(Socket socket) {
+  static Optional<TcpInfo> of(Socket socket) {
     var info = new TcpInfo();
     try {
       socket.getRawOpt(IPPROTO_TCP, TCP_INFO, info.struct);
@@ -39,8 +39,7 @@ public final class TcpInfo {
     return struct.getInt(UNACKNOWLEDGED_SEGMENTS) == 0 && struct.getInt(UNSENT_BYTES) == 0;
   }
 
-  /** How much longer round trips have lately been than the shortest, which distance explains. */
-  public int queueDelayMicros() {
+  int queueDelayMicros() {
     return Math.max(
         0, struct.getInt(SMOOTHED_ROUND_TRIP_MICROS) - struct.getInt(LEAST_ROUND_TRIP_MICROS));
   }

@@ -5,28 +5,26 @@ import dev.baton.kafka.memory.ConnectionQuotas;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.memory.NodeRoom;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.socket.ClientStream;
 import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.socket.TlsPort;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollSocketChannel;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.apache.kafka.common.protocol.ApiKeys;
 
-/**
- * The port's handler. It takes each socket out of the channel that Netty has made for it, and gives
- * it to the next client loop.
- */
-@ChannelHandler.Sharable
-public final class Acceptor extends ChannelInboundHandlerAdapter {
+/** Gives each new connection to the next client loop. */
+public final class Acceptor {
+  /** Makes the stream of one connection, on the loop that will serve it. */
+  public interface Streams {
+    ClientStream create(ScheduledExecutorService loop, ClientStream.Owner owner);
+  }
+
   /** What serves the connections of one client loop. */
   public record Handlers(Mirror mirror, Map<ApiKeys, Api> apis, Clients clients) {}
 
@@ -39,9 +37,10 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private int turn;
 
   public Acceptor(
-      Map<EventLoop, Handlers> handlers,
-      EventLoop protocolLoop,
+      Map<ScheduledExecutorService, Handlers> handlers,
+      ScheduledExecutorService protocolLoop,
       LongSupplier nowMs,
+      RandomGenerator random,
       Stalls stalls,
       Optional<TlsPort> tls) {
     this.tls = tls;
@@ -54,7 +53,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
               loop.equals(protocolLoop)
                   ? Limits.SHARED_LOOP_QUEUED_WORK
                   : Limits.QUEUED_WORK / shares;
-          loops.add(ClientLoop.of(loop, own, queuedWork, shares, room));
+          loops.add(ClientLoop.of(loop, own, queuedWork, shares, room, random));
         });
   }
 
@@ -72,33 +71,27 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     return room.quotas.usedPercent();
   }
 
-  /** Call it off the event loops, once the port is closed. */
-  public void closeSockets() {
-    loops.forEach(loop -> loop.events().submit(loop.sockets()::closeAll).awaitUninterruptibly());
-  }
-
-  /** A port that is bound again may be on another loop. */
-  @Override
-  public synchronized void channelRead(ChannelHandlerContext port, Object socket)
-      throws IOException {
-    var channel = (EpollSocketChannel) socket;
-    InetAddress address = channel.remoteAddress().getAddress();
+  /**
+   * Any loop may call it, as a port that is bound again may be on another.
+   *
+   * @param waitedMs since the handshake
+   * @return false if there is no room, so that the caller must close the connection
+   */
+  public synchronized boolean accept(InetAddress address, long waitedMs, Streams streams) {
     if (!room.quotas.enter(address)) {
       log.warn(
           "Refusing a client on %s: too many connections. Open files and heap allow %d in all"
               .formatted(address.getHostAddress(), room.quotas.limit()));
-      channel.fd().close();
-      return;
+      return false;
     }
-    // Nothing has been sent yet, so this counts from the handshake.
-    long waitedMs = channel.tcpInfo().lastDataSent();
     Moment accepted = acceptTime.next(waitedMs);
     var arrivals = new Arrivals(stalls, waitedMs);
-    int fd = channel.fd().intValue();
     turn = (turn + 1) % loops.size();
     ClientLoop loop = loops.get(turn);
     loop.events()
         .execute(
-            () -> new Connection(fd, address, loop, arrivals).open(accepted, tls.orElse(null)));
+            () ->
+                new Connection(streams, address, loop, arrivals).open(accepted, tls.orElse(null)));
+    return true;
   }
 }

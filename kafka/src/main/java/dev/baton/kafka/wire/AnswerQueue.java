@@ -1,14 +1,14 @@
 package dev.baton.kafka.wire;
 
 import dev.baton.kafka.memory.Limits;
-import dev.baton.kafka.socket.ClientSocket;
+import dev.baton.kafka.socket.ClientStream;
 import dev.baton.kafka.wire.Admission.Kind;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's requests in flight, whose answers it writes in the order in which they began. */
 final class AnswerQueue {
   private final Connection connection;
-  private final ClientSocket socket;
+  private final ClientStream socket;
   private final ClientLoop loop;
   private final ConnectionBudget budget;
   private final Runnable resumeAnswers;
@@ -25,7 +25,7 @@ final class AnswerQueue {
   private int prompts;
 
   AnswerQueue(
-      Connection connection, ClientSocket socket, ClientLoop loop, ConnectionBudget budget) {
+      Connection connection, ClientStream socket, ClientLoop loop, ConnectionBudget budget) {
     this.connection = connection;
     this.socket = socket;
     this.loop = loop;

@@ -14,7 +14,7 @@ import dev.baton.kafka.socket.ClientLivenessCheck;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +48,8 @@ public final class Client {
   private final Runnable writeAnswers;
   private final InetAddress address;
   private final String host;
-  private final long id = ThreadLocalRandom.current().nextLong();
-  private final double pace = ThreadLocalRandom.current().nextDouble();
+  private final long id;
+  private final double pace;
   private final ClientProfile profile = new ClientProfile();
   private final RefusedBatches refusedBatches = new RefusedBatches();
   private long connectedAtWallMs;
@@ -80,7 +80,14 @@ public final class Client {
   private @Nullable ApiKeys lastApi;
   private String clientId = "";
 
-  Client(Clients clients, Connection connection, TaskQueue toSocket, InetAddress address) {
+  Client(
+      Clients clients,
+      Connection connection,
+      TaskQueue toSocket,
+      InetAddress address,
+      RandomGenerator random) {
+    this.id = random.nextLong();
+    this.pace = random.nextDouble();
     this.clients = clients;
     this.connection = connection;
     this.toSocket = toSocket;

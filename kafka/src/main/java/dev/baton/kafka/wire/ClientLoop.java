@@ -5,11 +5,10 @@ import dev.baton.kafka.memory.NodeRoom;
 import dev.baton.kafka.memory.SharedBytes;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.TaskQueue;
-import dev.baton.kafka.socket.SocketLoop;
-import io.netty.channel.EventLoop;
-import io.netty.channel.IoEventLoop;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.random.RandomGenerator;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -17,8 +16,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
  * turn's requests together, which keeps their code in the cache and lets answers share a write.
  */
 record ClientLoop(
-    EventLoop events,
-    SocketLoop sockets,
+    ScheduledExecutorService events,
+    RandomGenerator random,
     Map<ApiKeys, Api> apis,
     Clients clients,
     NodeRoom room,
@@ -30,7 +29,12 @@ record ClientLoop(
   private static final RefusalLog LOG = new RefusalLog(ClientLoop.class);
 
   static ClientLoop of(
-      EventLoop loop, Acceptor.Handlers handlers, int maxQueuedWork, int shares, NodeRoom room) {
+      ScheduledExecutorService loop,
+      Acceptor.Handlers handlers,
+      int maxQueuedWork,
+      int shares,
+      NodeRoom room,
+      RandomGenerator random) {
     Mirror mirror = handlers.mirror();
     var toHandlers =
         new TaskQueue(
@@ -50,7 +54,7 @@ record ClientLoop(
             mirror.scheduler()::nowMs);
     return new ClientLoop(
         loop,
-        new SocketLoop((IoEventLoop) loop),
+        random,
         handlers.apis(),
         handlers.clients(),
         room,

@@ -8,8 +8,7 @@ import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.memory.NodeRoom;
 import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.socket.ClientLivenessCheck;
-import dev.baton.kafka.socket.ClientSocket;
-import dev.baton.kafka.socket.TcpInfo;
+import dev.baton.kafka.socket.ClientStream;
 import dev.baton.kafka.socket.TlsPort;
 import dev.baton.kafka.wire.Admission.Kind;
 import io.netty.buffer.ByteBuf;
@@ -39,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * sender will not repeat them. It drops the others unstarted, so that repeating them cannot store
  * anything twice.
  */
-final class Connection implements ClientSocket.Owner {
+final class Connection implements ClientStream.Owner {
   private enum State {
     OPEN,
     FINISHING,
@@ -58,7 +57,7 @@ final class Connection implements ClientSocket.Owner {
   /** A request gets this much memory on its word, and the rest as it arrives. */
   private static final int TRUSTED_BYTES = 2 << 20;
 
-  private final ClientSocket socket;
+  private final ClientStream socket;
   private final ClientLoop loop;
   private final Map<ApiKeys, Api> apis;
   private final NodeRoom room;
@@ -86,9 +85,9 @@ final class Connection implements ClientSocket.Owner {
   /** The size of the next request, once the budget has granted it. */
   private int reservedBytes;
 
-  Connection(int fd, InetAddress address, ClientLoop loop, Arrivals arrivals) {
+  Connection(Acceptor.Streams streams, InetAddress address, ClientLoop loop, Arrivals arrivals) {
     this.arrivals = arrivals;
-    this.socket = new ClientSocket(fd, loop.sockets(), this);
+    this.socket = streams.create(loop.events(), this);
     this.loop = loop;
     this.apis = loop.apis();
     this.room = loop.room();
@@ -97,7 +96,7 @@ final class Connection implements ClientSocket.Owner {
     this.clients = loop.clients();
     this.toHandlers = loop.toHandlers();
     this.admission = loop.admission();
-    this.client = new Client(clients, this, loop.toSockets(), address);
+    this.client = new Client(clients, this, loop.toSockets(), address, loop.random());
     this.flow = new Admission.Flow(resume, client::quietMs);
   }
 
@@ -185,12 +184,12 @@ final class Connection implements ClientSocket.Owner {
   }
 
   int queueDelayMicros() {
-    return TcpInfo.of(socket).map(TcpInfo::queueDelayMicros).orElse(0);
+    return socket.queueDelayMicros();
   }
 
   /** See {@link Exchange#isWaiting}. */
   boolean isAwaited(Exchange exchange) {
-    return ClientSocket.isEstablished(socket) && !arrivals.hasStalledSince(exchange.arrivedAfterMs);
+    return socket.isEstablished() && !arrivals.hasStalledSince(exchange.arrivedAfterMs);
   }
 
   ClientLivenessCheck newProbe(Exchange exchange, Runnable done) {

@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.memory.NodeRoom;
-import dev.baton.kafka.socket.ClientSocket;
-import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.Future;
+import dev.baton.kafka.socket.ClientStream;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +25,16 @@ final class SlowTransfers {
     void run(boolean onTime);
   }
 
-  private final ClientSocket socket;
-  private final EventLoop loop;
+  private final ClientStream socket;
+  private final ScheduledExecutorService loop;
   private final NodeRoom room;
   private final Consumer<String> drop;
   private @Nullable Future<?> arrivalCheck;
   private @Nullable Future<?> unsentCheck;
   private long countedUnsentBytes;
 
-  SlowTransfers(ClientSocket socket, EventLoop loop, NodeRoom room, Consumer<String> drop) {
+  SlowTransfers(
+      ClientStream socket, ScheduledExecutorService loop, NodeRoom room, Consumer<String> drop) {
     this.socket = socket;
     this.loop = loop;
     this.room = room;

@@ -55,7 +55,7 @@ class ClientSocketTest {
     }
   }
 
-  private static final class LateEcho implements ClientSocket.Owner {
+  private static final class LateEcho implements ClientStream.Owner {
     final ClientSocket socket;
 
     LateEcho(int fd, SocketLoop loop) {

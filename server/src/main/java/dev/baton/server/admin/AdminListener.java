@@ -1,6 +1,7 @@
 package dev.baton.server.admin;
 
 import dev.baton.core.api.Sender;
+import dev.baton.kafka.socket.BootClock;
 import dev.baton.kafka.socket.ClientSocket;
 import dev.baton.kafka.socket.Stalls;
 import dev.baton.server.net.Encryption;
@@ -39,7 +40,7 @@ public final class AdminListener {
     this.loop = loop;
     this.encryption = encryption;
     this.gate = gate;
-    this.stalls = new Stalls(List.of(loop), lostMs);
+    this.stalls = new Stalls(List.of(loop), BootClock::nanos, lostMs);
   }
 
   /** The port stays open until the loop ends. */

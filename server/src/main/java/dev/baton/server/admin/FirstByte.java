@@ -1,6 +1,7 @@
 package dev.baton.server.admin;
 
 import dev.baton.kafka.socket.ClientLivenessCheck;
+import dev.baton.kafka.socket.TcpState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -25,7 +26,8 @@ final class FirstByte extends ChannelOutboundHandlerAdapter {
 
   void probe(ChannelHandlerContext other, Runnable done) {
     ChannelHandlerContext own = other.pipeline().context(this);
-    var started = new ClientLivenessCheck(socket, other.executor(), () -> send(own), done);
+    var started =
+        new ClientLivenessCheck(TcpState.of(socket), other.executor(), () -> send(own), done);
     probe = started;
     started.start();
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.kafka.socket.ClientSocket;
+import dev.baton.kafka.socket.ClientStream;
 import dev.baton.kafka.socket.SocketLoop;
 import dev.baton.kafka.socket.TlsPort;
 import dev.baton.server.Loopback;
@@ -43,7 +44,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Kafka port's sockets, with a node's TLS and the JDK's as their client. */
-class ClientSocketTest implements ClientSocket.Owner {
+class ClientSocketTest implements ClientStream.Owner {
   private static final String PLAIN = "plain";
 
   /** More than the kernel holds for both ends. */

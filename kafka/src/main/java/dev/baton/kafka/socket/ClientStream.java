@@ -1,0 +1,66 @@
+package dev.baton.kafka.socket;
+
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's end of a client's connection: a {@link ClientSocket}, or the simulator's. For its loop
+ * only, which never calls its owner from inside one of the owner's own calls.
+ */
+public interface ClientStream extends TcpState {
+  /** What speaks through the stream. */
+  interface Owner {
+    /** The bytes last only until this returns. */
+    void received(ByteBuffer bytes);
+
+    /** It has become writable again. */
+    void drained();
+
+    /** Something other than the network has failed, and the stream is about to close. */
+    void failed(Throwable cause);
+
+    /** Comes once, whichever end closed it. */
+    void closed();
+  }
+
+  /** Call it from a task. Among sockets' events, one may be for this number's last holder. */
+  void start(InetAddress client, @Nullable TlsPort port);
+
+  /**
+   * For a client that writes and never reads. After a plain close its next write would succeed, and
+   * be lost. After a reset it fails, and is sent again. The end of this process resets it too.
+   */
+  void resetOnClose();
+
+  /** In a pause, bytes wait in the kernel. */
+  void setReading(boolean on);
+
+  /** For whom signposts say that they pass this connection on. Any thread may ask. */
+  List<InetAddress> introduced();
+
+  /** Whether the kernel may hold bytes that have been announced, and not read. */
+  boolean hasUnread();
+
+  /** How much longer round trips have lately been than the shortest, which distance explains. */
+  int queueDelayMicros();
+
+  /** Whether its client keeps up with its answers. */
+  boolean isWritable();
+
+  long unsentBytes();
+
+  /**
+   * The buffer in which to add so many bytes. The loop's streams share it, so {@link #flush} must
+   * follow before another is written to.
+   */
+  ByteBuffer outgoing(int maxBytes);
+
+  void flush();
+
+  /** Shuts this half of the connection, once all that was flushed has gone. */
+  void finishOutput();
+
+  void close();
+}
