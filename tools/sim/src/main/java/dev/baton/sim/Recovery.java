@@ -129,8 +129,8 @@ final class Recovery {
     while (capacity(staying, perZone) < seats) {
       perZone++;
     }
-    long serving = fit.stream().filter(node -> node.duty().isEmpty()).count();
-    return serving <= seats / 2 || capacity(fit, perZone) < seats;
+    var serving = fit.stream().filter(node -> node.duty().isEmpty()).toList();
+    return capacity(serving, perZone) <= seats / 2 || capacity(fit, perZone) < seats;
   }
 
   private int replicas(PartitionId partition, int nodes) {
