@@ -18,7 +18,6 @@ import dev.baton.kafka.ordering.UnreadWrites;
 import dev.baton.kafka.produce.ProduceApi;
 import dev.baton.kafka.produce.ProduceMessage;
 import dev.baton.kafka.produce.ProducerIdApi;
-import dev.baton.kafka.produce.Transactions;
 import dev.baton.kafka.rejoin.FetchPauses;
 import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.roster.Roster;
@@ -30,6 +29,9 @@ import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.shedding.Shedder;
 import dev.baton.kafka.stranding.Detours;
 import dev.baton.kafka.stranding.SentClients;
+import dev.baton.kafka.transaction.Enrolments;
+import dev.baton.kafka.transaction.MarkersApi;
+import dev.baton.kafka.transaction.TransactionApi;
 import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Clients;
@@ -44,10 +46,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 
@@ -117,7 +121,7 @@ final class ClientServices implements AutoCloseable {
     addMetadataApis();
     addDataApis();
     AdminApis.addTo(apis, mirror, metadataCache, redirects);
-    addGroupApis();
+    addCoordinatorApis();
     // This comes last, because it guards the APIs that the table has by now.
     this.access = new AccessServices(mirror, apis, clients, metadataCache, shared.sasl(), loop);
     shedder.start();
@@ -175,13 +179,12 @@ final class ClientServices implements AutoCloseable {
   }
 
   private void addDataApis() {
-    var produce = new ProduceApi(mirror, metadataCache, redirects, traffic, refresh);
-    var ids = new ProducerIdApi(mirror);
+    var enrolments = new Enrolments(mirror, shared.groups());
+    var produce = new ProduceApi(mirror, metadataCache, redirects, traffic, refresh, enrolments);
     var offsets = new ListOffsetsApi(mirror, metadataCache, redirects);
     apis.put(
         ApiKeys.PRODUCE,
         Api.parsed(3, 13, ProduceMessage.class, ProduceMessage::new, produce::prepare));
-    apis.put(ApiKeys.INIT_PRODUCER_ID, Api.of(0, 5, InitProducerIdRequestData.class, ids::serve));
     apis.put(
         ApiKeys.FETCH, Api.parsed(4, 18, FetchMessage.class, FetchMessage::new, fetch::prepare));
     apis.put(ApiKeys.LIST_OFFSETS, Api.of(1, 11, ListOffsetsRequestData.class, offsets::serve));
@@ -194,16 +197,35 @@ final class ClientServices implements AutoCloseable {
             new EpochEndApi(mirror, metadataCache)::serve));
   }
 
-  private void addGroupApis() {
+  private void addCoordinatorApis() {
     var groups = new GroupHandler(mirror, rejoins, detours, shared.groups(), shared.answerRooms());
-    var transactions = new Transactions();
-    BiConsumer<Exchange, ApiMessage> serve =
+    var transactions = new TransactionApi(mirror, groups, detours);
+    var ids = new ProducerIdApi(mirror);
+    var markers = new MarkersApi(mirror, metadataCache, shared.groups());
+    addAll(
+        GroupApi.supported(),
         (exchange, request) -> {
-          if (!transactions.refuse(exchange, request)) {
+          if (request instanceof FindCoordinatorRequestData find) {
+            transactions.find(exchange, find);
+          } else {
             groups.serve(exchange, request);
           }
-        };
-    GroupApi.supported()
-        .forEach((key, v) -> apis.put(key, Api.of(v.min(), v.max(), ApiMessage.class, serve)));
+        });
+    addAll(
+        GroupApi.transactionApis(),
+        (exchange, request) -> {
+          if (request instanceof InitProducerIdRequestData init && init.transactionalId() == null) {
+            ids.serve(exchange, init);
+          } else {
+            transactions.serve(exchange, request);
+          }
+        });
+    apis.put(
+        ApiKeys.WRITE_TXN_MARKERS, Api.of(1, 2, WriteTxnMarkersRequestData.class, markers::serve));
+  }
+
+  private void addAll(
+      Map<ApiKeys, GroupApi.Versions> keys, BiConsumer<Exchange, ApiMessage> serve) {
+    keys.forEach((key, v) -> apis.put(key, Api.of(v.min(), v.max(), ApiMessage.class, serve)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.baton.kafka;
 
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import static dev.baton.kafka.Samples.BY_NAME;
 import static dev.baton.kafka.Samples.batch;
 import static dev.baton.kafka.Samples.fetch;
@@ -137,10 +138,10 @@ class ConnectionTest extends OnFakeRealm {
   @Test
   void closesOnAnApiThatWasNotAdvertised() throws IOException {
     var versions = client.call(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
-    assertThat(versions.apiKeys().find(ApiKeys.END_TXN.id)).isNull();
+    assertThat(versions.apiKeys().find(ApiKeys.ALTER_CLIENT_QUOTAS.id)).isNull();
     assertThat(versions.apiKeys().find(ApiKeys.PRODUCE.id).minVersion()).isZero();
 
-    client.send(new EndTxnRequestData(), 1);
+    client.send(new AlterClientQuotasRequestData(), 1);
 
     assertThat(client.isClosedByBroker()).isTrue();
   }

@@ -11,6 +11,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Stability;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
@@ -354,6 +355,35 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
+  public Stability stability(PartitionId partition) {
+    return realm.logs.get(partition).stability;
+  }
+
+  @Override
+  public void readCommitted(
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
+    FakeRealm.Log log = realm.logs.get(partition);
+    long stable = log.stability.stableOffset(log.startOffset, log.endOffset);
+    read(
+        partition,
+        offset,
+        maxBytes,
+        memory,
+        all -> {
+          var decided = all.batches().stream().filter(it -> it.getBaseOffset() < stable).toList();
+          done.accept(
+              new Reading(
+                  all.status(),
+                  decided,
+                  all.startOffset(),
+                  all.endOffset(),
+                  all.cleanedTo(),
+                  stable,
+                  log.aborted));
+        });
+  }
+
+  @Override
   public void readAtLeader(
       PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
     realm.fresh.read(partition, offset, maxBytes, memory, done);
@@ -396,6 +426,7 @@ final class FakeBroker implements Broker, Broker.Topics {
     var watchers = realm.logs.get(partition).watchers;
     Consumer<Batch> listener =
         batch -> {
+          watcher.onStability(stability(partition));
           if (batch != null && hasReplicas && showsBatches) {
             watcher.onBatch(batch);
           }

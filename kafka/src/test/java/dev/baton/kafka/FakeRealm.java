@@ -8,7 +8,9 @@ import dev.baton.core.api.Catalog;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Stability;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.AccessState;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Leg;
@@ -65,6 +67,8 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     long startOffset;
     long endOffset;
     long cleanedTo;
+    Stability stability = Stability.PLAIN;
+    List<AbortedTransaction> aborted = List.of();
 
     /** The offset that a retry is given, or -1 if the partition has forgotten it. */
     long retryOffset = -1;
@@ -372,6 +376,14 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   @Override
   public long version() {
     return catalogVersion;
+  }
+
+  void lowerLevelTo(int level) {
+    run(
+        () -> {
+          featureLevel = level;
+          catalogVersion++;
+        });
   }
 
   @Override

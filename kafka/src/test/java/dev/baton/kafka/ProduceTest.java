@@ -14,6 +14,7 @@ import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Records;
@@ -432,8 +433,12 @@ class ProduceTest extends OnFakeRealm {
             MemoryRecords.withRecords(5L, Compression.NONE, record),
             Errors.INVALID_RECORD),
         Arguments.of(
-            "transactional",
+            "transactional with no producer",
             edited(b -> b.put(22, (byte) 0x10)),
+            Errors.INVALID_RECORD),
+        Arguments.of(
+            "transactional in a plain request",
+            MemoryRecords.withTransactionalRecords(Compression.NONE, 7, (short) 0, 0, record),
             Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED),
         Arguments.of("control", edited(b -> b.put(22, (byte) 0x20)), Errors.INVALID_RECORD),
         Arguments.of("append time", edited(b -> b.put(22, (byte) 0x08)), Errors.INVALID_TIMESTAMP),
@@ -468,11 +473,20 @@ class ProduceTest extends OnFakeRealm {
   }
 
   @Test
-  void refusesTransactions() throws IOException {
+  void refusesTransactionsBelowTheirLevel() throws IOException {
+    realm.lowerLevelTo(FeatureLevel.TRANSACTIONS - 1);
     var find = new FindCoordinatorRequestData().setKeyType((byte) 1).setKey("t");
     var found = client.call(find, 2, FindCoordinatorResponseData.class);
     assertThat(found.errorCode()).isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
     assertThat(found.errorMessage()).startsWith("Baton does not support transactions");
+    var batch =
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE, 7, (short) 0, 0, new SimpleRecord(new byte[1]));
+    var written =
+        client.call(
+            Samples.produce(0, batch).setTransactionalId("t"), 11, ProduceResponseData.class);
+    assertThat(written.responses().iterator().next().partitionResponses().getFirst().errorCode())
+        .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
     var init = new InitProducerIdRequestData().setTransactionalId("t");
 
     assertThat(client.call(init, 4, InitProducerIdResponseData.class).errorCode())

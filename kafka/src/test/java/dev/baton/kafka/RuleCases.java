@@ -12,12 +12,15 @@ import static dev.baton.core.proto.Acl.Operation.WRITE;
 import static dev.baton.core.proto.Acl.Resource.CLUSTER;
 import static dev.baton.core.proto.Acl.Resource.GROUP;
 import static dev.baton.core.proto.Acl.Resource.TOPIC;
+import static dev.baton.core.proto.Acl.Resource.TRANSACTIONAL_ID;
 
 import dev.baton.core.proto.Acl;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
@@ -38,8 +41,10 @@ import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequestCollection;
 import org.apache.kafka.common.message.DescribeQuorumRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
@@ -53,15 +58,20 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 
 /** A request of each API, and the right that Kafka demands for it. */
 final class RuleCases {
   static final String GROUP_ID = "billing";
+  static final String TRANSACTION = "ledger";
 
   /** These are never refused. Their answers leave out what is hidden. */
-  static final Set<ApiKeys> FILTERED_ONLY = Set.of(ApiKeys.LIST_GROUPS, ApiKeys.DESCRIBE_CLUSTER);
+  static final Set<ApiKeys> FILTERED_ONLY =
+      Set.of(ApiKeys.LIST_GROUPS, ApiKeys.LIST_TRANSACTIONS, ApiKeys.DESCRIBE_CLUSTER);
 
   private static final String ORDERS = Samples.TOPIC;
   private static final byte ANY = 1;
@@ -76,6 +86,7 @@ final class RuleCases {
       return switch (resource) {
         case TOPIC -> ORDERS;
         case GROUP -> GROUP_ID;
+        case TRANSACTIONAL_ID -> TRANSACTION;
         default -> "kafka-cluster";
       };
     }
@@ -89,7 +100,8 @@ final class RuleCases {
   private RuleCases() {}
 
   static Stream<Case> all() {
-    return Stream.of(data(), topics(), cluster(), groups(), offsets()).flatMap(cases -> cases);
+    return Stream.of(data(), topics(), cluster(), groups(), offsets(), transactions())
+        .flatMap(cases -> cases);
   }
 
   private static Stream<Case> data() {
@@ -265,6 +277,63 @@ final class RuleCases {
         of(fetchOne, DESCRIBE, GROUP, 1, 7),
         of(fetchOne, DESCRIBE, TOPIC, 1, 7),
         of(new OffsetFetchRequestData().setGroups(List.of(group)), DESCRIBE, GROUP, 8, 10));
+  }
+
+  private static Stream<Case> transactions() {
+    List<String> ids = List.of(TRANSACTION);
+    var find = new FindCoordinatorRequestData().setKeyType(CoordinatorType.TRANSACTION.id());
+    var add = new AddPartitionsToTxnRequestData().setV3AndBelowTransactionalId(TRANSACTION);
+    add.v3AndBelowTopics()
+        .add(
+            new AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic()
+                .setName(ORDERS)
+                .setPartitions(List.of(0)));
+    var addOffsets =
+        new AddOffsetsToTxnRequestData().setTransactionalId(TRANSACTION).setGroupId(GROUP_ID);
+    var committed =
+        new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic()
+            .setName(ORDERS)
+            .setPartitions(
+                List.of(new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition()));
+    var commit =
+        new TxnOffsetCommitRequestData()
+            .setTransactionalId(TRANSACTION)
+            .setGroupId(GROUP_ID)
+            .setTopics(List.of(committed));
+    var marked =
+        new WriteTxnMarkersRequestData.WritableTxnMarkerTopic()
+            .setName(ORDERS)
+            .setPartitionIndexes(List.of(0));
+    var marker = new WriteTxnMarkersRequestData.WritableTxnMarker().setTopics(List.of(marked));
+    return Stream.of(
+        of(find.duplicate().setKey(TRANSACTION), DESCRIBE, TRANSACTIONAL_ID, 1, 3),
+        of(find.duplicate().setCoordinatorKeys(ids), DESCRIBE, TRANSACTIONAL_ID, 4, 6),
+        of(
+            new InitProducerIdRequestData().setTransactionalId(TRANSACTION),
+            WRITE,
+            TRANSACTIONAL_ID,
+            0,
+            5),
+        of(
+            Samples.produce(0, Samples.batch(1)).setTransactionalId(TRANSACTION),
+            WRITE,
+            TRANSACTIONAL_ID,
+            3,
+            12),
+        of(add, WRITE, TRANSACTIONAL_ID, 0, 3),
+        of(add, WRITE, TOPIC, 0, 3),
+        of(addOffsets, WRITE, TRANSACTIONAL_ID, 0, 4),
+        of(addOffsets, READ, GROUP, 0, 4),
+        of(commit, WRITE, TRANSACTIONAL_ID, 0, 5),
+        of(commit, READ, GROUP, 0, 5),
+        of(commit, READ, TOPIC, 0, 5),
+        of(new EndTxnRequestData().setTransactionalId(TRANSACTION), WRITE, TRANSACTIONAL_ID, 0, 5),
+        of(
+            new DescribeTransactionsRequestData().setTransactionalIds(ids),
+            DESCRIBE,
+            TRANSACTIONAL_ID,
+            0),
+        of(new WriteTxnMarkersRequestData().setMarkers(List.of(marker)), ALTER, CLUSTER, 1, 2));
   }
 
   private static Case of(

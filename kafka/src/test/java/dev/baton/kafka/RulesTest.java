@@ -1,5 +1,6 @@
 package dev.baton.kafka;
 
+import dev.baton.groups.GroupApi;
 import static dev.baton.core.proto.Acl.Operation.DESCRIBE;
 import static dev.baton.core.proto.Acl.Operation.READ;
 import static dev.baton.core.proto.Acl.Operation.WRITE;
@@ -86,6 +87,7 @@ class RulesTest extends OnSecuredRealm {
         switch (api.resource()) {
           case TOPIC -> TOPIC_AUTHORIZATION_FAILED;
           case GROUP -> GROUP_AUTHORIZATION_FAILED;
+          case TRANSACTIONAL_ID -> Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
           default -> CLUSTER_AUTHORIZATION_FAILED;
         };
     // This realm has no coordinators. Whatever passes is told to try again, which is enough here.
@@ -93,6 +95,7 @@ class RulesTest extends OnSecuredRealm {
     if (api.resource() == TOPIC) {
       allow(Acl.Operation.ALL, GROUP, RuleCases.GROUP_ID);
     }
+    allow(Acl.Operation.ALL, Acl.Resource.TRANSACTIONAL_ID, RuleCases.TRANSACTION);
     allow(Acl.Operation.ALL, api.resource(), api.name());
     Acl denial =
         Acl.newBuilder()
@@ -113,7 +116,11 @@ class RulesTest extends OnSecuredRealm {
 
     change(AccessChange.newBuilder().addRemoveAcls(denial).build());
     for (int version : api.versions()) {
-      assertThat(errors(api.request(), version)).as("v%d", version).doesNotContain(denied);
+      if (GroupApi.transactionApis().containsKey(api.key())) {
+// A node would repeat these for 20 s.
+realm.answerGroupsWith(api.key().messageType.newResponse(), version);
+}
+assertThat(errors(api.request(), version)).as("v%d", version).doesNotContain(denied);
     }
   }
 

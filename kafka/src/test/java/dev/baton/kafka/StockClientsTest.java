@@ -5,6 +5,7 @@ import static dev.baton.kafka.Samples.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -172,7 +173,8 @@ class StockClientsTest {
   }
 
   @Test
-  void aTransactionalProducerIsToldWhyItFails() {
+  void aTransactionalProducerIsToldThatTheLevelIsTooLow() {
+    realm.lowerLevelTo(FeatureLevel.TRANSACTIONS - 1);
     try (var producer = producer(Map.of("transactional.id", "billing"))) {
       assertThatThrownBy(producer::initTransactions)
           .hasMessageContaining("Baton does not support transactions");

@@ -193,9 +193,11 @@ final class Authorization {
 
   /** As {@link #strip}, for a handler that lays out its own answer. */
   void screenTopics(Acl.Operation operation) {
+    screenTopics((name, id) -> topic(operation, name, id, Errors.NOT_LEADER_OR_FOLLOWER));
+  }
+
+  void screenTopics(Api.TopicCheck verdict) {
     var step = (Api.TopicStep) handler;
-    Api.TopicCheck verdict =
-        (name, id) -> topic(operation, name, id, Errors.NOT_LEADER_OR_FOLLOWER);
     if (!step.allTopicsPass(verdict)) {
       cuts.add(() -> step.refuseTopics(verdict));
     }

@@ -4,10 +4,10 @@ import static dev.baton.core.proto.Acl.Operation.DESCRIBE;
 import static dev.baton.core.proto.Acl.Operation.IDEMPOTENT_WRITE;
 import static dev.baton.core.proto.Acl.Operation.WRITE;
 import static dev.baton.core.proto.Acl.Resource.TOPIC;
-import static dev.baton.core.proto.Acl.Resource.TRANSACTIONAL_ID;
 
 import dev.baton.kafka.metadata.AutomaticTopics;
 import dev.baton.kafka.metadata.MetadataApi;
+import dev.baton.kafka.produce.ProduceMessage;
 import dev.baton.kafka.wire.KeyedTables;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -30,9 +30,19 @@ final class DataRules {
 
   private DataRules() {}
 
+  static void produce(Authorization auth, ProduceMessage request) {
+    String id = request.transactionalId();
+    Errors verdict = id == null ? Errors.NONE : TransactionRules.onWrite(auth, id);
+    if (verdict == Errors.NONE) {
+      auth.screenTopics(WRITE);
+    } else {
+      auth.screenTopics((_, _) -> verdict);
+    }
+  }
+
   static void initProducerId(Authorization auth, InitProducerIdRequestData request) {
     if (request.transactionalId() != null) {
-      auth.require(auth.check(WRITE, TRANSACTIONAL_ID, request.transactionalId()));
+      auth.require(TransactionRules.onWrite(auth, request.transactionalId()));
     } else if (!auth.session().mayWriteSomeTopic()) {
       auth.require(auth.cluster(IDEMPOTENT_WRITE));
     }

@@ -7,6 +7,7 @@ import static dev.baton.core.proto.Acl.Operation.READ;
 import static dev.baton.core.proto.Acl.Resource.CLUSTER;
 import static dev.baton.core.proto.Acl.Resource.GROUP;
 import static dev.baton.core.proto.Acl.Resource.TOPIC;
+import static dev.baton.core.proto.Acl.Resource.TRANSACTIONAL_ID;
 
 import java.util.ArrayList;
 import java.util.stream.Stream;
@@ -53,8 +54,9 @@ final class GroupRules {
     if (keyType == CoordinatorType.GROUP.id()) {
       return auth.group(DESCRIBE, key);
     }
-    // Every transaction is refused alike, and a missing right would hide why.
-    return keyType == CoordinatorType.TRANSACTION.id() ? Errors.NONE : auth.cluster(CLUSTER_ACTION);
+    return keyType == CoordinatorType.TRANSACTION.id()
+        ? auth.check(DESCRIBE, TRANSACTIONAL_ID, key)
+        : auth.cluster(CLUSTER_ACTION);
   }
 
   /** The topics that a regular expression finds are screened by the coordinator that runs it. */

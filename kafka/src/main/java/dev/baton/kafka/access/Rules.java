@@ -4,13 +4,15 @@ import static dev.baton.core.proto.Acl.Operation.ALTER;
 import static dev.baton.core.proto.Acl.Operation.DESCRIBE;
 import static dev.baton.core.proto.Acl.Operation.DESCRIBE_CONFIGS;
 import static dev.baton.core.proto.Acl.Operation.READ;
-import static dev.baton.core.proto.Acl.Operation.WRITE;
 
 import dev.baton.core.proto.Acl;
+import dev.baton.kafka.produce.ProduceMessage;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -23,7 +25,9 @@ import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
@@ -38,6 +42,7 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -57,7 +62,8 @@ public final class Rules {
   private static final Map<ApiKeys, Rule> RULES = new EnumMap<>(ApiKeys.class);
 
   static {
-    RULES.put(ApiKeys.PRODUCE, (auth, _) -> auth.screenTopics(WRITE));
+    RULES.put(
+        ApiKeys.PRODUCE, (auth, request) -> DataRules.produce(auth, (ProduceMessage) request));
     add(new InitProducerIdRequestData(), DataRules::initProducerId);
     RULES.put(ApiKeys.FETCH, (auth, _) -> auth.screenTopics(READ));
     add(new ListOffsetsRequestData(), DataRules::listOffsets);
@@ -99,6 +105,14 @@ public final class Rules {
     add(new OffsetCommitRequestData(), OffsetRules::commit);
     add(new OffsetFetchRequestData(), OffsetRules::fetch);
     add(new OffsetDeleteRequestData(), OffsetRules::delete);
+
+    add(new AddPartitionsToTxnRequestData(), TransactionRules::addPartitions);
+    add(new AddOffsetsToTxnRequestData(), TransactionRules::addOffsets);
+    add(new TxnOffsetCommitRequestData(), TransactionRules::commitOffsets);
+    add(new EndTxnRequestData(), TransactionRules::end);
+    add(new DescribeTransactionsRequestData(), TransactionRules::describe);
+    RULES.put(ApiKeys.LIST_TRANSACTIONS, (auth, _) -> TransactionRules.list(auth));
+    onCluster(ApiKeys.WRITE_TXN_MARKERS, ALTER);
   }
 
   private Rules() {}

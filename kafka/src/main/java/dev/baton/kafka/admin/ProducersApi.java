@@ -93,6 +93,7 @@ public final class ProducersApi {
         .setProducerId(producer.id())
         .setProducerEpoch(producer.epoch())
         .setLastSequence(producer.lastSequence())
+        .setCurrentTxnStartOffset(producer.openFrom())
         .setCoordinatorEpoch(-1);
   }
 }

@@ -43,11 +43,16 @@ final class ClientIdentity {
           rule(JAVA, it -> it.javaRelease == JavaRelease.FROM_4_0, Trait.AWAITS_REMEMBERED_LEADERS),
           rule(KAFKA_PYTHON, ClientIdentity::isOldProducer, Trait.FRAGILE_PRODUCER),
           rule(
-              KAFKAJS, ClientIdentity::isOldProducer, Trait.RETRIES_PARTLY, Trait.FRAGILE_PRODUCER),
+              KAFKAJS,
+              it -> it.isOldProducer() || it.transactsLikeKafkajs,
+              Trait.RETRIES_PARTLY,
+              Trait.FRAGILE_PRODUCER),
           // A batch with a producer id does not show which library wrote it, so it may be kafkajs.
           rule(
               UNKNOWN,
-              it -> it.isOldProducer() && !it.withoutIdempotence,
+              it ->
+                  (it.isOldProducer() && !it.withoutIdempotence)
+                      || (it.transactsLikeKafkajs && !it.hasOldSaramasVersions),
               Trait.RETRIES_PARTLY,
               Trait.FRAGILE_PRODUCER),
           // kafkajs asks only its first node for versions, so it shows nothing before it sends.
@@ -80,6 +85,7 @@ final class ClientIdentity {
   private short produceVersion = -1;
   private boolean withoutIdempotence;
   private boolean hasShownBatch;
+  private boolean transactsLikeKafkajs;
 
   ClientIdentity() {
     revise();
@@ -116,6 +122,17 @@ final class ClientIdentity {
     if ((oldSarama && !hasOldSaramasVersions) || release != javaRelease) {
       hasOldSaramasVersions |= oldSarama;
       javaRelease = release;
+      revise();
+    }
+  }
+
+  /**
+   * kafkajs looks its coordinator up before each request, at any node that it knows, and never
+   * repeats EndTxn. So a connection that has carried no batch needs the same care as one that has.
+   */
+  void sentTransactionRequest(ApiKeys key, short version) {
+    if (!transactsLikeKafkajs && ClientLibrary.isTransactionVersionOfKafkajs(key, version)) {
+      transactsLikeKafkajs = true;
       revise();
     }
   }

@@ -466,6 +466,19 @@ public enum ClientLibrary {
     };
   }
 
+  static boolean isTransactionVersionOfKafkajs(ApiKeys key, short version) {
+    return switch (key) {
+      case FIND_COORDINATOR -> version == 2;
+      case INIT_PRODUCER_ID,
+          ADD_PARTITIONS_TO_TXN,
+          ADD_OFFSETS_TO_TXN,
+          TXN_OFFSET_COMMIT,
+          END_TXN ->
+          version == 1;
+      default -> false;
+    };
+  }
+
   /**
    * By how it produces, for a library that has shown nothing else. A batch without a producer id
    * should have -1 for both its epoch and its sequence, and three libraries leave zeros there.

@@ -188,7 +188,7 @@ public final class ClientProfile {
    */
   public boolean mayBeClosed() {
     return produceVersion() < 0
-        ? !has(Trait.OVERLOOKS_CLOSE)
+        ? !has(Trait.OVERLOOKS_CLOSE) && !has(Trait.RETRIES_PARTLY)
         : has(Trait.SURVIVES_CLOSE) || has(Trait.SURVIVES_CLOSE_IN_PAUSE);
   }
 
@@ -248,6 +248,11 @@ public final class ClientProfile {
     }
     usesGroups = true;
     servedAtMs = nowMs;
+  }
+
+  /** It has looked up a transaction's coordinator, or sent it a request. */
+  public void sentTransactionRequest(ApiKeys key, short version) {
+    identity.sentTransactionRequest(key, version);
   }
 
   /** From version 4 a newcomer joins twice, the second time with the id that it was given. */

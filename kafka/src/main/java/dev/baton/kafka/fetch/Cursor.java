@@ -22,6 +22,7 @@ final class Cursor {
   /** What the consumer was last told, or -1. */
   long endOffset = -1;
 
+  long stableOffset = -1;
   long startOffset = -1;
 
   /** Where a batch is known to be larger than {@link #maxBytes}, or -1. */

@@ -1,5 +1,6 @@
 package dev.baton.kafka.fetch;
 
+import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.Batch;
 import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.shedding.Redirects.Redirect;
@@ -14,6 +15,7 @@ final class FetchAnswer {
   static final class Share {
     final Cursor cursor;
     final List<Batch> batches = new ArrayList<>(2);
+    List<AbortedTransaction> aborted = List.of();
     int bytes;
     long nextOffset;
     boolean reading;
@@ -30,6 +32,7 @@ final class FetchAnswer {
     // Copied from the cursor at the end, which moves on while the response is written.
     long startOffset;
     long endOffset;
+    long stableOffset;
 
     Share(Cursor cursor) {
       this.cursor = cursor;
@@ -88,6 +91,7 @@ final class FetchAnswer {
     for (Share share : shares) {
       if (!share.batches.isEmpty()) {
         share.batches.clear();
+        share.aborted = List.of();
         share.bytes = 0;
         share.nextOffset = share.cursor.offset;
         share.complete = true;
@@ -104,6 +108,7 @@ final class FetchAnswer {
       boolean served = share.error == Errors.NONE;
       share.startOffset = served ? share.cursor.startOffset : -1;
       share.endOffset = served ? share.cursor.endOffset : -1;
+      share.stableOffset = Math.min(share.cursor.stableOffset, share.endOffset);
       share.cursor.share = null;
     }
     return new FetchReply(sessionId, shares, loans);

@@ -3,6 +3,7 @@ package dev.baton.kafka.fetch;
 import dev.baton.kafka.wire.RequestReader;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.requests.FetchMetadata;
 
@@ -24,7 +25,6 @@ public final class FetchMessage {
   final int minBytes;
   final int maxBytes;
 
-  /** With no transactions, both levels read the same. */
   final byte isolationLevel;
 
   final int sessionId;
@@ -57,6 +57,10 @@ public final class FetchMessage {
       in.readString();
     }
     in.endStruct();
+  }
+
+  boolean readsCommitted() {
+    return isolationLevel == IsolationLevel.READ_COMMITTED.id();
   }
 
   /** Whether it names all that the consumer wants, and not only what has changed. */

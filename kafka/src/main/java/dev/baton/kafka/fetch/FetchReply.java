@@ -24,12 +24,14 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
   /** All but the strings and records of a partition alone in its topic, or of the response. */
   private static final int MAX_FIXED_BYTES = 88;
 
+  private static final int ABORTED_BYTES = 2 * Long.BYTES + 1;
+
   @Override
   public int maxBytes() {
     int bytes = MAX_FIXED_BYTES;
     for (int i = 0; i < shares.size(); i++) {
       Share share = shares.get(i);
-      bytes += MAX_FIXED_BYTES + share.bytes;
+      bytes += MAX_FIXED_BYTES + share.bytes + ABORTED_BYTES * share.aborted.size();
       bytes +=
           i > 0 && haveOneTopic(share, shares.get(i - 1))
               ? 0
@@ -87,12 +89,16 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
     out.writeInt(share.cursor.key.index());
     out.writeShort(share.error.code());
     out.writeLong(share.endOffset);
-    // With no transactions, everything up to the high watermark is stable, and none is aborted.
-    out.writeLong(share.endOffset);
+    out.writeLong(share.stableOffset);
     if (version >= FIRST_VERSION_WITH_LOG_START) {
       out.writeLong(share.startOffset);
     }
-    out.writeLength(0);
+    out.writeLength(share.aborted.size());
+    for (int i = 0; i < share.aborted.size(); i++) {
+      out.writeLong(share.aborted.get(i).getProducerId());
+      out.writeLong(share.aborted.get(i).getFirstOffset());
+      out.endStruct();
+    }
     if (version >= FIRST_VERSION_WITH_READ_REPLICA) {
       out.writeInt(-1);
     }

@@ -33,13 +33,16 @@ final class FetchRouting {
   private final Exchange exchange;
   private final FetchSession session;
   private final EpochErasures erasures;
+  private final boolean readCommitted;
 
   FetchRouting(
       LongPoll poll,
       LongPoll.Context context,
       Exchange exchange,
       FetchSession session,
-      EpochErasures erasures) {
+      EpochErasures erasures,
+      boolean readCommitted) {
+    this.readCommitted = readCommitted;
     this.poll = poll;
     this.context = context;
     this.mirror = context.mirror();
@@ -87,7 +90,9 @@ final class FetchRouting {
         && poll.startedAtMs() < context.rejoins().pausedUntilMs(exchange)) {
       withhold(cursor);
     } else {
-      return offset != endOffset || cursor.endOffset != endOffset;
+      return offset != endOffset
+          || cursor.endOffset != endOffset
+          || cursor.stableOffset < tail.stableOffset();
     }
     return false;
   }
@@ -192,12 +197,13 @@ final class FetchRouting {
     if (tail.endOffset() < 0) {
       return true;
     }
-    if (cursor.hasWaited && !session.isLasting() && cursor.offset < tail.endOffset()) {
+    boolean hasRecords = cursor.offset < tail.readableEnd(readCommitted);
+    if (cursor.hasWaited && !session.isLasting() && hasRecords) {
       noteEnd(cursor);
       poll.makeDue();
       return true;
     }
-    cursor.hasWaited = cursor.offset == tail.endOffset();
+    cursor.hasWaited = !hasRecords && cursor.offset <= tail.endOffset();
     return false;
   }
 
@@ -240,6 +246,7 @@ final class FetchRouting {
     Tail tail = tailOf(cursor);
     if (tail != null && tail.endOffset() >= cursor.offset) {
       cursor.endOffset = tail.endOffset();
+      cursor.stableOffset = tail.stableOffset();
     }
   }
 }

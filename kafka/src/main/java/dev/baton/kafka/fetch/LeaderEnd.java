@@ -25,6 +25,7 @@ final class LeaderEnd {
   private final Runnable onChange;
   private long startOffset = -1;
   private long endOffset = -1;
+  private long stableOffset = -1;
   private long gapMs;
   private long untilMs;
   private long failedAtMs = ClientProfile.NEVER;
@@ -36,6 +37,10 @@ final class LeaderEnd {
     this.onChange = onChange;
   }
 
+  static long stableOffsetOf(Reply barrier) {
+    return barrier.hasStableOffset() ? barrier.getStableOffset() : barrier.getOffset();
+  }
+
   long startOffset() {
     return startOffset;
   }
@@ -45,14 +50,20 @@ final class LeaderEnd {
     return endOffset;
   }
 
+  /** Likewise. */
+  long stableOffset() {
+    return stableOffset;
+  }
+
   boolean hasJustFailed() {
     return mirror.scheduler().nowMs() - failedAtMs < AFTER_FAILURE_MS;
   }
 
   /** Takes the end of this node's replica too, which stays known when that is deleted. */
-  void follow(long forMs, long replicaEndOffset) {
+  void follow(long forMs, long replicaEndOffset, long replicaStableOffset) {
     untilMs = mirror.scheduler().nowMs() + forMs;
     endOffset = Math.max(endOffset, replicaEndOffset);
+    stableOffset = Math.max(stableOffset, replicaStableOffset);
     if (!following) {
       following = true;
       ask();
@@ -73,12 +84,14 @@ final class LeaderEnd {
       stop();
       return;
     }
-    boolean hasMoved = bounds.getOffset() > endOffset;
+    long stable = stableOffsetOf(bounds);
+    boolean hasMoved = bounds.getOffset() > endOffset || stable > stableOffset;
     gapMs = Math.clamp(hasMoved ? 0 : 2 * gapMs, SHORTEST_GAP_MS, LONGEST_GAP_MS);
     mirror.scheduler().after(gapMs, this::ask);
     startOffset = bounds.getStartOffset();
     if (hasMoved) {
-      endOffset = bounds.getOffset();
+      endOffset = Math.max(endOffset, bounds.getOffset());
+      stableOffset = Math.max(stableOffset, stable);
       onChange.run();
     }
   }
@@ -86,6 +99,7 @@ final class LeaderEnd {
   private void stop() {
     following = false;
     endOffset = -1;
+    stableOffset = -1;
     onChange.run();
   }
 }

@@ -24,6 +24,7 @@ import dev.baton.kafka.wire.StoredRecords;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -66,6 +67,7 @@ public final class ListOffsetsApi {
     var response = new ListOffsetsResponseData();
     var gather = new Gather();
     Set<TopicPartition> repeated = repeated(request);
+    boolean readCommitted = request.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
     for (var askedTopic : request.topics()) {
       Topic topic = metadataCache.topic(askedTopic.name());
       var topicAnswer = new ListOffsetsTopicResponse().setName(askedTopic.name());
@@ -87,7 +89,8 @@ public final class ListOffsetsApi {
         } else {
           gather.partStarted();
           var lookup = new Lookup(exchange, partition, asked.timestamp(), answer, gather);
-          mirror.call(partition, Requests.BARRIER, lookup::afterBarrier);
+          mirror.call(
+              partition, Requests.BARRIER, reply -> lookup.afterBarrier(reply, readCommitted));
         }
       }
     }
@@ -134,6 +137,9 @@ public final class ListOffsetsApi {
     final Gather gather;
     @Nullable Found best;
 
+    /** No record from this offset on may be named. */
+    long hiddenFrom = Long.MAX_VALUE;
+
     Lookup(
         Exchange exchange,
         PartitionId partition,
@@ -147,11 +153,14 @@ public final class ListOffsetsApi {
       this.gather = gather;
     }
 
-    void afterBarrier(Reply reply) {
+    void afterBarrier(Reply reply, boolean readCommitted) {
+      if (readCommitted) {
+        hiddenFrom = LeaderEnd.stableOffsetOf(reply);
+      }
       if (!Replies.isOk(reply)) {
         fail(Errors.NOT_LEADER_OR_FOLLOWER);
       } else if (timestamp == LATEST_TIMESTAMP) {
-        succeed(reply.getOffset());
+        succeed(Math.min(reply.getOffset(), hiddenFrom));
       } else if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
         succeed(reply.getStartOffset());
       } else if (timestamp == LATEST_TIERED_TIMESTAMP
@@ -218,7 +227,7 @@ public final class ListOffsetsApi {
       searches.ended();
       if (error != Errors.NONE) {
         fail(error);
-      } else if (best == null) {
+      } else if (best == null || best.offset() >= hiddenFrom) {
         succeed(-1);
       } else {
         answer.setTimestamp(best.timestamp());

@@ -40,6 +40,16 @@ final class LongPoll {
       Rejoins rejoins,
       FetchSpacing spacing) {}
 
+  private interface Read {
+    void start(
+        Broker core,
+        PartitionId partition,
+        long offset,
+        int maxBytes,
+        Loan loan,
+        Consumer<Broker.Reading> done);
+  }
+
   /** How often a poll that holds room, and waits for more records, looks whether others need it. */
   private static final long HOLDING_CHECK_MS = 100;
 
@@ -55,6 +65,7 @@ final class LongPoll {
   private final FetchRouting routing;
   private final Consumer<Loan> onGranted = this::onGranted;
   private final FetchAnswer answer = new FetchAnswer();
+  private final boolean readCommitted;
   private final int maxWaitMs;
   private final long startedAtMs;
   private int minBytes;
@@ -104,7 +115,8 @@ final class LongPoll {
     this.mirror = context.mirror();
     this.context = context;
     this.turn = turn;
-    this.routing = new FetchRouting(this, context, exchange, session, erasures);
+    this.readCommitted = request.readsCommitted();
+    this.routing = new FetchRouting(this, context, exchange, session, erasures, readCommitted);
     this.exchange = exchange;
     this.session = session;
     this.whenAnswered = whenAnswered;
@@ -310,6 +322,7 @@ final class LongPoll {
     if (share.batches.isEmpty()) {
       share.error = error;
       cursor.endOffset = -1;
+      cursor.stableOffset = -1;
       share.redirect = redirect;
       if (redirect != null) {
         context
@@ -325,7 +338,7 @@ final class LongPoll {
     int shareBytes = cursor.share == null ? 0 : cursor.share.bytes;
     long room = Math.min((long) cursor.maxBytes - shareBytes, roomLeft() - bytesBeingRead);
     int limit = Math.clamp(room, 1, maxBytes);
-    Broker.Reading cached = tail.readCached(offset, limit);
+    Broker.Reading cached = tail.readCached(offset, limit, readCommitted);
     if (cached != null) {
       finishRead(beginRead(cursor, tail), tail, cached);
       return;
@@ -345,11 +358,13 @@ final class LongPoll {
     share.reading = true;
     readsInProgress++;
     bytesBeingRead += expectedBytes;
-    boolean atLeader = tail.isOnlyAtLeader(offset);
-    mirror.<Broker.Reading>ask(
+    boolean atLeader = tail.isOnlyAtLeader(offset, readCommitted);
+    Read read =
         atLeader
-            ? (core, done) -> core.readAtLeader(tail.partition, offset, limit, loan, done)
-            : (core, done) -> core.read(tail.partition, offset, limit, loan, done),
+            ? (readCommitted ? Broker::readCommittedAtLeader : Broker::readAtLeader)
+            : (readCommitted ? Broker::readCommitted : Broker::read);
+    mirror.<Broker.Reading>ask(
+        (core, done) -> read.start(core, tail.partition, offset, limit, loan, done),
         reading -> {
           cursor.failedAtLeader |= atLeader && reading.status() != Status.OK;
           share.reading = false;
@@ -373,7 +388,8 @@ final class LongPoll {
   private Share beginRead(Cursor cursor, Tail tail) {
     Share share = answer.include(cursor);
     cursor.endOffset = Math.max(cursor.endOffset, tail.endOffset());
-    if (first == null && share.nextOffset < tail.endOffset()) {
+    cursor.stableOffset = Math.max(cursor.stableOffset, tail.stableOffset());
+    if (first == null && share.nextOffset < tail.readableEnd(readCommitted)) {
       first = share;
     }
     return share;
@@ -418,8 +434,12 @@ final class LongPoll {
       return;
     }
     boolean atEnd = share.nextOffset == reading.endOffset();
+    boolean awaitsCommit =
+        readCommitted
+            && share.nextOffset >= reading.stableOffset()
+            && share.nextOffset < reading.endOffset();
     share.behind = reading.status() != Status.OK;
-    if (share.behind || (reading.batches().isEmpty() && !atEnd)) {
+    if (share.behind || (reading.batches().isEmpty() && !atEnd && !awaitsCommit)) {
       session.revisit(cursor, FetchRouting.RETRY_MS);
       return;
     }
@@ -427,6 +447,8 @@ final class LongPoll {
     // The end falls only when records that no disk holds are written off.
     cursor.endOffset =
         atEnd ? reading.endOffset() : Math.max(cursor.endOffset, reading.endOffset());
+    cursor.stableOffset =
+        Math.min(Math.max(cursor.stableOffset, reading.stableOffset()), cursor.endOffset);
     for (int i = 0; i < reading.batches().size(); i++) {
       Batch batch = reading.batches().get(i);
       int size = batch.getPayload().size();
@@ -445,9 +467,14 @@ final class LongPoll {
       }
       answer.add(share, batch);
     }
-    boolean cutShort = share.nextOffset < cursor.endOffset;
-    boolean hasMore = share.nextOffset < tail.endOffset();
-    if (cutShort || (hasMore && mayAnswer())) {
+    // A further read could lie past a gap or a pass of compaction, where these no longer apply.
+    boolean hasAborted = !reading.aborted().isEmpty();
+    if (hasAborted) {
+      share.aborted = AbortedTransactions.among(share.batches, reading.aborted());
+    }
+    boolean cutShort = share.nextOffset < (readCommitted ? cursor.stableOffset : cursor.endOffset);
+    boolean hasMore = share.nextOffset < tail.readableEnd(readCommitted);
+    if (cutShort || hasAborted || (hasMore && mayAnswer())) {
       share.complete = true;
       due = true;
     } else if (hasMore) {

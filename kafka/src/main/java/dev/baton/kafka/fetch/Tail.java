@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Stability;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
@@ -37,6 +38,7 @@ final class Tail implements Broker.Watcher {
   private boolean known;
   private long startOffset = -1;
   private long endOffset = -1;
+  private Stability stability = Stability.PLAIN;
 
   /** The batches from here to the end are all held. */
   private long cachedFrom;
@@ -69,12 +71,23 @@ final class Tail implements Broker.Watcher {
     return leader == null ? endOffset : Math.max(endOffset, leader.endOffset());
   }
 
+  /** Kafka's last stable offset, or likewise -1. */
+  long stableOffset() {
+    long here = stability.stableOffset(startOffset, endOffset);
+    return leader == null ? here : Math.max(here, leader.stableOffset());
+  }
+
+  /** Where the records end that a consumer may be given. */
+  long readableEnd(boolean readCommitted) {
+    return readCommitted ? stableOffset() : endOffset();
+  }
+
   /** For a consumer that stays here, though this node's replica may fall behind or be deleted. */
   void followLeader() {
     if (leader == null) {
       leader = new LeaderEnd(mirror, partition, this::wakeCursors);
     }
-    leader.follow(FOLLOW_MS, endOffset);
+    leader.follow(FOLLOW_MS, endOffset, stability.stableOffset(startOffset, endOffset));
   }
 
   /** False for a while after the leader has failed to give its end. */
@@ -82,20 +95,28 @@ final class Tail implements Broker.Watcher {
     return leader == null || !leader.hasJustFailed();
   }
 
-  boolean isOnlyAtLeader(long offset) {
-    return offset >= endOffset && endOffset() > endOffset;
+  boolean isOnlyAtLeader(long offset, boolean readCommitted) {
+    return leader != null
+        && endOffset() > endOffset
+        && offset >= (readCommitted ? stability.stableOffset(startOffset, endOffset) : endOffset);
   }
 
-  /** As {@link Broker#read}, or null if that must be asked. */
-  Broker.@Nullable Reading readCached(long offset, int maxBytes) {
-    if (isOnlyAtLeader(offset)) {
-      return offset == endOffset()
-          ? new Broker.Reading(Status.OK, List.of(), requireNonNull(leader).startOffset(), offset)
-          : null;
+  /** As {@link Broker#read} or {@link Broker#readCommitted}, or null if that must be asked. */
+  Broker.@Nullable Reading readCached(long offset, int maxBytes, boolean readCommitted) {
+    boolean atLeader = isOnlyAtLeader(offset, readCommitted);
+    long start = atLeader ? requireNonNull(leader).startOffset() : startOffset;
+    long until = readableEnd(readCommitted);
+    if (offset < start || offset > endOffset()) {
+      return null;
     }
-    return offset >= Math.max(startOffset, cachedFrom) && offset <= endOffset
-        ? new Broker.Reading(Status.OK, cached(offset, maxBytes), startOffset, endOffset)
-        : null;
+    if (offset >= until) {
+      return reading(List.of(), start);
+    }
+    // Only the core knows which transactions were aborted.
+    boolean mayMeetAborted = readCommitted && offset < stability.abortedBefore();
+    return atLeader || offset < cachedFrom || mayMeetAborted
+        ? null
+        : reading(cached(offset, until, maxBytes), start);
   }
 
   void add(Cursor cursor) {
@@ -148,6 +169,12 @@ final class Tail implements Broker.Watcher {
     wakeCursors();
   }
 
+  @Override
+  public void onStability(Stability latest) {
+    stability = latest;
+    wakeCursors();
+  }
+
   /** A cached value must not outlive its tombstone in the store, or a deleted key would return. */
   @Override
   public void onCleaned(long cleanedTo) {
@@ -170,16 +197,19 @@ final class Tail implements Broker.Watcher {
     return unused;
   }
 
-  private List<Batch> cached(long offset, int maxBytes) {
-    if (offset == endOffset) {
-      return List.of();
-    }
+  private Broker.Reading reading(List<Batch> found, long start) {
+    return new Broker.Reading(Status.OK, found, start, endOffset(), 0, stableOffset(), List.of());
+  }
+
+  private List<Batch> cached(long offset, long until, int maxBytes) {
     if (batches.getLast().getBaseOffset() <= offset) {
       return List.of(batches.getLast());
     }
     var run = new ArrayList<Batch>();
     for (Batch batch : batches.reversed()) {
-      run.add(batch);
+      if (batch.getBaseOffset() < until) {
+        run.add(batch);
+      }
       if (batch.getBaseOffset() <= offset) {
         break;
       }

@@ -26,19 +26,22 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +146,7 @@ public final class GroupHandler {
             sentAway(client, request);
           }
           if (response instanceof FindCoordinatorResponseData found) {
-            address(client, found);
+            address(client, (FindCoordinatorRequestData) request, found);
           }
           tell(exchange, request, response);
           if (answer.mustReconnect()) {
@@ -181,10 +184,12 @@ public final class GroupHandler {
     }
   }
 
-  private void address(Client client, FindCoordinatorResponseData found) {
+  private void address(
+      Client client, FindCoordinatorRequestData request, FindCoordinatorResponseData found) {
     var standIns = detours.standInsFor(client);
     if (standIns == null) {
-      if (namesSuccessor(found)) {
+      // A producer dials its coordinator without refreshing its metadata.
+      if (request.keyType() != CoordinatorType.TRANSACTION.id() && namesSuccessor(found)) {
         client.profile().toldOfSuccessor();
       }
       return;
@@ -291,7 +296,7 @@ public final class GroupHandler {
 
   private Asker askerOf(Exchange exchange, ApiMessage request, long sparedMs, AnswerRoom room) {
     Set<Integer> newBrokers =
-        exchange.header().apiKey() == ApiKeys.LIST_GROUPS
+        request instanceof ListGroupsRequestData || request instanceof ListTransactionsRequestData
             ? mirror.newBrokers(CoordinatorLocator.KEEP_LISTING_MS)
             : Set.of();
     ClientProfile profile = exchange.client().profile();

@@ -7,6 +7,7 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
+import dev.baton.kafka.transaction.TransactionGate;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
@@ -39,13 +40,16 @@ public final class ApiVersionsApi {
   /** The consumer protocol of KIP-848. */
   private static final short GROUP_VERSION = 1;
 
+  /** KIP-890's second version, in which each transaction has an epoch of its own. */
+  private static final short TRANSACTION_VERSION = 2;
+
   private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Map<ApiKeys, Api> apis;
   private final LagMonitors monitors;
   private final ForcedRefresh refresh;
 
-  /** Made once the table of APIs is complete, and never changed. */
+  /** Made once the table of APIs is complete, and again when transactions become available. */
   private @Nullable ApiVersionsResponseData offer;
 
   public ApiVersionsApi(
@@ -108,12 +112,18 @@ public final class ApiVersionsApi {
   }
 
   private ApiVersionsResponseData offer() {
-    if (offer == null) {
+    // Java takes its features from the node with the highest epoch, so a node that lags does no
+    // harm.
+    int featuresEpoch = TransactionGate.isOpen(mirror) ? 1 : 0;
+    if (offer == null || offer.finalizedFeaturesEpoch() != featuresEpoch) {
       var all = new ApiVersionsResponseData();
       apis.forEach((key, api) -> all.apiKeys().add(advertise(key, api)));
       addFeature(all, "metadata.version", METADATA_VERSION);
       addFeature(all, "group.version", GROUP_VERSION);
-      offer = all.setFinalizedFeaturesEpoch(0);
+      if (featuresEpoch > 0) {
+        addFeature(all, "transaction.version", TRANSACTION_VERSION);
+      }
+      offer = all.setFinalizedFeaturesEpoch(featuresEpoch);
     }
     return offer;
   }

@@ -2,6 +2,7 @@ package dev.baton.kafka.mirror;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Stability;
 import dev.baton.core.proto.Batch;
 
 /** Passes a partition's changes from the protocol loop to a client loop's watcher. */
@@ -21,6 +22,7 @@ final class WatchForwarder implements Broker.Watcher {
 
   void start(Broker broker, PartitionId partition) {
     watch = broker.watch(partition, this);
+    onStability(broker.stability(partition));
     onBounds(broker.startOffset(partition), broker.endOffset(partition));
   }
 
@@ -35,6 +37,11 @@ final class WatchForwarder implements Broker.Watcher {
       endOffset = batch.getBaseOffset() + batch.getCount();
       subscriber.post(() -> watcher.onBatch(batch));
     }
+  }
+
+  @Override
+  public void onStability(Stability stability) {
+    subscriber.post(() -> watcher.onStability(stability));
   }
 
   @Override

@@ -8,21 +8,27 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Request;
+import dev.baton.groups.request.TransactionCalls;
 import dev.baton.kafka.memory.Limits;
+import dev.baton.kafka.transaction.Enrolments;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedCompressionTypeException;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
@@ -66,18 +72,27 @@ final class BatchChecker {
   private final Request.Builder request = Request.newBuilder();
   private short version;
   private short acks;
+  private @Nullable String transactionalId;
+
+  // Of the request's first transactional batch.
+  private long transactionalProducerId;
+  private short transactionalEpoch;
+
   private long decompressedBytes;
   private CompressionType lastCodec = CompressionType.NONE;
 
   private BatchChecker() {}
 
   /** The calling loop's checker, which is this request's until the loop begins another. */
-  static BatchChecker forRequest(short version, short acks) {
+  static BatchChecker forRequest(
+      short version, short acks, @Nullable String transactionalId, LongSupplier wallClockMs) {
     BatchChecker checker = OF_LOOP.get();
     checker.version = version;
     checker.acks = acks;
     checker.decompressedBytes = 0;
-    checker.splitter.startRequest();
+    checker.transactionalId = transactionalId;
+    checker.transactionalProducerId = RecordBatch.NO_PRODUCER_ID;
+    checker.splitter.startRequest(wallClockMs);
     return checker;
   }
 
@@ -176,6 +191,9 @@ final class BatchChecker {
           .setFirstSequence(batch.baseSequence())
           .setFingerprint(scanner.fingerprint());
     }
+    if (batch.isTransactional()) {
+      joinTransaction(batch);
+    }
     if (scanner.hasScheduled()) {
       if (bytes.limit() > Limits.SPLIT_BYTES) {
         throw new RecordTooLargeException(BatchLimit.refusal(bytes.limit(), Limits.BATCH_BYTES));
@@ -201,6 +219,30 @@ final class BatchChecker {
           .setChecksum(Digests.checksum(bytes.array(), bytes.limit()));
     }
     return records.build();
+  }
+
+  /** Rights are checked on the request's transactional id, and one call enrols all its batches. */
+  private void joinTransaction(BatchHeader batch) {
+    if (transactionalId == null || transactionalId.isEmpty()) {
+      throw new TransactionalIdAuthorizationException(
+          "A transactional batch needs a request with a transactional id");
+    }
+    if (Utils.utf8Length(transactionalId) > TransactionCalls.MAX_ID_BYTES) {
+      throw new InvalidPidMappingException(
+          "No transactional id has over " + TransactionCalls.MAX_ID_BYTES + " bytes");
+    }
+    if (transactionalProducerId == RecordBatch.NO_PRODUCER_ID) {
+      transactionalProducerId = batch.producerId();
+      transactionalEpoch = batch.producerEpoch();
+    } else if (batch.producerId() != transactionalProducerId
+        || batch.producerEpoch() != transactionalEpoch) {
+      throw new InvalidPidMappingException(
+          "A request's transactional batches must have one producer id and epoch");
+    }
+    records.setTransactional(
+        Records.Transactional.newBuilder()
+            .setId(transactionalId)
+            .setOpens(version >= Enrolments.FIRST_PRODUCE_VERSION));
   }
 
   private void scanPlain(ByteBuffer in, int count) {

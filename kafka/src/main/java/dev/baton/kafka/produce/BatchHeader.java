@@ -5,7 +5,6 @@ import java.util.zip.CRC32C;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -94,6 +93,10 @@ public record BatchHeader(ByteBuffer bytes) {
     return bytes.getLong(BASE_TIMESTAMP);
   }
 
+  boolean isTransactional() {
+    return (bytes.getShort(ATTRIBUTES) & TRANSACTIONAL_BIT) != 0;
+  }
+
   boolean hasProducerId() {
     return producerId() > RecordBatch.NO_PRODUCER_ID;
   }
@@ -133,8 +136,8 @@ public record BatchHeader(ByteBuffer bytes) {
 
   private void checkFields() {
     int attributes = bytes.getShort(ATTRIBUTES);
-    if ((attributes & TRANSACTIONAL_BIT) != 0) {
-      throw new TransactionalIdAuthorizationException("Baton does not support transactions");
+    if (isTransactional() && !hasProducerId()) {
+      throw new InvalidRecordException("A transactional batch needs a producer id");
     }
     if ((attributes & CONTROL_BIT) != 0) {
       throw new InvalidRecordException("A producer may not send a control batch");

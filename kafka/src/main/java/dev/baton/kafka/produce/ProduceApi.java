@@ -24,14 +24,16 @@ import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
+import dev.baton.kafka.transaction.Enrolments;
+import dev.baton.kafka.transaction.TransactionGate;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.RefusedBatches;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidRequiredAcksException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
@@ -46,13 +48,18 @@ public final class ProduceApi {
   private final DuplicateSearch firstOffsets;
   private final TopicRulesCache topicRules;
   private final StoredAppendTimes appendTimes;
+  private final Enrolments enrolments;
+  private final LongSupplier wallClockMs;
 
   public ProduceApi(
       Mirror mirror,
       MetadataCache metadataCache,
       Redirects redirects,
       ProducerTraffic traffic,
-      ForcedRefresh refresh) {
+      ForcedRefresh refresh,
+      Enrolments enrolments) {
+    this.enrolments = enrolments;
+    this.wallClockMs = mirror.scheduler()::wallClockMs;
     this.refresh = refresh;
     this.mirror = mirror;
     this.metadataCache = metadataCache;
@@ -70,7 +77,8 @@ public final class ProduceApi {
         exchange.version() == ClientLibrary.PRODUCE_OFFERED_TO_SARAMA
             && exchange.client().profile().software().equals("sarama");
     short version = (short) (exchange.version() + (heldBack ? 1 : 0));
-    BatchChecker checker = BatchChecker.forRequest(version, message.acks);
+    BatchChecker checker =
+        BatchChecker.forRequest(version, message.acks, message.transactionalId(), wallClockMs);
     boolean mayGrow = false;
     for (int i = 0; i < message.writes.size(); i++) {
       PartitionWrite write = message.writes.get(i);
@@ -100,9 +108,6 @@ public final class ProduceApi {
     if (request.acks < -1 || request.acks > 1) {
       throw new InvalidRequiredAcksException("acks must be 0, 1 or -1, not " + request.acks);
     }
-    if (request.transactional) {
-      throw new TransactionalIdAuthorizationException("Baton does not support transactions");
-    }
   }
 
   private boolean isToBeRecompressed(PartitionWrite write) {
@@ -122,9 +127,14 @@ public final class ProduceApi {
       case OUTCOME_UNKNOWN -> Errors.REQUEST_TIMED_OUT;
       case TOO_FEW_COPIES -> Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
       case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
-      case OVERLOADED -> Errors.NOT_ENOUGH_REPLICAS;
+      case OVERLOADED, AWAITS_MARKER -> Errors.NOT_ENOUGH_REPLICAS;
+      case NOT_IN_TRANSACTION -> Errors.INVALID_TXN_STATE;
       default -> Errors.NOT_LEADER_OR_FOLLOWER;
     };
+  }
+
+  private static boolean opensTransaction(Records batch) {
+    return batch.hasTransactional() && batch.getTransactional().getOpens();
   }
 
   /** One request, from its checked batches to its response. */
@@ -138,6 +148,9 @@ public final class ProduceApi {
     /** The topics' rules have been applied, and must not be again. */
     boolean ruled;
 
+    /** Null unless a batch opens its transaction by itself. */
+    Enrolments.@Nullable Enrolment enrolment;
+
     Production(Exchange exchange, ProduceMessage message) {
       this.exchange = exchange;
       this.message = message;
@@ -146,7 +159,7 @@ public final class ProduceApi {
     @Override
     public void run() {
       List<PartitionWrite> writes = message.writes;
-      if (ruled ? awaitCatalogToRefuse() : awaitRules()) {
+      if (awaitFeatureLevel() || (ruled ? awaitCatalogToRefuse() : awaitRules())) {
         return;
       }
       traffic.received(exchange.client());
@@ -155,7 +168,26 @@ public final class ProduceApi {
           start(writes.get(i));
         }
       }
+      if (enrolment != null) {
+        enrolment.send();
+      }
       partDone();
+    }
+
+    /** Refuses a transaction's batches below their level. On true this step will run again. */
+    private boolean awaitFeatureLevel() {
+      if (message.transactionalId() == null || TransactionGate.isOpen(mirror)) {
+        return false;
+      }
+      if (exchange.awaitCatalog()) {
+        return true;
+      }
+      Errors error =
+          exchange.isCatalogConfirmed()
+              ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED
+              : Errors.NOT_LEADER_OR_FOLLOWER;
+      refuseTopics((_, _) -> error);
+      return false;
     }
 
     /** A batch may have outgrown its limit when it was recompressed. */
@@ -253,6 +285,7 @@ public final class ProduceApi {
         traffic.admit(exchange.client(), partition, () -> startInTurn(write, partition));
       } else if (!shed(write, partition)) {
         unfinished++;
+        enrol(write.records(), partition);
         noteEarlierRefusal(write, partition);
         call(write, partition, withPredecessor(write, topic, partition));
       }
@@ -290,6 +323,7 @@ public final class ProduceApi {
       if (!leavesGaps(write.records())) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
       }
+      enrol(write.records(), partition);
       unfinished++;
       mirror.call(
           partition,
@@ -372,6 +406,13 @@ public final class ProduceApi {
           && redirects.expectsNewcomers(partition, route);
     }
 
+    private void enrol(Records batch, PartitionId partition) {
+      if (opensTransaction(batch)) {
+        enrolment = enrolment == null ? enrolments.begin(batch) : enrolment;
+        enrolment.add(partition);
+      }
+    }
+
     private void call(PartitionWrite write, PartitionId partition, Request request) {
       mirror.call(
           partition,
@@ -437,12 +478,14 @@ public final class ProduceApi {
     /**
      * kafkajs never starts a new epoch, so once it is forgotten, this node does that for it. Every
      * node tries the same epochs in the same order, so a retry meets its first copy. An epoch that
-     * was never forgotten was ended by the producer itself, and stays so.
+     * was never forgotten was ended by the producer itself, and stays so. No epoch is lent in a
+     * transaction, as it would lift a zombie over its fence.
      */
     private boolean triesLaterEpoch(PartitionWrite write, PartitionId partition, Reply reply) {
       boolean forgotten = reply.getStatus() == Status.PRODUCER_FORGOTTEN;
       if (!(forgotten || reply.getWasForgotten())
           || !exchange.client().profile().has(Trait.RETRIES_PARTLY)
+          || write.records().hasTransactional()
           || write.records().getProducerEpoch() != 0
           || write.lentEpoch == Short.MAX_VALUE) {
         return false;
@@ -461,6 +504,31 @@ public final class ProduceApi {
       if (triesLaterEpoch(write, partition, reply)) {
         return;
       }
+      if (enrolment == null || !opensTransaction(write.records())) {
+        settle(write, partition, reply);
+        return;
+      }
+      enrolment.whenSettled(error -> settleEnrolled(write, partition, reply, error));
+    }
+
+    private void settleEnrolled(
+        PartitionWrite write, PartitionId partition, Reply reply, Errors enrolled) {
+      if (enrolled == Errors.NONE) {
+        settle(write, partition, reply);
+      } else if (enrolled.exception() instanceof RetriableException) {
+        settle(
+            write,
+            partition,
+            Replies.of(Status.OUTCOME_UNKNOWN, "the transaction's coordinator is out of reach"));
+      } else {
+        // If the batch is stored, its partition will ask the coordinator, and abort it.
+        write.fail(
+            enrolled == Errors.PRODUCER_FENCED ? Errors.INVALID_PRODUCER_EPOCH : enrolled, null);
+        partDone();
+      }
+    }
+
+    private void settle(PartitionWrite write, PartitionId partition, Reply reply) {
       noteIfBarred(write, partition, reply);
       RefusedBatches refused = exchange.client().refusedBatches();
       if (Replies.isOk(reply)) {

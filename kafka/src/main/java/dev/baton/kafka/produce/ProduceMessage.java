@@ -12,6 +12,7 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of a Produce request and of its response, which has the same topics and partitions.
@@ -36,14 +37,14 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Response {
         }
       };
 
-  final boolean transactional;
+  private final @Nullable String transactionalId;
   final short acks;
   final List<PartitionWrite> writes = new ArrayList<>(1);
   int throttleMs;
 
   /** Reads a request, and copies its batches. */
   public ProduceMessage(RequestReader in, short version) {
-    transactional = in.readNullableString() != null;
+    transactionalId = in.readNullableString();
     acks = in.readShort();
     // The timeout: a write is held for as long as any other, whatever its client would allow.
     in.readInt();
@@ -58,6 +59,10 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Response {
       in.endStruct();
     }
     in.endStruct();
+  }
+
+  public @Nullable String transactionalId() {
+    return transactionalId;
   }
 
   @Override

@@ -9,7 +9,7 @@ import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
-/** InitProducerId. As in Kafka, a producer without a transactional id always gets a new id. */
+/** InitProducerId without a transactional id. As in Kafka, the producer always gets a new id. */
 public final class ProducerIdApi {
   private final Mirror mirror;
 
@@ -20,12 +20,8 @@ public final class ProducerIdApi {
   public void serve(Exchange exchange, InitProducerIdRequestData request) {
     boolean hasId = request.producerId() != RecordBatch.NO_PRODUCER_ID;
     boolean hasEpoch = request.producerEpoch() != RecordBatch.NO_PRODUCER_EPOCH;
-    if (hasId != hasEpoch || "".equals(request.transactionalId())) {
+    if (hasId != hasEpoch) {
       exchange.answer(refusal(Errors.INVALID_REQUEST));
-      return;
-    }
-    if (request.transactionalId() != null) {
-      exchange.answer(refusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
       return;
     }
     short epoch = (short) (mayBeUnnamedSarama(exchange, request) ? 1 : 0);

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.InvalidRecordException;
@@ -42,6 +43,7 @@ final class ScheduleSplitter {
   private static final int MIN_COMPRESSED_BYTES = 1 << 10;
 
   private int madeBytes;
+  private LongSupplier wallClockMs = () -> 0;
 
   private static boolean isScheduled(Record record) {
     for (Header header : record.headers()) {
@@ -52,7 +54,8 @@ final class ScheduleSplitter {
     return false;
   }
 
-  void startRequest() {
+  void startRequest(LongSupplier wallClockMs) {
+    this.wallClockMs = wallClockMs;
     madeBytes = 0;
   }
 
@@ -64,7 +67,7 @@ final class ScheduleSplitter {
   /** Gives each scheduled record a batch of its own, and the others one batch between them. */
   void split(RecordBatch batch, Iterator<Record> records, Records.Builder entry) {
     Compression codec = Compression.of(batch.compressionType()).build();
-    long latestMs = System.currentTimeMillis() + HORIZON.toMillis();
+    long latestMs = wallClockMs.getAsLong() + HORIZON.toMillis();
     entry.setMaxTimestamp(RecordBatch.NO_TIMESTAMP);
     try (MemoryRecordsBuilder others = restBuilder(codec, batch, entry)) {
       while (records.hasNext()) {
@@ -108,7 +111,7 @@ final class ScheduleSplitter {
       ByteString sent,
       Supplier<CloseableIterator<Record>> records,
       Records.Builder entry) {
-    long nowMs = System.currentTimeMillis();
+    long nowMs = wallClockMs.getAsLong();
     List<Scheduled> past =
         entry.getScheduledList().stream().filter(it -> it.getDueMs() <= nowMs).toList();
     if (past.isEmpty()) {
@@ -148,11 +151,16 @@ final class ScheduleSplitter {
     }
   }
 
-  /** See {@link SplitBatches}. */
+  /**
+   * See {@link SplitBatches}. In a transaction the rest keeps its producer, by which consumers skip
+   * it after an abort.
+   */
   private static MemoryRecordsBuilder restBuilder(
       Compression codec, RecordBatch batch, Records.Builder entry) {
     MemoryRecordsBuilder rest = builder(codec, batch.sizeInBytes());
-    if (entry.hasProducerId()) {
+    if (entry.hasTransactional()) {
+      rest.setProducerState(batch.producerId(), batch.producerEpoch(), batch.baseSequence(), true);
+    } else if (entry.hasProducerId()) {
       rest.setProducerState(SplitBatches.name(entry), (short) 0, 0, false);
     }
     return rest;

@@ -127,7 +127,11 @@ final class ConnectionBudget {
               : 0;
       // Whatever waits for a leader, or is sent on to one, is copied.
       case PRODUCE -> requestBytes > Limits.REQUEST_BYTES ? 3 * requestBytes : 0;
-      case DESCRIBE_LOG_DIRS, LIST_GROUPS, DESCRIBE_ACLS, DESCRIBE_USER_SCRAM_CREDENTIALS ->
+      case DESCRIBE_LOG_DIRS,
+          LIST_GROUPS,
+          LIST_TRANSACTIONS,
+          DESCRIBE_ACLS,
+          DESCRIBE_USER_SCRAM_CREDENTIALS ->
           Limits.LISTING_BYTES;
       default -> 0;
     };
@@ -201,6 +205,8 @@ final class ConnectionBudget {
           DESCRIBE_GROUPS,
           CONSUMER_GROUP_DESCRIBE,
           LIST_GROUPS,
+          DESCRIBE_TRANSACTIONS,
+          LIST_TRANSACTIONS,
           OFFSET_FETCH ->
           1 << 20;
       default -> 0;

@@ -22,7 +22,7 @@ public enum ConnectionPhase {
     if (this != OPEN) {
       return Limits.LOGIN_REQUEST_BYTES;
     }
-    if (apiKey == ApiKeys.LIST_GROUPS.id) {
+    if (apiKey == ApiKeys.LIST_GROUPS.id || apiKey == ApiKeys.LIST_TRANSACTIONS.id) {
       return Limits.LIST_GROUPS_BYTES;
     }
     return apiKey == ApiKeys.PRODUCE.id ? Limits.PRODUCE_BYTES : Limits.REQUEST_BYTES;

@@ -35,6 +35,8 @@ final class RepeatedKeys {
           ApiKeys.INCREMENTAL_ALTER_CONFIGS,
           ApiKeys.ELECT_LEADERS,
           ApiKeys.DESCRIBE_PRODUCERS,
+          ApiKeys.ADD_PARTITIONS_TO_TXN,
+          ApiKeys.TXN_OFFSET_COMMIT,
           ApiKeys.DESCRIBE_LOG_DIRS);
 
   private final ApiKeys api;

@@ -3,6 +3,7 @@ package dev.baton.kafka.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.Batch;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.shedding.Redirects.Redirect;
@@ -73,6 +74,17 @@ class FetchReplyTest {
     share.cursor.leaderEpoch = -1;
     share.cursor.startOffset = random.nextLong(1_000);
     share.cursor.endOffset = random.nextLong(Long.MAX_VALUE);
+    share.cursor.stableOffset = random.nextLong(share.cursor.endOffset);
+    share.aborted =
+        random
+            .longs(random.nextInt(20))
+            .mapToObj(
+                id ->
+                    AbortedTransaction.newBuilder()
+                        .setProducerId(id)
+                        .setFirstOffset(id / 2)
+                        .build())
+            .toList();
     var records = ByteBuffer.allocate(1_000);
     for (int left = random.nextInt(3); left > 0; left--) {
       byte[] payload = new byte[random.nextInt(61, 300)];
@@ -89,7 +101,15 @@ class FetchReplyTest {
     return new FetchResponseData.PartitionData()
         .setPartitionIndex(share.cursor.key.index())
         .setHighWatermark(share.cursor.endOffset)
-        .setLastStableOffset(share.cursor.endOffset)
+        .setLastStableOffset(share.cursor.stableOffset)
+        .setAbortedTransactions(
+            share.aborted.stream()
+                .map(
+                    it ->
+                        new FetchResponseData.AbortedTransaction()
+                            .setProducerId(it.getProducerId())
+                            .setFirstOffset(it.getFirstOffset()))
+                .toList())
         .setLogStartOffset(share.cursor.startOffset)
         .setRecords(MemoryRecords.readableRecords(records.flip()));
   }

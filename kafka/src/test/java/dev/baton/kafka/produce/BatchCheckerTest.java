@@ -80,7 +80,10 @@ class BatchCheckerTest {
       var sent = new ProtoWriter(batch.length);
       System.arraycopy(batch, 0, sent.array(), sent.skip(batch.length), batch.length);
       Records records =
-          BatchChecker.forRequest((short) 13, (short) -1).check(sent).getWrite().getRecords();
+          BatchChecker.forRequest((short) 13, (short) -1, null, System::currentTimeMillis)
+              .check(sent)
+              .getWrite()
+              .getRecords();
       return Optional.of(
           new Summary(
               records.getCount(),

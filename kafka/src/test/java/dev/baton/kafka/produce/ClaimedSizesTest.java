@@ -70,7 +70,7 @@ class ClaimedSizesTest {
   }
 
   private static int check(ProtoWriter batch) {
-    var checker = BatchChecker.forRequest((short) 13, (short) -1);
+    var checker = BatchChecker.forRequest((short) 13, (short) -1, null, System::currentTimeMillis);
     return checker.check(batch).getWrite().getRecords().getCount();
   }
 

@@ -31,7 +31,7 @@ class ProduceMessageTest {
 
       assertThat(reader.remaining()).isZero();
       assertThat(message.acks).isEqualTo(request.acks());
-      assertThat(message.transactional).isEqualTo(request.transactionalId() != null);
+      assertThat(message.transactionalId()).isEqualTo(request.transactionalId());
       ProduceResponseData expected = checkAndAnswer(request, message, version);
       assertThat(Layouts.written(ApiKeys.PRODUCE, version, message))
           .as("v%d: %s", version, expected)

@@ -1,0 +1,108 @@
+package dev.baton.kafka.transaction;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.Sender;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerPosition;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.GroupApi;
+import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.wire.Exchange;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerPartitionResult;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerResult;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerTopicResult;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * WriteTxnMarkers, as {@code kafka-transactions abort} sends it. A marker in one partition would
+ * tear a transaction, so its coordinator aborts all of it instead, and nobody can commit one.
+ */
+public final class MarkersApi {
+  private record Abort(
+      WritableTxnMarker marker, PartitionId partition, WritableTxnMarkerPartitionResult result) {}
+
+  private final Mirror mirror;
+  private final MetadataCache metadataCache;
+  private final GroupApi coordinators;
+
+  /** The coordinators belong to the protocol loop. */
+  public MarkersApi(Mirror mirror, MetadataCache metadataCache, GroupApi coordinators) {
+    this.mirror = mirror;
+    this.metadataCache = metadataCache;
+    this.coordinators = coordinators;
+  }
+
+  public void serve(Exchange exchange, WriteTxnMarkersRequestData request) {
+    if (exchange.awaitCatalogToChange()) {
+      return;
+    }
+    var response = new WriteTxnMarkersResponseData();
+    var aborts = new ArrayDeque<Abort>();
+    for (WritableTxnMarker marker : request.markers()) {
+      var results = new WritableTxnMarkerResult().setProducerId(marker.producerId());
+      response.markers().add(results);
+      for (var asked : marker.topics()) {
+        Topic topic = metadataCache.topic(asked.name());
+        var ofTopic = new WritableTxnMarkerTopicResult().setName(asked.name());
+        results.topics().add(ofTopic);
+        for (int index : asked.partitionIndexes()) {
+          var result = new WritableTxnMarkerPartitionResult().setPartitionIndex(index);
+          ofTopic.partitions().add(result);
+          PartitionId partition = MetadataCache.partition(topic, index);
+          if (marker.transactionResult()) {
+            result.setErrorCode(Errors.INVALID_REQUEST.code());
+          } else if (partition == null) {
+            result.setErrorCode(
+                MetadataCache.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID).code());
+          } else {
+            aborts.add(new Abort(marker, partition, result));
+          }
+        }
+      }
+    }
+    abortInTurn(exchange, aborts, response);
+  }
+
+  private void abortInTurn(Exchange exchange, Queue<Abort> aborts, ApiMessage response) {
+    Abort next = aborts.poll();
+    if (next == null) {
+      exchange.answer(response);
+      return;
+    }
+    mirror.<Errors>ask(
+        (core, done) -> abort(core, exchange, next, done),
+        error -> {
+          next.result.setErrorCode(error.code());
+          abortInTurn(exchange, aborts, response);
+        });
+  }
+
+  private void abort(Broker core, Sender sender, Abort abort, Consumer<Errors> done) {
+    Optional<List<ProducerPosition>> producers = core.producers(abort.partition);
+    // An old client's next transaction has the same epoch, so a late request would abort that.
+    if (producers.isEmpty() || !sender.isWaiting()) {
+      done.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+      return;
+    }
+    long producerId = abort.marker.producerId();
+    producers.get().stream()
+        .filter(producer -> producer.id() == producerId)
+        .findAny()
+        .map(ProducerPosition::transaction)
+        .ifPresentOrElse(
+            open ->
+                coordinators.abort(open.getId(), producerId, abort.marker.producerEpoch(), done),
+            () -> done.accept(Errors.INVALID_TXN_STATE));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.baton.kafka.transaction;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Route;
+import dev.baton.groups.routing.CoordinatorLocator;
+import dev.baton.kafka.group.GroupHandler;
+import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.stranding.Detours;
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.Exchange;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests for a transaction's coordinator, which is a group shard's.
+ *
+ * <p>A producer whose coordinator has moved is forwarded, which costs it one hop. Being sent on
+ * would cost it a backoff in mid-transaction, so that happens only when this node is to go.
+ */
+public final class TransactionApi {
+  private final Mirror mirror;
+  private final GroupHandler coordinators;
+  private final Detours detours;
+  private final TransactionGate gate;
+
+  public TransactionApi(Mirror mirror, GroupHandler coordinators, Detours detours) {
+    this.mirror = mirror;
+    this.coordinators = coordinators;
+    this.detours = detours;
+    this.gate = new TransactionGate(mirror);
+  }
+
+  /** Takes a lookup of any type of coordinator. */
+  public void find(Exchange exchange, FindCoordinatorRequestData request) {
+    if (request.keyType() == CoordinatorType.TRANSACTION.id()) {
+      serve(exchange, request);
+    } else {
+      coordinators.serve(exchange, request);
+    }
+  }
+
+  public void serve(Exchange exchange, ApiMessage request) {
+    if (!gate.admits(exchange, request)) {
+      return;
+    }
+    Client client = exchange.client();
+    client.profile().sentTransactionRequest(exchange.header().apiKey(), exchange.version());
+    Route successor = routeToSuccessor(request);
+    if (successor == null || client.isHarmedByRetry() || detours.keeps(client, successor)) {
+      coordinators.serve(exchange, request);
+    } else {
+      detours.refused(client, successor);
+      exchange.answer(TransactionGate.failure(exchange, request, Errors.NOT_COORDINATOR));
+    }
+  }
+
+  /**
+   * Null unless the request is to send its producer on. Only a transaction's last requests do:
+   * Sarama closes its connection at NOT_COORDINATOR, and would fail the batches that are on it.
+   */
+  private @Nullable Route routeToSuccessor(ApiMessage request) {
+    String key =
+        switch (request) {
+          case EndTxnRequestData end -> end.transactionalId();
+          case TxnOffsetCommitRequestData commit -> commit.groupId();
+          default -> null;
+        };
+    Route route =
+        key == null ? null : CoordinatorLocator.routeElsewhere(mirror, PartitionId.shardOf(key));
+    return route != null && (mirror.isSlow() || mirror.isSuccessor(route.getLeader()))
+        ? route
+        : null;
+  }
+}
