@@ -12,11 +12,13 @@ from dataclasses import replace
 from itertools import groupby
 from pathlib import Path
 
+from clients.checker.pipelines import pipeline_flaws
 from clients.checker.promises import violations
 from clients.checker.record import load
 from clients.checker.report import outcomes_table, waits_table
 from clients.checker.tables import flaws, load_updates
-from clients.harness.roster import ROOT, everyone
+from clients.harness.pipelines import run_pipelines
+from clients.harness.roster import ROOT, everyone, pipelines
 from clients.harness.run import Plan, run
 from clients.harness.tables import run_tables
 
@@ -74,6 +76,7 @@ def parse_arguments() -> argparse.Namespace:
         default=3_000,
         help="its producers' metadataMaxAge (3000). Its own 300000 holds up each drain that long",
     )
+    add("--transactions", action="store_true", help="as exactly-once pipelines, with zombies")
     add("--secure", action="store_true", help="with TLS, logins and ACLs")
     add("--rounds", type=int, default=1, help="how often to take the steps (1)")
     add("--seed", type=int, default=random.randrange(10**6), help="of the load and the faults")
@@ -86,6 +89,8 @@ def parse_arguments() -> argparse.Namespace:
     if not set(arguments.steps or []) <= set(known):
         parser.error(f"--steps takes {', '.join(known)}")
     roster = everyone(arguments.kafkajs_refresh_ms)
+    if arguments.transactions:
+        roster = pipelines(roster)
     if arguments.secure:  # Its SASL calls what JDK 24 has removed.
         roster = [client for client in roster if not client.name.startswith("java-2.8")]
     if arguments.form in PLANS:
@@ -95,6 +100,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments.clients = [client for client in roster if arguments.only.search(client.name)]
     if not arguments.clients:
         parser.error(f"--only matches none of {', '.join(client.name for client in roster)}")
+    if arguments.transactions and (arguments.form == "compacted" or arguments.publish):
+        parser.error("--transactions goes with neither compacted nor --publish")
     if arguments.form == "check" and not arguments.folder:
         parser.error("check needs the folder of a run")
     return arguments
@@ -119,6 +126,19 @@ def judge(folders: list[Path], *, judge_waits: bool, publish: bool) -> bool:
         between = re.compile(r"(?<=<!-- results -->\n).*(?=<!-- end -->)", re.DOTALL)
         PAGE.write_text(between.sub(f"{machine}\n\n{results}", PAGE.read_text()))
     return not any(found for _, found in judged)
+
+
+def judge_pipelines(folders: list[Path]) -> bool:
+    records = [load(folder) for folder in folders]
+    print(f"\nWorst wait in ms, for the input's commit / for output:\n\n{waits_table(records)}\n")
+    kept = True
+    for record in records:
+        found = list(pipeline_flaws(record))
+        verdict = f"{'FAIL' if found else 'PASS'} {record.name}"
+        counts = f"{len(record.deliveries):,} written, {len(record.errors)} errors"
+        print(f"{verdict}: {counts}", *found[:EXAMPLES_SHOWN], sep="\n    ")
+        kept &= not found
+    return kept
 
 
 def tables_are_kept(arguments: argparse.Namespace, folder: Path) -> bool:
@@ -148,9 +168,12 @@ def promises_are_kept(arguments: argparse.Namespace, folder: Path) -> bool:
         if arguments.form in QUICK_FORMS:
             # On two cores, a JVM that lives for a minute is better off with the quick compiler.
             os.environ.setdefault("BATON_JAVA_OPTS", "-XX:TieredStopAtLevel=1")
-        run(plan, clients, folder, arguments.seed, arguments.baton)
+        runner = run_pipelines if arguments.transactions else run
+        runner(plan, clients, folder, arguments.seed, arguments.baton)
     if not clients:
         raise RuntimeError(f"{folder} holds no record")
+    if arguments.transactions:
+        return judge_pipelines([folder / client.name for client in clients])
     return judge(
         [folder / client.name for client in clients],
         judge_waits=arguments.form not in QUICK_FORMS,

@@ -8,10 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -30,10 +32,16 @@ import org.apache.kafka.common.serialization.StringSerializer;
  */
 public record Driver(String bootstrap, String name, List<String> options) {
   private static final int MEMBERS = 2;
+  private static final int PARTITIONS = 6;
+  private static final int COMMITS_PER_ABORT = 5;
   private static final int LONGEST_COMMIT_GAP_MS = 1_000;
 
   public static void main(String[] args) {
     var driver = new Driver(args[0], args[1], List.of(args).subList(2, args.length));
+    if (driver.options.contains("transactional")) {
+      driver.relay();
+      System.exit(1);
+    }
     for (int index = 0; index < MEMBERS; index++) {
       int member = index;
       Thread.ofPlatform().start(() -> driver.consume(member));
@@ -132,12 +140,58 @@ public record Driver(String bootstrap, String name, List<String> options) {
     }
   }
 
+  private void relay() {
+    Properties settings = settings();
+    settings.put("transactional.id", name);
+    var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    try (KafkaConsumer<String, String> consumer = join(0, true)) {
+      producer.initTransactions();
+      for (int commits = 0; ; ) {
+        var records = consumer.poll(Duration.ofMillis(100));
+        if (records.isEmpty()) {
+          continue;
+        }
+        if (commits++ % COMMITS_PER_ABORT == 0) {
+          copy(records, producer, _ -> "aborted");
+          producer.flush();
+          producer.abortTransaction();
+        }
+        producer.sendOffsetsToTransaction(
+            copy(records, producer, value -> value), consumer.groupMetadata());
+        producer.commitTransaction();
+      }
+    } catch (RuntimeException failure) {
+      report("transaction", failure);
+    }
+  }
+
+  /** Begins a transaction, writes in it, and gives the offsets to commit. */
+  private Map<TopicPartition, OffsetAndMetadata> copy(
+      ConsumerRecords<String, String> records,
+      KafkaProducer<String, String> producer,
+      UnaryOperator<String> change) {
+    producer.beginTransaction();
+    var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
+    for (var got : records) {
+      for (int partition : List.of(got.partition(), (got.partition() + 1) % PARTITIONS)) {
+        producer.send(
+            new ProducerRecord<>(name + "-out", partition, null, change.apply(got.value())));
+      }
+      offsets.put(
+          new TopicPartition(name, got.partition()), new OffsetAndMetadata(got.offset() + 1));
+    }
+    return offsets;
+  }
+
   private KafkaConsumer<String, String> join(int member, boolean commitsItself) {
     Properties settings = settings();
     settings.put("group.id", name);
     settings.put("auto.offset.reset", "earliest");
     settings.put("interceptor.classes", Commits.class.getName());
     settings.put("enable.auto.commit", !commitsItself);
+    if (options.contains("transactional")) {
+      settings.put("isolation.level", "read_committed");
+    }
     if (options.contains("kip-848")) {
       settings.put("group.protocol", "consumer");
     }

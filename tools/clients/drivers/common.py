@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 MEMBERS = 2
+PARTITIONS = 6
+COMMITS_PER_ABORT = 5
 
 _output = threading.Lock()
 

@@ -6,7 +6,10 @@ const { Kafka, logLevel } = require("kafkajs");
 /** @typedef {{partition: number, value: string, headers: Record<string, string>}} Order */
 
 const MEMBERS = 2;
+const PARTITIONS = 6;
+const COMMITS_PER_ABORT = 5;
 const [bootstrap, name, ...options] = process.argv.slice(2);
+const transactional = options.includes("transactional");
 const { CA_FILE, PASSWORD_FILE } = process.env;
 const password = PASSWORD_FILE && fs.readFileSync(PASSWORD_FILE, "utf8").trim();
 const kafka = new Kafka({
@@ -48,6 +51,7 @@ async function send(producer, orders) {
 async function connectProducer() {
   const producer = kafka.producer({
     idempotent: options.includes("idempotent"),
+    ...(transactional && { transactionalId: name, maxInFlightRequests: 1 }),
     metadataMaxAge: Number(process.env.METADATA_MAX_AGE_MS) || undefined,
   });
   try {
@@ -108,5 +112,50 @@ async function consume(member) {
   });
 }
 
-for (let member = 0; member < MEMBERS; member++) consume(member);
-produce();
+/** @type {(error: unknown) => never} */
+function giveUp(error) {
+  emit("error", { text: `transaction: ${error}` });
+  process.exit(1);
+}
+
+/** @type {() => Promise<void>} */
+async function relay() {
+  const producer = await connectProducer();
+  /**
+   * Each call has one partition, as kafkajs would retry only a part of several.
+   * @type {(partition: number, values: string[]) => Promise<import("kafkajs").Transaction>}
+   */
+  const copy = async (partition, values) => {
+    const transaction = await producer.transaction();
+    for (const to of [partition, (partition + 1) % PARTITIONS]) {
+      const messages = values.map((value) => ({ partition: to, value }));
+      await transaction.send({ topic: `${name}-out`, messages });
+    }
+    return transaction;
+  };
+  let commits = 0;
+  /** @type {(batch: import("kafkajs").Batch) => Promise<void>} */
+  const handle = async ({ partition, messages }) => {
+    if (commits++ % COMMITS_PER_ABORT === 0) await (await copy(partition, ["aborted"])).abort();
+    const values = messages.map((each) => `${each.value}`);
+    const transaction = await copy(partition, values);
+    const offset = `${+messages[messages.length - 1].offset + 1}`;
+    const topics = [{ topic: name, partitions: [{ partition, offset }] }];
+    await transaction.sendOffsets({ consumerGroupId: name, topics });
+    await transaction.commit();
+  };
+  const consumer = kafka.consumer({ groupId: name });
+  consumer.on(consumer.events.CRASH, ({ payload }) => giveUp(payload.error));
+  // Only a producer's first transaction fences its predecessor, which must precede any read.
+  await (await producer.transaction()).abort();
+  await consumer.connect();
+  await consumer.subscribe({ topics: [name], fromBeginning: true });
+  await consumer.run({ autoCommit: false, eachBatch: ({ batch }) => handle(batch).catch(giveUp) });
+}
+
+if (transactional) {
+  relay().catch(giveUp);
+} else {
+  for (let member = 0; member < MEMBERS; member++) consume(member);
+  produce();
+}

@@ -1,12 +1,16 @@
 """The driver for librdkafka, through confluent-kafka."""
 
+import sys
 import threading
+from collections.abc import Callable
+from contextlib import closing
 from functools import partial
+from itertools import count
 from typing import Any
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
 
-from clients.drivers.common import MEMBERS, emit, login, orders, run
+from clients.drivers.common import COMMITS_PER_ABORT, MEMBERS, PARTITIONS, emit, login, orders, run
 
 
 def connection(bootstrap: str) -> dict[str, Any]:
@@ -113,5 +117,55 @@ def consume(bootstrap: str, name: str, member: int, options: list[str]) -> None:
                 consumer.commit(message=got, asynchronous=True)
 
 
+def insist(call: Callable[[], object]) -> None:
+    """librdkafka leaves it to the application to repeat a transaction's call."""
+    while True:
+        try:
+            call()
+            return
+        except KafkaException as failure:
+            if not failure.args[0].retriable():
+                raise
+
+
+def copy(records: list[Message], producer: Producer, value: bytes | None = None) -> None:
+    producer.begin_transaction()
+    for got in records:
+        if got.error():
+            raise KafkaException(got.error())
+        own = got.partition() or 0
+        for partition in (own, (own + 1) % PARTITIONS):
+            producer.produce(f"{got.topic()}-out", value or got.value(), partition=partition)
+
+
+def relay(bootstrap: str, name: str) -> None:
+    settings = connection(bootstrap) | {"error_cb": on_error}
+    producer = Producer(settings | {"transactional.id": name})
+    insist(producer.init_transactions)
+    group = {"group.id": name, "auto.offset.reset": "earliest", "enable.auto.commit": False}
+    with closing(Consumer(settings | group)) as consumer:
+        consumer.subscribe([name])
+        commits = count()
+        while True:
+            if not (records := consumer.consume(500, 0.05)):
+                continue
+            if next(commits) % COMMITS_PER_ABORT == 0:
+                copy(records, producer, b"aborted")
+                producer.flush()
+                insist(producer.abort_transaction)
+            copy(records, producer)
+            ends = {got.partition() or 0: (got.offset() or 0) + 1 for got in records}
+            offsets = [TopicPartition(name, *end) for end in ends.items()]
+            member = consumer.consumer_group_metadata()
+            insist(partial(producer.send_offsets_to_transaction, offsets, member))
+            insist(producer.commit_transaction)
+
+
 if __name__ == "__main__":
-    run(produce, consume)
+    if "transactional" in sys.argv[3:]:
+        try:
+            relay(*sys.argv[1:3])
+        except KafkaException as failure:
+            emit("error", text=f"transaction: {failure}")
+    else:
+        run(produce, consume)

@@ -3,6 +3,7 @@
 import math
 import os
 import random
+import signal
 import subprocess
 import threading
 from contextlib import suppress
@@ -10,11 +11,9 @@ from itertools import count
 from pathlib import Path
 
 from clients.checker.record import load
+from clients.drivers.common import MEMBERS, PARTITIONS
 from clients.harness.events import now_ms
 from clients.harness.roster import INSTALLED, ROOT, Client
-
-PARTITIONS = 6
-MEMBERS = 2
 
 # A burst goes to several partitions, so that one call to the library spans several brokers.
 BURST = 3
@@ -28,7 +27,7 @@ class Application:
         self.name = client.name
         self._folder = folder
         self._stopping = threading.Event()
-        with (folder / "driver.jsonl").open("w") as out, (folder / "driver.log").open("w") as log:
+        with (folder / "driver.jsonl").open("a") as out, (folder / "driver.log").open("a") as log:
             self._process = subprocess.Popen(
                 [*client.program, bootstrap, client.name, *client.options],
                 cwd=ROOT,
@@ -52,15 +51,24 @@ class Application:
         self._process.kill()
         self._process.wait()
 
+    def send_signal(self, number: signal.Signals) -> None:
+        self._process.send_signal(number)
+
+    def has_ended(self) -> bool:
+        return self._process.poll() is not None
+
     def has_joined(self) -> bool:
         """Whether each member has its share of the partitions."""
-        if self._process.poll() is not None:
+        if self.has_ended():
             raise RuntimeError(f"{self.name} has ended: see {self._folder / 'driver.log'}")
         assignments = load(self._folder).assignments
         return len({each.member for each in assignments if each.partitions}) == MEMBERS
 
     def is_flowing(self) -> bool:
         return len({got.partition for got in load(self._folder).deliveries}) == PARTITIONS
+
+    def has_delivered_since(self, time_ms: int) -> bool:
+        return any(got.at > time_ms for got in load(self._folder).deliveries)
 
     def is_settled(self) -> bool:
         """Whether every send has had its answer, and every scheduled message is due."""

@@ -11,8 +11,8 @@ from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaExcepti
 from confluent_kafka.admin import AdminClient
 from confluent_kafka.cimpl import NewTopic
 
+from clients.drivers.common import PARTITIONS
 from clients.drivers.librdkafka import connection
-from clients.harness.application import PARTITIONS
 from clients.harness.events import EventFile, now_ms
 from clients.harness.roster import Client
 

@@ -111,3 +111,14 @@ def everyone(kafkajs_refresh_ms: int) -> list[Client]:
         ),
         *(Client(each.name, [str(each)], [], False) for each in _go("kafka-go")),
     ]
+
+
+def pipelines(clients: list[Client]) -> list[Client]:
+    """Those whose drivers have transactions, set to use them."""
+    return [
+        replace(client, options=[*client.options, "transactional"])
+        for client in clients
+        if client.idempotent
+        and client.library != "kafka-python"
+        and client.name.endswith(("-idempotent", "java-4.4", "java-4.4-kip-848"))
+    ]

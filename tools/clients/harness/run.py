@@ -33,16 +33,23 @@ class Plan:
     cuts_links: bool = False
 
 
-def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path | None) -> None:
-    events = EventFile(folder / "steps.jsonl")
+def start_realm(
+    plan: Plan, clients: list[Client], folder: Path, baton: Path | None, cleanup: ExitStack
+) -> Realm:
     for client in clients:
         (folder / client.name).mkdir()
     harms_clients = any(client.harmed_by_stops for client in clients)
     realm = Realm(folder / "realm", baton, harms_clients=harms_clients)
+    cleanup.callback(realm.down)
+    realm.up(plan.new_nodes, secure=plan.secure, cuttable=plan.cuts_links)
+    os.environ |= realm.credentials()
+    return realm
+
+
+def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path | None) -> None:
+    events = EventFile(folder / "steps.jsonl")
     with ExitStack() as cleanup:
-        cleanup.callback(realm.down)
-        realm.up(plan.new_nodes, secure=plan.secure, cuttable=plan.cuts_links)
-        os.environ |= realm.credentials()
+        realm = start_realm(plan, clients, folder, baton, cleanup)
         auditor = Auditor(clients, folder, realm.bootstrap("old", "new"))
         auditor.create_topics()
         auditor.leave_dormant_groups()

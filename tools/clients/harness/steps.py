@@ -52,6 +52,15 @@ class Steps:
             "faulty-upgrade": partial(self._under_faults, self._upgrade_until_done),
         }
 
+    def add_fault(self, name: str, strike: Callable[[], None]) -> None:
+        """For a step that breaks clients, and no node."""
+
+        def step() -> None:
+            self._events.add("fault", kind=name, text="")
+            strike()
+
+        self._faulty[name] = step
+
     def take(self, name: str, finally_look: Callable[[], None]) -> None:
         """A step lasts beyond its command, since clients are sent on for some time after that."""
         began = now_ms()

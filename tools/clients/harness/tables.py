@@ -14,8 +14,9 @@ from confluent_kafka.admin import AdminClient
 from confluent_kafka.cimpl import NewTopic
 
 from clients.checker.tables import load_updates
+from clients.drivers.common import PARTITIONS
 from clients.drivers.librdkafka import connection
-from clients.harness.application import PARTITIONS, Application
+from clients.harness.application import Application
 from clients.harness.auditor import QUIET
 from clients.harness.events import EventFile
 from clients.harness.realm import Realm

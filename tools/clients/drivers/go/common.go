@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -34,7 +35,13 @@ type order struct {
 	due       []byte // Nil unless the message is scheduled.
 }
 
+// Set by a driver whose library has transactions.
+var relay func() error
+
 func main() {
+	if slices.Contains(options, "transactional") {
+		giveUp(relay())
+	}
 	for member := range members {
 		go consume(member)
 	}
@@ -73,6 +80,11 @@ func report(event, call string, failure error) {
 	if failure != nil {
 		emit(event, fields{"text": call + ": " + failure.Error()})
 	}
+}
+
+func giveUp(failure error) {
+	report("error", "transaction", failure)
+	os.Exit(1)
 }
 
 // Nil unless the realm is secure.

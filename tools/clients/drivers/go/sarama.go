@@ -6,12 +6,19 @@ import (
 	"log"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/IBM/sarama"
 	"github.com/xdg-go/scram"
 )
 
+const (
+	partitions      = 6
+	commitsPerAbort = 5
+)
+
 func init() {
+	relay = runPipeline
 	sarama.Logger = log.New(os.Stderr, "", log.Lmicroseconds)
 }
 
@@ -36,7 +43,7 @@ func (client *scramClient) Begin(user, password, authorized string) error {
 	return nil
 }
 
-func newProducer() func(order) {
+func producerSettings() *sarama.Config {
 	config := settings()
 	config.Producer.Partitioner = sarama.NewManualPartitioner
 	config.Producer.Return.Successes = true
@@ -45,7 +52,11 @@ func newProducer() func(order) {
 		config.Producer.RequiredAcks = sarama.WaitForAll
 		config.Net.MaxOpenRequests = 1
 	}
-	producer := must(sarama.NewAsyncProducer(bootstrap, config))
+	return config
+}
+
+func newProducer() func(order) {
+	producer := must(sarama.NewAsyncProducer(bootstrap, producerSettings()))
 	go func() {
 		for {
 			select {
@@ -97,3 +108,67 @@ func (member handler) ConsumeClaim(session sarama.ConsumerGroupSession, claim sa
 }
 
 func (handler) Cleanup(sarama.ConsumerGroupSession) error { return nil }
+
+// Its partitions take turns with the one producer.
+type pipeline struct {
+	handler
+	sync.Mutex
+	producer sarama.SyncProducer
+	commits  int
+}
+
+func runPipeline() error {
+	config := producerSettings()
+	config.Producer.Transaction.ID = name
+	config.Consumer.Offsets.Initial = sarama.OffsetOldest
+	config.Consumer.Offsets.AutoCommit.Enable = false
+	config.Consumer.IsolationLevel = sarama.ReadCommitted
+	producer, failure := sarama.NewSyncProducer(bootstrap, config)
+	if failure != nil {
+		return failure
+	}
+	group := must(sarama.NewConsumerGroup(bootstrap, name, config))
+	member := &pipeline{producer: producer}
+	for {
+		report("notice", "consume", group.Consume(context.Background(), []string{name}, member))
+	}
+}
+
+func (member *pipeline) ConsumeClaim(_ sarama.ConsumerGroupSession, claim sarama.ConsumerGroupClaim) error {
+	for first := range claim.Messages() {
+		member.Lock()
+		records := []*sarama.ConsumerMessage{first}
+		for len(claim.Messages()) > 0 {
+			records = append(records, <-claim.Messages())
+		}
+		if member.commits%commitsPerAbort == 0 {
+			member.copy([]*sarama.ConsumerMessage{{Partition: first.Partition, Value: []byte("aborted")}})
+			orGiveUp(member.producer.AbortTxn())
+		}
+		member.commits++
+		member.copy(records)
+		orGiveUp(member.producer.AddMessageToTxn(records[len(records)-1], name, nil))
+		orGiveUp(member.producer.CommitTxn())
+		member.Unlock()
+	}
+	return nil
+}
+
+func (member *pipeline) copy(records []*sarama.ConsumerMessage) {
+	orGiveUp(member.producer.BeginTxn())
+	var copies []*sarama.ProducerMessage
+	for _, got := range records {
+		for _, partition := range []int32{got.Partition, (got.Partition + 1) % partitions} {
+			copies = append(copies, &sarama.ProducerMessage{Topic: name + "-out", Partition: partition, Value: sarama.ByteEncoder(got.Value)})
+		}
+	}
+	if failures, failed := member.producer.SendMessages(copies).(sarama.ProducerErrors); failed {
+		giveUp(failures[0])
+	}
+}
+
+func orGiveUp(failure error) {
+	if failure != nil {
+		giveUp(failure)
+	}
+}

@@ -1,6 +1,5 @@
 package dev.baton.kafka;
 
-import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import static dev.baton.kafka.Samples.BY_NAME;
 import static dev.baton.kafka.Samples.batch;
 import static dev.baton.kafka.Samples.fetch;
@@ -14,9 +13,9 @@ import dev.baton.kafka.memory.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;

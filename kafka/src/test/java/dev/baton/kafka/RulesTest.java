@@ -1,6 +1,5 @@
 package dev.baton.kafka;
 
-import dev.baton.groups.GroupApi;
 import static dev.baton.core.proto.Acl.Operation.DESCRIBE;
 import static dev.baton.core.proto.Acl.Operation.READ;
 import static dev.baton.core.proto.Acl.Operation.WRITE;
@@ -23,6 +22,7 @@ import dev.baton.core.model.Rights;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Status;
+import dev.baton.groups.GroupApi;
 import dev.baton.kafka.access.Rules;
 import dev.baton.kafka.wire.ConnectionPhase;
 import java.io.IOException;
@@ -117,10 +117,10 @@ class RulesTest extends OnSecuredRealm {
     change(AccessChange.newBuilder().addRemoveAcls(denial).build());
     for (int version : api.versions()) {
       if (GroupApi.transactionApis().containsKey(api.key())) {
-// A node would repeat these for 20 s.
-realm.answerGroupsWith(api.key().messageType.newResponse(), version);
-}
-assertThat(errors(api.request(), version)).as("v%d", version).doesNotContain(denied);
+        // A node would repeat these for 20 s.
+        realm.answerGroupsWith(api.key().messageType.newResponse(), version);
+      }
+      assertThat(errors(api.request(), version)).as("v%d", version).doesNotContain(denied);
     }
   }
 

@@ -7,15 +7,12 @@ import static dev.baton.kafka.Samples.records;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import com.google.protobuf.ByteString;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Stability;
 import dev.baton.core.proto.AbortedTransaction;
-import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.groups.request.TransactionCalls;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.compress.Compression;
@@ -26,7 +23,6 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
@@ -133,7 +129,8 @@ class TransactionsTest extends OnFakeRealm {
   })
   void sendsAProducerOnOnlyIfTheNodeIsToGoAndItRetries(
       String clientId, short version, boolean vacating, Errors expected) throws IOException {
-    realm.answerGroupsWith(new EndTxnResponseData(), version); realm.run(() -> realm.old.vacating = vacating);
+    realm.answerGroupsWith(new EndTxnResponseData(), version);
+    realm.run(() -> realm.old.vacating = vacating);
     realm.leadGroupsAt(2);
     try (var producer = new RawClient(realm.old, clientId)) {
       var response =
