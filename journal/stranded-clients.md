@@ -18,6 +18,10 @@ A refusal proves nothing: a consumer may not poll for minutes. So the clock star
 A client counts as stranded only once it does work through a stand-in. A wrong guess ends at its first try of the target.
 A client whose partition moves on, or back, is no longer expected.
 
+That was not enough. With 5,600 clients on real machines, two were taken for stranded in one move, for 1 s and 13 s, and the move starts no handoff meanwhile. At ten times that, it would hardly run.
+So a client whose host has arrived counts only once it has missed a second try. Until then it is forwarded, and holds up the release. The price is that a client with a bad certificate
+among good neighbours halts the move one try later, after 10 s and its own timeout.
+
 ## On real processes
 
 `scripts/clients faults --steps dropped-move` or `rejected-move`, at 10 messages a second, with the firewall up for 50 s. Each is one run, on three shared cores.

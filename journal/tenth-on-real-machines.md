@@ -44,6 +44,11 @@ so not all of the gain is Baton's. A message took 0.24 fetches. A source had 41,
 - A zone's upgrade took 85 s. Its worst second came as the zone restarted, while six nodes had all the leaders and the lent seats too.
 - The gate on clients refused the first `move start`. It took the light clients for a Java before 4.0.
 
+## Before the full size
+
+**Question.** Do equally loaded nodes now keep their leaders? A move back, a slow node and a whole upgrade have not run at this rate: does any of them fail in a way that would waste a run of 250 machines?
+The cluster is the same, with one more host for stock clients.
+
 ## Before 0.4.0
 
 The source nodes had 8 cores, and none was trained. Six nodes move to nine, with 2,400 partitions, 4,000 producers and 810 groups on eight more hosts. Baton is commit

@@ -33,7 +33,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A client is stranded only once it does work by a detour, so one that has exited or is idle bars
- * nothing. Its host then gets a detour too, if no other client of that host has arrived.
+ * nothing. Its host then gets a detour too, if no other client of that host has arrived. If one
+ * has, the client must also miss a probe: among thousands of clients some dial is always slow, and
+ * each would halt the move.
  *
  * <p>All of this is soft state: if it is lost, a client stalls once more, and is noticed again. All
  * loops share it. They take its lock only when something changes, or for a stranded client.
@@ -92,6 +94,8 @@ public final class SentClients {
     int node;
     long workedAtMs;
     long probeAtMs;
+    boolean wasProbed;
+    boolean missedProbe;
 
     Stranded(KnownClient name, long sinceMs) {
       this.name = name;
@@ -185,6 +189,7 @@ public final class SentClients {
       }
     }
     known.workedAtMs = nowMs;
+    known.missedProbe |= isOn && known.wasProbed;
     Heard host = detours.get(client.hostKey());
     boolean hostHasArrived =
         host != null && host.detour().getState() == State.ENDED && host.atMs() > heard.atMs();
@@ -214,8 +219,11 @@ public final class SentClients {
     if (firstOnAtMs == NEVER && heard.isTaken()) {
       heard = new Heard(detour, nowMs, nowMs);
     }
+    Stranded forwarded = stranded.get(detour.getClient());
     if (detour.getState() == State.ENDED) {
       stranded.remove(detour.getClient());
+    } else if (detour.getState() == State.PROBING && forwarded != null) {
+      forwarded.wasProbed = true;
     }
     if (detour.getState() == State.ENDED && firstOnAtMs == NEVER) {
       detours.remove(detour.getClient());
@@ -287,29 +295,32 @@ public final class SentClients {
         risks.put(it.verdict().getClient(), ClientRisk.NOT_ARRIVED);
       }
     }
-    stranded.keySet().forEach(client -> risks.put(client, ClientRisk.STRANDED));
+    stranded.forEach(
+        (client, it) ->
+            risks.put(client, isConfirmed(it) ? ClientRisk.STRANDED : ClientRisk.NOT_ARRIVED));
     return risks;
   }
 
   /** Every heartbeat carries this, so it names only a few. */
   synchronized StrandedClients summary() {
+    List<Stranded> confirmed = stranded.values().stream().filter(this::isConfirmed).toList();
     return StrandedClients.newBuilder()
-        .setCount(stranded.size())
+        .setCount(confirmed.size())
         .addAllNames(
-            stranded.values().stream()
+            confirmed.stream()
                 .map(it -> it.name)
                 .sorted(Comparator.comparingLong(KnownClient::key))
                 .limit(MAX_NAMED)
                 .map(it -> ClientStatus.nameOf(it.clientId(), it.user(), it.host()))
                 .toList())
         .addAllUnreached(
-            stranded.values().stream()
-                .map(it -> it.node)
-                .distinct()
-                .sorted()
-                .limit(MAX_NAMED)
-                .toList())
+            confirmed.stream().map(it -> it.node).distinct().sorted().limit(MAX_NAMED).toList())
         .build();
+  }
+
+  private boolean isConfirmed(Stranded client) {
+    Heard host = detours.get(client.name.hostKey());
+    return client.missedProbe || (host != null && host.isTaken());
   }
 
   private static long lifeOf(Heard heard) {

@@ -40,6 +40,7 @@ class SentClientsTest {
     assertThat(sent.summary().getCount()).isZero();
 
     assertThat(worksAt(4_000)).isTrue();
+    missAt(4_000);
     sent.forgetOld(_ -> true, 10_000);
     assertThat(sent.summary().getNamesList()).containsExactly("\"scanner\" on 10.0.0.1");
 
@@ -51,6 +52,7 @@ class SentClientsTest {
   void itStaysStrandedWhileItDialsAgainAndUntilItArrives() {
     takeDetour();
     worksAt(4_000);
+    missAt(4_000);
 
     assertThat(worksAt(14_000)).isFalse();
     sent.forgetOld(_ -> false, 24_000);
@@ -59,6 +61,27 @@ class SentClientsTest {
     sent.due(25_000).forEach(it -> sent.arrived(it, 25_000));
     assertThat(state()).isEqualTo(State.ENDED);
     assertThat(sent.summary().getCount()).isZero();
+  }
+
+  @Test
+  void oneSlowDialFromAHostThatHasArrivedHoldsUpOnlyTheRelease() {
+    workWhileItsHostHasArrived();
+
+    assertThat(sent.summary().getCount()).isZero();
+    assertThat(sent.risks(true, 5_000)).containsEntry(client.key(), ClientRisk.NOT_ARRIVED);
+  }
+
+  @Test
+  void aSecondMissStrandsItThoughItsHostHasArrived() {
+    workWhileItsHostHasArrived();
+
+    assertThat(worksAt(14_000)).isFalse();
+    sent.lookedUp(client.key(), 14_100);
+    missAt(16_000);
+    assertThat(worksAt(17_000)).isTrue();
+
+    assertThat(sent.summary().getCount()).isOne();
+    assertThat(sent.risks(true, 17_000)).containsEntry(client.key(), ClientRisk.STRANDED);
   }
 
   @ParameterizedTest
@@ -71,6 +94,15 @@ class SentClientsTest {
     sent.lookedUp(client.key(), 1_000);
     missAt(3_000);
     assertThat(state()).isEqualTo(State.ON);
+  }
+
+  private void workWhileItsHostHasArrived() {
+    takeDetour();
+    worksAt(4_000);
+    sent.due(4_000).stream()
+        .filter(it -> it.verdict().getClient() == client.hostKey())
+        .forEach(it -> sent.arrived(it, 4_000));
+    assertThat(worksAt(4_500)).isTrue();
   }
 
   private void missAt(long nowMs) {
