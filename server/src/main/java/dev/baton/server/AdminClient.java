@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -105,6 +106,11 @@ public final class AdminClient {
   /** Only a cluster's first seed accepts this, so it goes on after a refusal too. */
   public void init() throws AdminException {
     call(AdminRoute.INIT, NO_BODY);
+  }
+
+  /** The same for a realm that is to take over the Kafka which these client properties lead to. */
+  public void initToAdopt(Map<String, String> properties) throws AdminException {
+    call(AdminRoute.INIT, Bodies.write(new Bodies.Adopt(properties)));
   }
 
   /** The same for a realm that is to create topics automatically. Earlier builds ignore that. */

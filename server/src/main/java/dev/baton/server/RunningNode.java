@@ -3,9 +3,12 @@ package dev.baton.server;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.baton.adopt.Adoption;
+import dev.baton.adopt.survey.OwnPort;
 import dev.baton.control.node.Node;
 import dev.baton.core.proto.NodeState.Stage;
 import dev.baton.kafka.cleaner.CleanerWorker;
+import dev.baton.kafka.login.SaslSettings;
 import dev.baton.server.admin.AdminApi;
 import dev.baton.server.admin.AdminGate;
 import dev.baton.server.admin.AdminListener;
@@ -81,6 +84,7 @@ final class RunningNode implements AutoCloseable {
   private final BlockingQueue<Turn> turns = new LinkedBlockingQueue<>();
   private @Nullable NodeStorage storage;
   private @Nullable Node core;
+  private volatile @Nullable Adoption adoption;
 
   /** Belongs to the protocol loop. */
   private Stage stage = Stage.STARTING;
@@ -171,6 +175,7 @@ final class RunningNode implements AutoCloseable {
   public void close() {
     stop();
     cleanerThread.shutdown();
+    Optional.ofNullable(adoption).ifPresent(it -> it.close());
     kafka.closeSignpost();
     security.close();
     if (storage != null) {
@@ -278,10 +283,24 @@ final class RunningNode implements AutoCloseable {
 
   private void stageChanged(Stage next) {
     stage = next;
+    if (next == Stage.SERVING && adoption == null) {
+      startAdoptionIfAny(requireNonNull(core));
+    }
     turns.add(
         next == Stage.RETIRED
             ? new Turn.Retired(requireNonNull(core).activeKafkaAddresses())
             : new Turn.Staged(next));
+  }
+
+  private void startAdoptionIfAny(Node node) {
+    if (node.broker().catalog().adoptedKafka().getPropertiesCount() > 0) {
+      List<String> mechanisms =
+          config.security().sasl().map(SaslSettings::mechanisms).orElse(List.of());
+      var port = new OwnPort(security.onKafkaPort().isPresent(), mechanisms);
+      var started = new Adoption(node.broker(), node.operator().adopter(), port, loop);
+      adoption = started;
+      loop.execute(started::start);
+    }
   }
 
   private Optional<String> whyNotReady(Node node) {

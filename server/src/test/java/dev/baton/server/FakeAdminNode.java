@@ -1,5 +1,6 @@
 package dev.baton.server;
 
+import dev.baton.core.api.Adopter;
 import dev.baton.core.api.ClientStatus;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Losses;
@@ -67,6 +68,11 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   @Override
   public Operator onBehalfOf(Sender sender) {
     return this;
+  }
+
+  @Override
+  public Adopter adopter() {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -42,7 +42,7 @@ public record KafkaSettings(Map<String, String> properties) {
   }
 
   /** Their ids are negative, as the true ones are not known yet. */
-  List<Node> controllers() {
+  public List<Node> controllers() {
     return nodes(properties, BOOTSTRAP_CONTROLLERS_CONFIG);
   }
 

@@ -1,6 +1,10 @@
 package dev.baton.adopt.link;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -19,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record KafkaView(MetadataImage image, String listener) {
   /** "BatonNod", the upper half of the incarnation id under which every Baton node registers. */
-  public static final long BATON_INCARNATION = 0x4261746f6e4e6f64L;
+  private static final long BATON_INCARNATION = 0x4261746f6e4e6f64L;
 
   private static final ConfigResource ALL_BROKERS =
       new ConfigResource(ConfigResource.Type.BROKER, "");
@@ -65,6 +69,34 @@ public record KafkaView(MetadataImage image, String listener) {
   public boolean isBaton(int id) {
     BrokerRegistration it = image.cluster().broker(id);
     return it != null && it.incarnationId().getMostSignificantBits() == BATON_INCARNATION;
+  }
+
+  public static Uuid incarnationOf(long realmId, int node) {
+    return new Uuid(BATON_INCARNATION, realmId ^ node);
+  }
+
+  /** Two realms would each take the other's nodes for strays, and undo its cuts. */
+  public Optional<Integer> nodeOfAnotherRealm(long realmId) {
+    return image.cluster().brokers().values().stream()
+        .filter(
+            it -> isBaton(it.id()) && !it.incarnationId().equals(incarnationOf(realmId, it.id())))
+        .map(BrokerRegistration::id)
+        .findFirst();
+  }
+
+  /** Kafka's own that are not fenced. */
+  public List<Node> liveBrokers() {
+    return image.cluster().brokers().values().stream()
+        .filter(it -> !it.fenced() && !isBaton(it.id()))
+        .flatMap(it -> it.node(listener).stream())
+        .toList();
+  }
+
+  /** It looks at every partition. */
+  public boolean hasReplicaOn(IntPredicate broker) {
+    return image.topics().topicsById().values().stream()
+        .flatMap(topic -> topic.partitions().values().stream())
+        .anyMatch(partition -> IntStream.of(partition.replicas).anyMatch(broker));
   }
 
   /** The configs that are set on the topic itself. */

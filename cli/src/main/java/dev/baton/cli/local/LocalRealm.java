@@ -2,6 +2,8 @@ package dev.baton.cli.local;
 
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
+import dev.baton.server.AdminClient;
+import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,17 +47,22 @@ public final class LocalRealm implements AutoCloseable {
   /** Creates the cluster if it is new, starts what is stopped, and waits until all is served. */
   public List<LocalNode> up(ClusterSpec spec, Deadline deadline)
       throws IOException, InterruptedException {
-    return up(spec, /* autoCreateTopics= */ true, deadline);
+    return up(spec, AdminClient::initWithAutomaticTopics, deadline);
   }
 
-  /** {@code autoCreateTopics} counts only for a realm's first cluster, at its first start. */
-  public List<LocalNode> up(ClusterSpec spec, boolean autoCreateTopics, Deadline deadline)
+  /** One of the forms of {@link AdminClient#init}. */
+  public interface Init {
+    void send(AdminClient client) throws AdminException;
+  }
+
+  /** The form of {@code init} counts only for a realm's first cluster, at its first start. */
+  public List<LocalNode> up(ClusterSpec spec, Init init, Deadline deadline)
       throws IOException, InterruptedException {
     List<LocalNode> nodes = create(spec);
     launch(nodes);
     Readiness readiness = new Readiness(folder, nodes, deadline);
     readiness.awaitConnected();
-    readiness.initialize(autoCreateTopics);
+    readiness.initialize(init);
     readiness.awaitAvailable();
     new RealmUsers(folder, nodes).createOnce();
     return nodes;

@@ -35,15 +35,11 @@ final class Readiness {
     await(nodes.getFirst(), client -> firstUnseen(client.status()));
   }
 
-  void initialize(boolean autoCreateTopics) throws IOException, InterruptedException {
+  void initialize(LocalRealm.Init init) throws IOException, InterruptedException {
     await(
         nodes.getFirst(),
         client -> {
-          if (autoCreateTopics) {
-            client.initWithAutomaticTopics();
-          } else {
-            client.init();
-          }
+          init.send(client);
           return Optional.empty();
         });
   }

@@ -2,6 +2,7 @@ package dev.baton.control.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.control.move.KafkaMove;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.move.Mover;
 import dev.baton.control.move.Standbys;
@@ -31,10 +32,12 @@ import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.UpstreamChange;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -319,11 +322,14 @@ public final class Controller {
         scope.isOnSource(item)
             ? move.getState() != Move.State.RUNNING && route.getMoveId() < move.getId()
             : !scope.isKnownTo(route);
+    Optional<UpstreamChange> ofKafka = KafkaMove.nextChange(item, scope, catalog.adoptedKafka());
     if (item.topic().getDeleting()) {
       placementClient.delete(item);
     } else if (placementClient.isFull()) {
       lookAgain();
-    } else if (outdatedPlan || (unaware && scope.selects(item))) {
+    } else if (ofKafka.isPresent()) {
+      placementClient.changeUpstream(item, ofKafka.get());
+    } else if (outdatedPlan || (unaware && !move.getWithKafka() && scope.selects(item))) {
       // Once a partition has this entry, no earlier move can take it away.
       placementClient.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
     } else if (plannedHere && host.directory().slowNodes().wouldLead(route.getPlanned())) {

@@ -3,10 +3,12 @@ package dev.baton.control.controller;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Placer;
 import dev.baton.control.salvage.RecoveryJumps;
+import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Sender;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Slices;
@@ -38,6 +40,7 @@ public final class TopicAdmin implements Broker.Topics {
   private final CatalogCopy catalog;
 
   private final Placing placing;
+  private final boolean copiesKafka;
 
   /** Shared by creations that overlap, as the routes do not show them yet. */
   private static final class Placing {
@@ -47,18 +50,32 @@ public final class TopicAdmin implements Broker.Topics {
   }
 
   public TopicAdmin(Host host, CatalogCopy catalog) {
-    this(host, catalog, new Placing());
+    this(host, catalog, new Placing(), /* copiesKafka= */ false);
   }
 
-  private TopicAdmin(Host host, CatalogCopy catalog, Placing placing) {
+  private TopicAdmin(Host host, CatalogCopy catalog, Placing placing, boolean copiesKafka) {
     this.host = host;
     this.catalog = catalog;
     this.placing = placing;
+    this.copiesKafka = copiesKafka;
+  }
+
+  /** The only one that changes anything until an adopted Kafka is retired, and no later. */
+  public static TopicAdmin forKafka(Host host, CatalogCopy catalog) {
+    return new TopicAdmin(host, catalog, new Placing(), /* copiesKafka= */ true);
+  }
+
+  /** See {@link Adopter#createTopic}. */
+  public void createLike(Topic model, int partitions, Consumer<Reply> done) {
+    Topic.Builder topic =
+        newTopic(model.getName(), model.getReplicas(), model.getConfigsMap())
+            .setKafkaId(model.getKafkaId());
+    place(partitions, model.getReplicas(), List.of(), legs -> creation(topic, legs), done);
   }
 
   @Override
   public Broker.Topics onBehalfOf(Sender sender) {
-    return new TopicAdmin(host, catalog.onBehalfOf(sender), placing);
+    return new TopicAdmin(host, catalog.onBehalfOf(sender), placing, copiesKafka);
   }
 
   @Override
@@ -108,19 +125,19 @@ public final class TopicAdmin implements Broker.Topics {
             .setTopic(topic.getNumber())
             .putAllSet(set)
             .addAllUnset(unset);
-    catalog.change(CatalogChange.newBuilder().setConfigureTopic(configure), done);
+    write(CatalogChange.newBuilder().setConfigureTopic(configure), done);
   }
 
   @Override
   public void configureRealm(Map<String, String> set, List<String> unset, Consumer<Reply> done) {
     var configure = CatalogChange.Configure.newBuilder().putAllSet(set).addAllUnset(unset);
-    catalog.change(CatalogChange.newBuilder().setConfigureRealm(configure), done);
+    write(CatalogChange.newBuilder().setConfigureRealm(configure), done);
   }
 
   @Override
   public void delete(Topic topic, Consumer<Reply> done) {
     long deadlineMs = host.scheduler().nowMs() + DELETE_TIMEOUT_MS;
-    catalog.change(
+    write(
         CatalogChange.newBuilder().setDeleteTopic(topic.getNumber()),
         Replies.then(_ -> awaitPurge(topic, deadlineMs, done), done));
   }
@@ -128,6 +145,15 @@ public final class TopicAdmin implements Broker.Topics {
   @Override
   public void confirm(Consumer<Reply> done) {
     catalog.confirm(done);
+  }
+
+  private void write(CatalogChange.Builder change, Consumer<Reply> done) {
+    if (Adoptions.isUnderWay(catalog.adoptedKafka()) == copiesKafka) {
+      catalog.change(change, done);
+    } else {
+      done.accept(
+          Replies.refused("Kafka decides topics and configs until it is retired, and no longer"));
+    }
   }
 
   private Topic.Builder newTopic(String name, int replicas, Map<String, String> configs) {
@@ -270,12 +296,12 @@ public final class TopicAdmin implements Broker.Topics {
                   ? counted.firstLeg(count, incarnation)
                   : counted.firstLegOn(named.get(index), incarnation);
           if (leg != null) {
-            legs.add(leg.toBuilder().setWave(wave).build());
+            legs.add(leg.toBuilder().setWave(wave).setUpstream(copiesKafka).build());
           }
         },
         () -> {
           if (legs.size() == partitions) {
-            catalog.change(change.apply(legs), done);
+            write(change.apply(legs), done);
           } else {
             done.accept(Replies.of(Status.NOT_YET, "too few nodes of cluster " + home + " are up"));
           }

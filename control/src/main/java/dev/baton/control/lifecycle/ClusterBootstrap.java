@@ -7,6 +7,7 @@ import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.RealmSettings;
@@ -15,6 +16,7 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.Timelines;
 import dev.baton.core.peer.Peers;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.CatalogState;
 import dev.baton.core.proto.Cluster;
@@ -31,7 +33,6 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CatalogContent;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -62,6 +63,26 @@ public final class ClusterBootstrap {
   }
 
   public void init(boolean autoCreateTopics, Consumer<Reply> done) {
+    var terms = CatalogState.newBuilder();
+    if (autoCreateTopics) {
+      terms.putRealmConfigs(RealmSettings.AUTO_CREATE_TOPICS, "true");
+    }
+    start(terms.build(), done);
+  }
+
+  /** Founds a realm that is to take over a Kafka cluster. */
+  public void adopt(AdoptedKafka kafka, Consumer<Reply> done) {
+    if (link.hasLink() || host.cluster().equals(Adoptions.KAFKA)) {
+      done.accept(
+          Replies.refused(
+              "a cluster that adopts Kafka has no link, and a name other than " + Adoptions.KAFKA));
+    } else {
+      start(CatalogState.newBuilder().setAdoptedKafka(kafka).build(), done);
+    }
+  }
+
+  /** {@code terms} is what the operator has chosen for the catalog, if a realm is founded. */
+  private void start(CatalogState terms, Consumer<Reply> done) {
     if (link.objection().isPresent()) {
       done.accept(Replies.refused(link.objection().orElseThrow()));
       return;
@@ -99,9 +120,8 @@ public final class ClusterBootstrap {
     if (link.hasLink()) {
       joinRealm(finish);
     } else {
-      Map<String, String> configs =
-          autoCreateTopics ? Map.of(RealmSettings.AUTO_CREATE_TOPICS, "true") : Map.of();
-      foundRealmAfterSilence(BEATS_TO_LISTEN, configs, finish);
+
+      foundRealmAfterSilence(BEATS_TO_LISTEN, terms, finish);
     }
   }
 
@@ -109,8 +129,7 @@ public final class ClusterBootstrap {
    * The seeds may all have new disks, while the realm lives on in nodes that they do not know. It
    * counts beats, not time, so that a pause is not taken for silence.
    */
-  private void foundRealmAfterSilence(
-      int beats, Map<String, String> configs, Consumer<Reply> done) {
+  private void foundRealmAfterSilence(int beats, CatalogState terms, Consumer<Reply> done) {
     NodeInfo witness =
         host.directory().nodes().stream().filter(it -> realmOf(it) != 0).findFirst().orElse(null);
     if (isStarted()) {
@@ -122,9 +141,11 @@ public final class ClusterBootstrap {
                   .formatted(witness.getId(), witness.getCluster())));
     } else if (beats > 0) {
       host.scheduler()
-          .after(Peers.HEARTBEAT_MS, () -> foundRealmAfterSilence(beats - 1, configs, done));
+          .after(Peers.HEARTBEAT_MS, () -> foundRealmAfterSilence(beats - 1, terms, done));
+    } else if (terms.hasAdoptedKafka() && commonLevel() < FeatureLevel.ADOPTION) {
+      done.accept(Replies.refused("some nodes run a build that cannot adopt Kafka"));
     } else {
-      foundRealm(configs, done);
+      foundRealm(terms, done);
     }
   }
 
@@ -133,7 +154,7 @@ public final class ClusterBootstrap {
   }
 
   /** The catalog must be durable first: once control exists anywhere, this never runs again. */
-  private void foundRealm(Map<String, String> configs, Consumer<Reply> done) {
+  private void foundRealm(CatalogState terms, Consumer<Reply> done) {
     if (replicas.get(PartitionId.CATALOG) == null) {
       var placer = new Placer(host.cluster(), host.directory());
       var groups = Topic.newBuilder().setNumber(PartitionId.GROUPS_TOPIC).setName("(groups)");
@@ -145,20 +166,23 @@ public final class ClusterBootstrap {
       replicas.create(
           ledFromHere(PartitionId.CATALOG)
               .setCatalog(
-                  CatalogState.newBuilder()
+                  (commonLevel() >= FeatureLevel.TOPIC_CONFIGS
+                          ? terms.toBuilder()
+                          : CatalogState.newBuilder())
                       .setRealmId(host.random().nextLong(2, Long.MAX_VALUE))
                       .setNextTopic(PartitionId.FIRST_USER_TOPIC)
                       .addTopics(groups)
-                      .putAllRealmConfigs(
-                          commonLevel() >= FeatureLevel.TOPIC_CONFIGS ? configs : Map.of())
-                      .addClusters(cluster())
+                      .addClusters(
+                          cluster()
+                              .setNumber(Adoptions.firstClusterNumber(terms.getAdoptedKafka())))
                       .setMaintenance(MaintenanceState.newBuilder().setFeatureLevel(commonLevel()))
                       .setHome(host.cluster()))
               .build());
     }
     var catalog =
         (CatalogContent) requireNonNull(replicas.get(PartitionId.CATALOG)).state().content();
-    host.journal().whenDurable(() -> foundControl(catalog.realmId(), 0, done));
+    int number = Adoptions.firstClusterNumber(catalog.adoptedKafka());
+    host.journal().whenDurable(() -> foundControl(catalog.realmId(), number, done));
   }
 
   private int commonLevel() {

@@ -9,6 +9,7 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
 import dev.baton.core.route.RouteTable;
 import dev.baton.core.state.CatalogContent;
+import org.jspecify.annotations.Nullable;
 
 /** Which partitions a move concerns, and how far each has got. */
 public final class MoveScope {
@@ -35,9 +36,11 @@ public final class MoveScope {
 
   private final Move move;
   private final Selection selection;
+  private final @Nullable KafkaMove kafka;
 
   public MoveScope(Move move) {
     this.move = move;
+    this.kafka = move.getWithKafka() ? new KafkaMove(move) : null;
     this.selection = new Selection(move.getTopicsList(), move.getExcludedList(), move.getPercent());
   }
 
@@ -52,8 +55,10 @@ public final class MoveScope {
     return move.getBack() ? back : back.setBack(true).setFrom(move.getTo()).setTo(move.getFrom());
   }
 
+  /** A move back to Kafka leaves the cluster its legs, its catalog and its new topics. */
   public static boolean takesEverythingFrom(Move move, String cluster) {
     return move.getFrom().equals(cluster)
+        && !move.getWithKafka()
         && Selection.isEverything(move)
         && move.getState() != Move.State.CANCELLED;
   }
@@ -91,6 +96,9 @@ public final class MoveScope {
     if (move.getId() == 0 || item.id().isControl() || item.topic().getDeleting()) {
       return false;
     }
+    if (kafka != null && !kafka.canTake(item)) {
+      return false;
+    }
     if (move.getBack() && isOnSource(item) && isOfAnotherWave(item.route())) {
       return false;
     }
@@ -114,7 +122,7 @@ public final class MoveScope {
 
   /** Whether the partition was created during any wave of the present hold. */
   boolean beganUnderHold(Survey.Item item) {
-    if (!move.getHold() || !item.id().isData()) {
+    if (!move.getHold() || !item.id().isData() || move.getWithKafka()) {
       return false;
     }
     Leg first = item.topic().getFirstLegs(item.id().index());
@@ -129,7 +137,9 @@ public final class MoveScope {
   }
 
   public boolean isOnSource(Survey.Item item) {
-    return item.route().getLeg().getCluster().equals(move.getFrom());
+    return kafka != null
+        ? kafka.isOnSource(item.route())
+        : item.route().getLeg().getCluster().equals(move.getFrom());
   }
 
   /**
@@ -150,6 +160,9 @@ public final class MoveScope {
   }
 
   public Phase phase(Route route) {
+    if (kafka != null) {
+      return kafka.phase(route);
+    }
     if (!isKnownTo(route)) {
       return Phase.PLANNED;
     }

@@ -183,7 +183,9 @@ public final class Mover {
   }
 
   private boolean isOursToRun(Move move) {
-    return move.getState() == Move.State.RUNNING && move.getTo().equals(host.cluster());
+    return move.getState() == Move.State.RUNNING
+        && move.getTo().equals(host.cluster())
+        && !move.getWithKafka();
   }
 
   private void step(Backlog left, Placer placer) {

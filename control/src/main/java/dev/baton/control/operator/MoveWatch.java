@@ -49,6 +49,7 @@ final class MoveWatch {
   private final Host host;
   private final CatalogCopy catalog;
   private final Inquiries inquiries;
+  private final NodeAdopter adopter;
   private final PartitionMap<Change> changes = new PartitionMap<>();
   private final Meter handoffs = new Meter();
   private final Meter handoffCost = new Meter();
@@ -58,10 +59,11 @@ final class MoveWatch {
   private long termsNonce;
   private long termsSinceMs;
 
-  MoveWatch(Host host, CatalogCopy catalog, Inquiries inquiries) {
+  MoveWatch(Host host, CatalogCopy catalog, Inquiries inquiries, NodeAdopter adopter) {
     this.host = host;
     this.catalog = catalog;
     this.inquiries = inquiries;
+    this.adopter = adopter;
     host.routes().onChange(this::onRoute);
   }
 
@@ -247,7 +249,7 @@ final class MoveWatch {
     Tally(Move move) {
       scope = new MoveScope(move);
       back = new MoveScope(MoveScope.wayBack(move).build());
-      obstacles = new Obstacles(host, scope);
+      obstacles = new Obstacles(host, scope, adopter.obstacles());
     }
 
     void add(Survey.Item item) {

@@ -14,6 +14,7 @@ import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Slices;
@@ -37,11 +38,13 @@ final class Moves {
   private final Host host;
   private final CatalogCopy catalog;
   private final Inquiries inquiries;
+  private final NodeAdopter adopter;
 
-  Moves(Host host, CatalogCopy catalog, Inquiries inquiries) {
+  Moves(Host host, CatalogCopy catalog, Inquiries inquiries, NodeAdopter adopter) {
     this.host = host;
     this.catalog = catalog;
     this.inquiries = inquiries;
+    this.adopter = adopter;
   }
 
   void plan(MoveRequest request, Consumer<MovePlan> done, Consumer<Reply> failed) {
@@ -154,6 +157,7 @@ final class Moves {
               Move.newBuilder()
                   .setFrom(request.from())
                   .setTo(request.to())
+                  .setWithKafka(isKafka(request.from()) || isKafka(request.to()))
                   .addAllTopics(
                       partial && request.topics().isEmpty() ? List.of("*") : request.topics())
                   .addAllExcluded(request.exclude())
@@ -203,6 +207,10 @@ final class Moves {
   /** An operator who has accepted some other harm has not agreed to strand clients later. */
   private boolean acceptsStranded(String source, List<Risk> accept) {
     return accept.contains(Risk.CLIENTS) && StrandedNotes.of(host.directory(), source).isPresent();
+  }
+
+  private boolean isKafka(String cluster) {
+    return Adoptions.isNamedBy(catalog.adoptedKafka(), cluster);
   }
 
   private boolean hasWaves() {
@@ -286,6 +294,16 @@ final class Moves {
 
   private void check(Move current, Move.Builder next, List<Risk> accept, Consumer<MovePlan> done) {
     Move move = next.build();
+    if (move.getWithKafka()) {
+      inquiries.count(
+          move,
+          true,
+          COUNT_PATIENCE_MS,
+          counts ->
+              new KafkaPreflight(host, catalog.content(), adopter, move, accept, counts)
+                  .plan(conflict(current, move), done));
+      return;
+    }
     inquiries.count(
         move,
         true,

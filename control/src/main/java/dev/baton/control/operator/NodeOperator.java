@@ -4,6 +4,7 @@ import dev.baton.control.clients.ClientList;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.Inspections;
 import dev.baton.control.lifecycle.ClusterBootstrap;
+import dev.baton.core.api.Adopter;
 import dev.baton.core.api.ClientStatus;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Losses;
@@ -19,6 +20,7 @@ import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.lineage.LineageGate;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Reply;
@@ -35,6 +37,7 @@ public final class NodeOperator implements Operator {
   private final Inquiries inquiries;
   private final ClusterBootstrap bootstrap;
   private final LineageGate lineage;
+  private final NodeAdopter adopter;
   private final Moves moves;
   private final MoveWatch moveWatch;
   private final Inspections inspections;
@@ -55,8 +58,9 @@ public final class NodeOperator implements Operator {
     this.bootstrap = bootstrap;
     this.calls = calls;
     this.inquiries = inquiries;
-    this.moves = new Moves(host, catalog, inquiries);
-    this.moveWatch = new MoveWatch(host, catalog, inquiries);
+    this.adopter = new NodeAdopter(host, catalog, bootstrap);
+    this.moves = new Moves(host, catalog, inquiries, adopter);
+    this.moveWatch = new MoveWatch(host, catalog, inquiries, adopter);
     this.inspections = new Inspections(host, catalog, calls, inquiries);
     this.retirement = new Retirement(host, catalog, inquiries);
   }
@@ -70,7 +74,8 @@ public final class NodeOperator implements Operator {
     this.bootstrap = shared.bootstrap;
     this.calls = shared.calls;
     this.inquiries = shared.inquiries;
-    this.moves = new Moves(host, catalog, inquiries);
+    this.adopter = shared.adopter;
+    this.moves = new Moves(host, catalog, inquiries, adopter);
     this.moveWatch = shared.moveWatch;
     this.inspections = shared.inspections;
     this.retirement = new Retirement(host, catalog, inquiries);
@@ -84,6 +89,11 @@ public final class NodeOperator implements Operator {
   @Override
   public void init(boolean autoCreateTopics, Consumer<Reply> done) {
     bootstrap.init(autoCreateTopics, done);
+  }
+
+  @Override
+  public Adopter adopter() {
+    return adopter;
   }
 
   @Override
@@ -165,7 +175,11 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void retire(String cluster, List<Risk> accept, Consumer<Reply> done) {
-    retirement.retire(cluster, accept, done);
+    if (Adoptions.isNamedBy(catalog.adoptedKafka(), cluster)) {
+      new KafkaRetirement(host, catalog, adopter).retire(done);
+    } else {
+      retirement.retire(cluster, accept, done);
+    }
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what holds a move's partitions up, and groups them by it. */
@@ -54,9 +55,11 @@ final class Obstacles {
   private final Map<Integer, Boolean> seatable = new HashMap<>();
 
   private final Optional<HealthGate.Closure> noRoom;
+  private final Function<PartitionId, Optional<String>> inKafka;
   private int named;
 
-  Obstacles(Host host, MoveScope scope) {
+  Obstacles(Host host, MoveScope scope, Function<PartitionId, Optional<String>> inKafka) {
+    this.inKafka = inKafka;
     this.host = host;
     this.directory = host.directory();
     this.scope = scope;
@@ -109,6 +112,13 @@ final class Obstacles {
               "no quorum: most members are restored from backups, or have lost their disks",
               "start them on the disks that they had",
               stillMs);
+    }
+    if (move.getWithKafka()) {
+      return Optional.of(route.getUpstream().getFault())
+          .filter(it -> !it.isEmpty())
+          .or(() -> inKafka.apply(item.id()))
+          .map(cause -> new Block(cause, "see to that in Kafka, or cancel the move", stillMs))
+          .orElse(null);
     }
     return switch (phase) {
       case PLANNED -> {

@@ -274,6 +274,10 @@ final class Preflight {
   }
 
   private Check risk(Risk risk, String detail) {
+    return risk(accepted, risk, detail);
+  }
+
+  static Check risk(List<Risk> accepted, Risk risk, String detail) {
     String name = risk.name().toLowerCase(Locale.ROOT);
     return accepted.contains(risk)
         ? new Check(name, Result.WARNING, detail)

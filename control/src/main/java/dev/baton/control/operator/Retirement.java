@@ -31,6 +31,9 @@ import java.util.function.Predicate;
  * back.
  */
 final class Retirement {
+  static final Reply HELD =
+      Replies.refused("the move is held; once its report is clean, run baton move release");
+
   private static final long POLL_MS = 50;
   private static final int POLLS = 40;
   private static final int DATA_CHECKS = 6;
@@ -83,12 +86,10 @@ final class Retirement {
     if (!MoveScope.takesEverythingFrom(content.move(), cluster)) {
       return notEmptied(cluster);
     }
-    return content.move().getHold()
-        ? Replies.refused("the move is held; once its report is clean, run baton move release")
-        : Replies.OK;
+    return content.move().getHold() ? HELD : Replies.OK;
   }
 
-  private static Reply notEmptied(String cluster) {
+  static Reply notEmptied(String cluster) {
     return Replies.refused(
         "first move everything away: baton move start --from " + cluster + " --to OTHER");
   }

@@ -23,6 +23,15 @@ final class TargetRoom {
   private final long replicaBytes;
 
   TargetRoom(String cluster, List<NodeInfo> targets, Map<Integer, NodeCount> counts) {
+    this(
+        cluster,
+        targets,
+        counts,
+        counts.values().stream().mapToLong(NodeCount::getUnsentReplicaBytes).sum());
+  }
+
+  TargetRoom(
+      String cluster, List<NodeInfo> targets, Map<Integer, NodeCount> counts, long replicaBytes) {
     this.cluster = cluster;
     this.targets = targets;
     this.counts = counts;
@@ -34,7 +43,7 @@ final class TargetRoom {
                 .average()
                 .orElse(0);
     shares = new TargetShares(targets, node -> Math.max(1, roomOn(node).orElse(meanRoom)));
-    replicaBytes = counts.values().stream().mapToLong(NodeCount::getUnsentReplicaBytes).sum();
+    this.replicaBytes = replicaBytes;
   }
 
   int zones() {

@@ -43,7 +43,7 @@ public final class HealthGate {
           "nodes %s of %s are nearly out of disk".formatted(full, target),
           "make room on their disks, shorten retention, or move back");
     }
-    if (directory.nodeStatesOf(move.getFrom()).findAny().isEmpty()) {
+    if (!move.getWithKafka() && directory.nodeStatesOf(move.getFrom()).findAny().isEmpty()) {
       return closed(
           "no node of %s is within reach".formatted(move.getFrom()),
           "start its nodes, or mend the link between the clusters");

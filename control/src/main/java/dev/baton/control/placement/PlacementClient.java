@@ -3,6 +3,7 @@ package dev.baton.control.placement;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.call.Calls;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -11,6 +12,7 @@ import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Seats;
+import dev.baton.core.proto.UpstreamChange;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -68,6 +70,10 @@ public final class PlacementClient {
   public void plan(Survey.Item item, Plan.Builder plan, @Nullable Seats target) {
     plan.setPlacementVersion(item.route().getPlacementVersion());
     send(item, target, Requests.plan(target == null ? plan : plan.setTarget(target)));
+  }
+
+  public void changeUpstream(Survey.Item item, UpstreamChange change) {
+    send(item, null, Entry.newBuilder().setFeatureLevel(FeatureLevel.ADOPTION).setUpstream(change));
   }
 
   /** A deletion cannot go out of date, so it waits here for room, and not for another round. */

@@ -1,6 +1,8 @@
 package dev.baton.core.api;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.Topic;
 import java.util.Collection;
 import java.util.Map;
@@ -24,6 +26,16 @@ public interface Catalog {
   /** Kafka's cluster-wide broker configs. Topics' defaults have their topic configs' names. */
   default Map<String, String> realmConfigs() {
     return Map.of();
+  }
+
+  /** The default instance, unless the realm was founded to take over a Kafka cluster. */
+  default AdoptedKafka adoptedKafka() {
+    return AdoptedKafka.getDefaultInstance();
+  }
+
+  /** The topic that has this id from that cluster. */
+  default @Nullable Topic topicWithKafkaId(ByteString id) {
+    return null;
   }
 
   Access access();

@@ -104,6 +104,8 @@ public interface Operator {
   /** The same, with the first value of {@code auto.create.topics.enable} if it founds a realm. */
   void init(boolean autoCreateTopics, Consumer<Reply> done);
 
+  Adopter adopter();
+
   /** This node's present view. It asks nobody, so it answers even when much is down. */
   void status(Consumer<RealmStatus> done);
 

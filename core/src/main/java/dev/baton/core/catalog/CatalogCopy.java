@@ -1,5 +1,6 @@
 package dev.baton.core.catalog;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.Sender;
@@ -8,6 +9,7 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
@@ -156,6 +158,16 @@ public final class CatalogCopy implements Catalog {
   @Override
   public Map<String, String> realmConfigs() {
     return content().topics().realmConfigs();
+  }
+
+  @Override
+  public AdoptedKafka adoptedKafka() {
+    return content().adoptedKafka();
+  }
+
+  @Override
+  public @Nullable Topic topicWithKafkaId(ByteString id) {
+    return visible(content().topics().withKafkaId(id));
   }
 
   @Override

@@ -1,8 +1,10 @@
 package dev.baton.core.state;
 
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.CatalogState;
 import dev.baton.core.proto.Cluster;
@@ -37,6 +39,7 @@ public final class CatalogContent implements Content {
   private long version;
   private String home;
   private Move move;
+  private AdoptedKafka kafka;
 
   CatalogContent(CatalogState state) {
     realmId = state.getRealmId();
@@ -50,6 +53,7 @@ public final class CatalogContent implements Content {
     recent = new RecentChanges(topics, version);
     home = state.getHome();
     move = state.getMove();
+    kafka = state.getAdoptedKafka();
   }
 
   /** The catalog of a node that has no copy yet. */
@@ -94,7 +98,14 @@ public final class CatalogContent implements Content {
     return Collections.unmodifiableCollection(clusters.values());
   }
 
+  public AdoptedKafka adoptedKafka() {
+    return kafka;
+  }
+
   public boolean isRetired(String name) {
+    if (Adoptions.isNamedBy(kafka, name)) {
+      return kafka.getRetired();
+    }
     Cluster cluster = clusters.get(name);
     return cluster != null && cluster.getRetired();
   }
@@ -140,7 +151,7 @@ public final class CatalogContent implements Content {
   /** Refuses a move from or to a cluster that is unknown or retired. */
   public Reply checkEnds(Move next) {
     for (String name : List.of(next.getFrom(), next.getTo())) {
-      if (!clusters.containsKey(name)) {
+      if (!clusters.containsKey(name) && !Adoptions.isNamedBy(kafka, name)) {
         return Replies.refused(
             "no cluster is named " + name + "; the realm has " + clusters.keySet());
       }
@@ -183,6 +194,10 @@ public final class CatalogContent implements Content {
               maintenance.featureLevel() >= FeatureLevel.CLUSTER_LEASES
                   ? change.getNextEpoch()
                   : 0);
+      case ADOPTION -> {
+        kafka = Adoptions.apply(kafka, change.getAdoption());
+        yield Replies.OK;
+      }
       case JOIN -> join(change.getJoin());
       case ENLIST -> enlist(change.getEnlist());
       case SET_MOVE -> setMove(change.getSetMove());
@@ -212,6 +227,9 @@ public final class CatalogContent implements Content {
             .setMaintenance(maintenance.state())
             .setMove(move);
     topics.writeTo(state);
+    if (Adoptions.exists(kafka)) {
+      state.setAdoptedKafka(kafka);
+    }
     snapshot.setCatalog(state);
   }
 
@@ -233,7 +251,12 @@ public final class CatalogContent implements Content {
                     + "; pick another name");
       }
     }
-    int number = clusters.size();
+    if (Adoptions.isUnderWay(kafka) || Adoptions.isNamedBy(kafka, joining.getName())) {
+      return Replies.refused(
+          "a cluster can join this realm only once Kafka is retired, and by a name other than "
+              + Adoptions.KAFKA);
+    }
+    int number = Adoptions.firstClusterNumber(kafka) + clusters.size();
     if (number == MAX_CLUSTERS) {
       return Replies.refused("a realm has at most " + MAX_CLUSTERS + " clusters in its life");
     }
@@ -272,7 +295,7 @@ public final class CatalogContent implements Content {
       return maintenance.busyUpgrading();
     }
     move = next;
-    if (move.getTopicsCount() == 0) {
+    if (move.getTopicsCount() == 0 && !move.getWithKafka()) {
       home = move.getState() == Move.State.CANCELLED ? move.getFrom() : move.getTo();
     }
     return Replies.OK;
@@ -306,6 +329,9 @@ public final class CatalogContent implements Content {
     }
     // The move is over, so a pause has nothing left to hold back.
     move = move.toBuilder().setState(Move.State.RUNNING).build();
+    if (Adoptions.isNamedBy(kafka, retire.getCluster())) {
+      kafka = kafka.toBuilder().setRetired(true).build();
+    }
     clusters.computeIfPresent(
         retire.getCluster(), (_, cluster) -> cluster.toBuilder().setRetired(true).build());
     return Replies.OK;

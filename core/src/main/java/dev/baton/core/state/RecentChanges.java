@@ -102,6 +102,7 @@ public final class RecentChanges {
               CONFIGURE_REALM,
               DELETE_TOPIC,
               PURGE_TOPIC,
+              ADOPTION,
               ACCESS,
               ACTION,
               CHANGE_NOT_SET ->
@@ -171,6 +172,7 @@ public final class RecentChanges {
           case DELETE_TOPIC -> topic(change.getDeleteTopic());
           case ENLIST -> List.of("node " + change.getEnlist().getId());
           case SET_MOVE -> List.of("move");
+          case ADOPTION -> change.getAdoption().hasSetProperties() ? List.of("kafka") : List.of();
           case ACCESS -> access(change.getAccess());
           case MAINTENANCE ->
               change.getMaintenance().getAssign().getNodesList().stream()

@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
@@ -38,6 +39,7 @@ public final class TopicTable {
   private final Int2ObjectHashMap<Topic> hashedByNumber = new Int2ObjectHashMap<>();
 
   private final Map<String, Topic> byName = new HashMap<>();
+  private final Map<ByteString, Topic> byKafkaId = new HashMap<>();
 
   /** What a topic that is created again takes over, by name and oldest first. */
   private final SequencedMap<String, Topic> purged = new LinkedHashMap<>();
@@ -80,6 +82,10 @@ public final class TopicTable {
     return byName.get(name);
   }
 
+  public @Nullable Topic withKafkaId(ByteString id) {
+    return byKafkaId.get(id);
+  }
+
   /** Whether the topic did exist, and every one of its partitions has had its final seal. */
   public boolean isPurged(int number) {
     return number >= PartitionId.FIRST_USER_TOPIC
@@ -113,7 +119,11 @@ public final class TopicTable {
     if (existing != null) {
       return Replies.OK;
     }
-    Topic former = purged.getOrDefault(topic.getName(), Topic.getDefaultInstance());
+    // An adopted topic has the leader epochs and the producers that Kafka gives it.
+    Topic former =
+        topic.getKafkaId().isEmpty()
+            ? purged.getOrDefault(topic.getName(), Topic.getDefaultInstance())
+            : Topic.getDefaultInstance();
     Topic.Builder created =
         topic.toBuilder().setNumber(nextNumber++).setFirstEpoch(former.getFirstEpoch());
     return add(
@@ -182,6 +192,7 @@ public final class TopicTable {
     if (topic != null) {
       hashedByNumber.remove(number);
       byName.remove(topic.getName());
+      byKafkaId.remove(topic.getKafkaId());
       bytes -= topic.getSerializedSize();
       partitions -= topic.getFirstLegsCount();
       remember(
@@ -262,6 +273,9 @@ public final class TopicTable {
     Topic old = byNumber.put(topic.getNumber(), topic);
     hashedByNumber.put(topic.getNumber(), topic);
     byName.put(topic.getName(), topic);
+    if (!topic.getKafkaId().isEmpty()) {
+      byKafkaId.put(topic.getKafkaId(), topic);
+    }
     bytes += topic.getSerializedSize() - (old == null ? 0 : old.getSerializedSize());
     partitions += topic.getFirstLegsCount() - (old == null ? 0 : old.getFirstLegsCount());
     return Replies.OK;

@@ -1,7 +1,9 @@
 package dev.baton.kafka.mirror;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.Topic;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,6 +20,8 @@ final class CatalogSnapshot implements Catalog {
   private final Map<String, Topic> byName;
   private final Int2ObjectHashMap<Topic> byNumber = new Int2ObjectHashMap<>();
   private final Map<String, String> realmConfigs;
+  private final Map<ByteString, Topic> byKafkaId = new HashMap<>();
+  private final AdoptedKafka adoptedKafka;
   private final Access access;
   private final int featureLevel;
 
@@ -27,11 +31,15 @@ final class CatalogSnapshot implements Catalog {
     this.topics = List.copyOf(catalog.topics());
     this.byName = HashMap.newHashMap(topics.size());
     this.realmConfigs = Map.copyOf(catalog.realmConfigs());
+    this.adoptedKafka = catalog.adoptedKafka();
     this.access = access;
     this.featureLevel = catalog.featureLevel();
     for (Topic topic : topics) {
       byName.put(topic.getName(), topic);
       byNumber.put(topic.getNumber(), topic);
+      if (!topic.getKafkaId().isEmpty()) {
+        byKafkaId.put(topic.getKafkaId(), topic);
+      }
     }
   }
 
@@ -75,6 +83,16 @@ final class CatalogSnapshot implements Catalog {
   @Override
   public Map<String, String> realmConfigs() {
     return realmConfigs;
+  }
+
+  @Override
+  public AdoptedKafka adoptedKafka() {
+    return adoptedKafka;
+  }
+
+  @Override
+  public @Nullable Topic topicWithKafkaId(ByteString id) {
+    return byKafkaId.get(id);
   }
 
   @Override

@@ -35,7 +35,10 @@ public final class MetadataCache {
   }
 
   public String clusterId() {
-    return new Uuid(mirror.catalog().realmId(), CLUSTER_ID_SUFFIX).toString();
+    String adopted = mirror.catalog().adoptedKafka().getClusterId();
+    return adopted.isEmpty()
+        ? new Uuid(mirror.catalog().realmId(), CLUSTER_ID_SUFFIX).toString()
+        : adopted;
   }
 
   /** Whether the realm creates a topic when a client first names it. */

@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
+import dev.baton.adopt.Adoption;
 import dev.baton.core.api.ClientStatus;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Losses;
@@ -36,6 +37,8 @@ public final class AdminApi {
 
   @SuppressWarnings("ArrayRecordComponent")
   record Request(AdminRoute route, byte[] body, boolean byOperator, Sender sender) {}
+
+  private static final byte[] NO_FIELDS = {'{', '}'};
 
   private final Executor protocolLoop;
   private final Operator operator;
@@ -117,9 +120,16 @@ public final class AdminApi {
             (done, failed) -> operator.clients(query, done, failed));
       }
       case INIT -> {
-        String field = "autoCreateTopics";
-        boolean autoCreateTopics = body.length > 0 && new RequestFields(body, field).flag(field);
-        yield change(done -> operator.init(autoCreateTopics, done));
+        var fields =
+            new RequestFields(body.length > 0 ? body : NO_FIELDS, "autoCreateTopics", "adopt");
+        boolean autoCreateTopics = fields.flag("autoCreateTopics");
+        yield fields
+            .texts("adopt")
+            .map(
+                properties ->
+                    change(
+                        done -> Adoption.init(properties, operator.adopter(), protocolLoop, done)))
+            .orElseGet(() -> change(done -> operator.init(autoCreateTopics, done)));
       }
       case START_MOVE -> {
         var request = MoveRequests.move(body);

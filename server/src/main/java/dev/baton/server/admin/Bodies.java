@@ -24,6 +24,8 @@ public final class Bodies {
   /** Whether a realm that this founds creates topics when clients first name them. */
   public record Init(boolean autoCreateTopics) {}
 
+  public record Adopt(Map<String, String> adopt) {}
+
   /** A request that has no terms but the checks that it overrides. */
   public record Acceptance(List<Risk> accept) {}
 

@@ -5,8 +5,10 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.jr.ob.JSON;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +85,20 @@ final class RequestFields {
       return text;
     }
     throw new IllegalArgumentException(field + " must be text");
+  }
+
+  /** An object whose values are all text, unless the field is left out. */
+  Optional<Map<String, String>> texts(String field) {
+    if (!fields.containsKey(field)) {
+      return Optional.empty();
+    }
+    if (fields.get(field) instanceof Map<?, ?> given
+        && given.values().stream().allMatch(String.class::isInstance)) {
+      var texts = new HashMap<String, String>();
+      given.forEach((key, value) -> texts.put((String) key, (String) value));
+      return Optional.of(texts);
+    }
+    throw new IllegalArgumentException(field + " must be an object whose values are text");
   }
 
   private static String name(@Nullable Object value, String rule) {

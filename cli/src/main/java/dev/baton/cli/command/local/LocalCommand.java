@@ -8,8 +8,10 @@ import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.LocalSignpost;
 import dev.baton.cli.local.NodeListing;
 import dev.baton.cli.local.RealmFolder;
+import dev.baton.cli.option.AdoptOption;
 import dev.baton.cli.option.NewCluster;
 import dev.baton.cli.option.Output;
+import dev.baton.server.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,6 +72,7 @@ public final class LocalCommand {
   @Command(name = "up", description = "Create a cluster, or start it again, and wait for it.")
   static final class Up extends Step {
     @Mixin final NewCluster cluster = new NewCluster();
+    @Mixin final AdoptOption adopt = new AdoptOption();
 
     @Option(names = "--nodes", paramLabel = "N", description = "How many nodes. Default: 3.")
     int nodes = 3;
@@ -111,6 +114,13 @@ public final class LocalCommand {
 
     @Override
     List<LocalNode> apply(LocalRealm realm) throws IOException, InterruptedException {
+      LocalRealm.Init plain =
+          noAutoCreate ? AdminClient::init : AdminClient::initWithAutomaticTopics;
+      LocalRealm.Init init =
+          adopt
+              .properties()
+              .<LocalRealm.Init>map(it -> client -> client.initToAdopt(it))
+              .orElse(plain);
       if (secure) {
         realm.secure();
       }
@@ -124,7 +134,7 @@ public final class LocalCommand {
               ownAddresses,
               basePort,
               JvmOptions.sharing(nodes, cluster.heapBytes())),
-          !noAutoCreate,
+          init,
           Deadline.after(timeout));
     }
   }

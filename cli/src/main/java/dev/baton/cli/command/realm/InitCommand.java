@@ -1,11 +1,14 @@
 package dev.baton.cli.command.realm;
 
+import dev.baton.cli.operate.Admin;
+import dev.baton.cli.option.AdoptOption;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 
 @Command(
     name = "init",
@@ -15,9 +18,16 @@ import picocli.CommandLine.ExitCode;
     })
 public final class InitCommand extends RealmCommand {
 
+  @Mixin final AdoptOption adopt = new AdoptOption();
+
   @Override
   public Integer call() throws IOException, InterruptedException, AdminException {
-    target.connect().insist(AdminClient::init);
+    Admin.Request init =
+        adopt
+            .properties()
+            .<Admin.Request>map(it -> client -> client.initToAdopt(it))
+            .orElse(AdminClient::init);
+    target.connect().insist(init);
     output.print(Map.of("initialized", true), "The cluster is initialized.");
     return ExitCode.OK;
   }

@@ -1,0 +1,76 @@
+package dev.baton.adopt.envoy;
+
+import dev.baton.adopt.envoy.CatalogDifferences.Change;
+import dev.baton.core.api.Adopter;
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.AdoptedKafka;
+import dev.baton.core.proto.AdoptionChange;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes the changes that {@link CatalogDifferences} finds, some at a time. */
+final class CatalogCopier {
+  private static final Logger LOG = LoggerFactory.getLogger(Envoy.class);
+  private static final int MAX_IN_FLIGHT = 100;
+  private static final long RETRY_PAUSE_MS = 1_000;
+
+  private final Broker broker;
+  private final Adopter adopter;
+  private int inFlight;
+  private long nextTryMs;
+  private String lastRefusal = "";
+
+  CatalogCopier(Broker broker, Adopter adopter) {
+    this.broker = broker;
+    this.adopter = adopter;
+    nextTryMs = broker.scheduler().nowMs();
+  }
+
+  boolean isBusy() {
+    return inFlight > 0 || broker.scheduler().nowMs() < nextTryMs;
+  }
+
+  /** The offset goes first, so whoever sees one of the changes also sees how new it may be. */
+  void make(List<Change> changes, long metadataOffset) {
+    inFlight++;
+    adopter.change(
+        AdoptionChange.newBuilder().setRaiseMetadataOffset(metadataOffset).build(),
+        reply -> {
+          AdoptedKafka now = broker.catalog().adoptedKafka();
+          if (Replies.isOk(reply)
+              && now.getMetadataOffset() == metadataOffset
+              && !now.getRetired()) {
+            changes.stream().limit(MAX_IN_FLIGHT).forEach(this::make);
+          }
+          finish(reply);
+        });
+  }
+
+  private void make(Change change) {
+    inFlight++;
+    Broker.Topics topics = adopter.topics();
+    switch (change) {
+      case Change.Defaults it -> topics.configureRealm(it.set(), it.unset(), this::finish);
+      case Change.Access it -> broker.changeAccess(it.change(), this::finish);
+      case Change.Create it -> adopter.createTopic(it.topic(), it.partitions(), this::finish);
+      case Change.Grow it -> topics.grow(it.topic(), it.partitions(), this::finish);
+      case Change.Configure it -> topics.configure(it.topic(), it.set(), it.unset(), this::finish);
+      case Change.Delete it -> topics.delete(it.topic(), this::finish);
+    }
+  }
+
+  private void finish(Reply reply) {
+    inFlight--;
+    if (!Replies.isOk(reply)) {
+      nextTryMs = broker.scheduler().nowMs() + RETRY_PAUSE_MS;
+      if (reply.getStatus() == Status.REFUSED && !reply.getReason().equals(lastRefusal)) {
+        lastRefusal = reply.getReason();
+        LOG.warn("The catalog refuses some of Kafka's metadata: {}", lastRefusal);
+      }
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.baton.adopt.envoy;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.apache.kafka.common.TopicIdPartition;
+
+/**
+ * The envoy's clocks: how long each partition has been changing sides, and when the next may begin.
+ * Losing them costs only time.
+ */
+final class Cuts {
+  static final int MAX_AT_ONCE = 100;
+
+  /** Time for the metadata log to show what a request has done. */
+  static final long RESEND_MS = 500;
+
+  private static final long FIRST_BACKOFF_MS = 2_000;
+  private static final long MAX_BACKOFF_MS = 120_000;
+
+  private record Clock(long joinedAtMs, OptionalLong electedAtMs) {}
+
+  private record Sent(Step step, int partitionEpoch, long atMs) {}
+
+  private record Backoff(long lengthMs, long untilMs) {}
+
+  private final Map<TopicIdPartition, Clock> underWay = new LinkedHashMap<>();
+  private final Map<TopicIdPartition, Sent> sent = new LinkedHashMap<>();
+  private final Map<TopicIdPartition, Backoff> backoffs = new HashMap<>();
+  private double allowance;
+  private int room;
+  private long nowMs;
+
+  Cuts(long nowMs) {
+    this.nowMs = nowMs;
+  }
+
+  void advance(long toMs, int perSecond) {
+    allowance = Math.min(perSecond, allowance + perSecond * (toMs - nowMs) / 1000.0);
+    nowMs = toMs;
+    sent.values().removeIf(it -> nowMs - it.atMs() >= RESEND_MS);
+    backoffs.values().removeIf(it -> nowMs - it.untilMs() > MAX_BACKOFF_MS);
+    room = MAX_AT_ONCE - watched().size();
+  }
+
+  /** Those whose next change in Kafka must be seen at once. */
+  Set<TopicIdPartition> watched() {
+    var all = new LinkedHashSet<>(underWay.keySet());
+    all.addAll(sent.keySet());
+    return all;
+  }
+
+  long joinedMs(TopicIdPartition partition) {
+    Clock clock = underWay.get(partition);
+    return clock == null ? 0 : nowMs - clock.joinedAtMs();
+  }
+
+  long electedMs(TopicIdPartition partition) {
+    Clock clock = underWay.get(partition);
+    return clock == null ? 0 : nowMs - clock.electedAtMs().orElse(nowMs);
+  }
+
+  void noteChangingSides(TopicIdPartition partition, boolean batonLeads) {
+    OptionalLong electedAtMs =
+        batonLeads ? OptionalLong.of(nowMs - electedMs(partition)) : OptionalLong.empty();
+    underWay.put(partition, new Clock(nowMs - joinedMs(partition), electedAtMs));
+  }
+
+  void noteAtRest(TopicIdPartition partition) {
+    underWay.remove(partition);
+  }
+
+  /**
+   * Whether to send the step now. A cancelled cut may have stopped writes, so the pause before the
+   * next try doubles each time.
+   */
+  boolean admit(TopicIdPartition partition, int partitionEpoch, Step step) {
+    Sent last = sent.get(partition);
+    Backoff backoff = backoffs.get(partition);
+    if (last != null && last.partitionEpoch() == partitionEpoch && last.step().equals(step)) {
+      return false;
+    }
+    if (step instanceof Step.Begin) {
+      if (allowance < 1 || room <= 0 || (backoff != null && nowMs < backoff.untilMs())) {
+        return false;
+      }
+      allowance--;
+      room--;
+    } else if (step instanceof Step.Cancel && (backoff == null || nowMs >= backoff.untilMs())) {
+      long lengthMs =
+          backoff == null ? FIRST_BACKOFF_MS : Math.min(2 * backoff.lengthMs(), MAX_BACKOFF_MS);
+      backoffs.put(partition, new Backoff(lengthMs, nowMs + lengthMs));
+    }
+    sent.put(partition, new Sent(step, partitionEpoch, nowMs));
+    return true;
+  }
+}

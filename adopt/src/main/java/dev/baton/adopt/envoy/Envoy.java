@@ -1,0 +1,273 @@
+package dev.baton.adopt.envoy;
+
+import dev.baton.adopt.link.KafkaCluster;
+import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.adopt.link.KafkaView;
+import dev.baton.adopt.survey.OwnPort;
+import dev.baton.core.api.Adopter;
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.request.TopicIds;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings Kafka's metadata into line with Baton's routes, and the catalog into line with Kafka's
+ * metadata. It runs on the protocol loop of the node that leads the catalog, and keeps no state
+ * that its successor would miss. {@link Comparison} has its rules.
+ */
+public final class Envoy {
+  private static final Logger LOG = LoggerFactory.getLogger(Envoy.class);
+  private static final long TICK_MS = 100;
+  private static final long HEARTBEAT_MS = 1_000;
+
+  /** Partitions at rest are looked at in turn, this many in a tick. */
+  private static final int SWEPT_IN_A_TICK = 500;
+
+  private final Broker broker;
+  private final Adopter adopter;
+  private final KafkaCluster kafka;
+  private final Outlook outlook;
+  private final Executor loop;
+  private final ControllerCalls calls;
+  private final Registrations registrations;
+  private final CatalogCopier copier;
+  private final AtomicBoolean woken = new AtomicBoolean();
+  private final Set<TopicIdPartition> changed = new LinkedHashSet<>();
+  private Iterator<TopicIdPartition> sweep = Collections.emptyIterator();
+  private Cuts cuts;
+  private long heartbeatDueMs;
+  private boolean isCopied;
+  private boolean stopped;
+
+  public Envoy(
+      Broker broker,
+      Adopter adopter,
+      KafkaCluster kafka,
+      Outlook outlook,
+      OwnPort port,
+      Executor loop) {
+    this.broker = broker;
+    this.adopter = adopter;
+    this.kafka = kafka;
+    this.outlook = outlook;
+    this.loop = loop;
+    calls = new ControllerCalls(kafka);
+    registrations = new Registrations(kafka, calls, port, broker.catalog().realmId());
+    copier = new CatalogCopier(broker, adopter);
+    heartbeatDueMs = broker.scheduler().nowMs();
+    cuts = new Cuts(heartbeatDueMs);
+  }
+
+  public void start() {
+    kafka.onChange(this::wake);
+    var _ = broker.watchRoutes(this::onRouteChanged);
+    tick();
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+
+  private boolean isInCharge() {
+    Route catalog = broker.route(PartitionId.CATALOG);
+    return !stopped
+        && catalog != null
+        && catalog.getLeader() == broker.self().getId()
+        && !broker.isCutOff()
+        && kafka.problem().isEmpty();
+  }
+
+  private void onRouteChanged(PartitionId partition) {
+    Topic topic = broker.catalog().topic(partition.topic());
+    if (topic != null && isInCharge()) {
+      changed.add(
+          new TopicIdPartition(
+              TopicIds.of(broker.catalog(), topic), partition.index(), topic.getName()));
+      wake();
+    }
+  }
+
+  private void wake() {
+    if (!woken.getAndSet(true)) {
+      loop.execute(
+          () -> {
+            woken.set(false);
+            if (isInCharge()) {
+              steer();
+            }
+          });
+    }
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    }
+    broker.scheduler().after(TICK_MS, this::tick);
+    if (!isInCharge()) {
+      cuts = new Cuts(broker.scheduler().nowMs());
+      isCopied = false;
+      return;
+    }
+    copyCatalog();
+    speakForNodes();
+    if (!sweep.hasNext()) {
+      sweep =
+          kafka.view().image().topics().topicsById().values().stream()
+              .flatMap(
+                  topic ->
+                      topic.partitions().keySet().stream()
+                          .map(index -> new TopicIdPartition(topic.id(), index, topic.name())))
+              .iterator();
+    }
+    for (int i = 0; i < SWEPT_IN_A_TICK && sweep.hasNext(); i++) {
+      changed.add(sweep.next());
+    }
+    steer();
+  }
+
+  private void copyCatalog() {
+    if (!copier.isBusy() && !broker.catalog().adoptedKafka().getRetired()) {
+      KafkaView view = kafka.view();
+      outlook
+          .differences(view)
+          .ifPresent(
+              changes -> {
+                isCopied |= changes.isEmpty();
+                if (!changes.isEmpty()) {
+                  copier.make(changes, view.offset());
+                }
+              });
+    }
+  }
+
+  /**
+   * Kafka sends clients to every registered node. So the first is registered only for a move, and
+   * once it knows Kafka's users and ACLs. When all has gone back, Kafka is left as it was found.
+   */
+  private void speakForNodes() {
+    Outlook.Look look = outlook.new Look(cuts);
+    Set<Integer> registered = look.brokers.baton();
+    long nowMs = broker.scheduler().nowMs();
+    boolean outdated =
+        registered.stream().anyMatch(id -> isUp(id) != look.brokers.unfenced().contains(id));
+    if ((nowMs < heartbeatDueMs && !(outdated && calls.isIdle())) || hasRival(look.view)) {
+      return;
+    }
+    Move move = adopter.move();
+    boolean isTaking =
+        move.getWithKafka()
+            && move.getFrom().equals(Adoptions.KAFKA)
+            && move.getState() != Move.State.CANCELLED;
+    if (registered.isEmpty() && !(isTaking && isCopied && look.objectionToCluster().isEmpty())) {
+      return;
+    }
+    heartbeatDueMs = nowMs + HEARTBEAT_MS;
+    boolean needed = isTaking || look.view.hasReplicaOn(registered::contains);
+    if (needed) {
+      broker.nodes().forEach(node -> registrations.keep(node, isUp(node.getId()), look.view));
+    }
+    registered.stream()
+        .filter(
+            id ->
+                !needed
+                    || (broker.departedNodes().contains(id)
+                        && !look.view.hasReplicaOn(it -> it == id)))
+        .forEach(registrations::remove);
+  }
+
+  private boolean hasRival(KafkaView view) {
+    return view.nodeOfAnotherRealm(broker.catalog().realmId()).isPresent();
+  }
+
+  private boolean isUp(int node) {
+    return broker.broker(node) != null
+        || broker.sheddingBrokers().stream().anyMatch(it -> it.getId() == node);
+  }
+
+  private void steer() {
+    changed.addAll(cuts.watched());
+    cuts.advance(broker.scheduler().nowMs(), Adoptions.cutsPerSecond(adopter.move()));
+    Outlook.Look look = outlook.new Look(cuts);
+    var orders = new Orders();
+    if (!hasRival(look.view)) {
+      for (TopicIdPartition partition : changed) {
+        Comparison seen = look.compare(partition);
+        if (seen != null && seen.isChangingSides()) {
+          cuts.noteChangingSides(partition, seen.batonLeads());
+        } else {
+          cuts.noteAtRest(partition);
+        }
+        if (seen != null) {
+          orders.add(partition, seen.kafka(), seen.next());
+        }
+      }
+    }
+    changed.clear();
+    orders.send(look);
+  }
+
+  /** One turn's steps, which share their requests. */
+  private final class Orders {
+    private final Map<TopicPartition, List<Integer>> targets = new LinkedHashMap<>();
+    private final List<TopicPartition> elections = new ArrayList<>();
+    private final Map<String, List<TopicPartition>> cancelled = new TreeMap<>();
+
+    void add(TopicIdPartition partition, KafkaPartition seen, Step step) {
+      if (step instanceof Step.Rest
+          || step instanceof Step.Wait
+          || !cuts.admit(partition, seen.partitionEpoch(), step)) {
+        return;
+      }
+      switch (step) {
+        case Step.Begin(List<Integer> replicas) -> targets.put(seen.name(), replicas);
+        case Step.Reassign(List<Integer> replicas) -> targets.put(seen.name(), replicas);
+        case Step.Cancel(String cause) -> {
+          targets.put(seen.name(), List.of());
+          cancelled.computeIfAbsent(cause, _ -> new ArrayList<>()).add(seen.name());
+        }
+        case Step.Elect _ -> elections.add(seen.name());
+        case Step.SetIsr(List<Integer> isr) -> calls.setIsr(seen, isr);
+        case Step.Rest _, Step.Wait _ -> {}
+      }
+    }
+
+    void send(Outlook.Look look) {
+      cancelled.forEach(
+          (cause, names) ->
+              LOG.info(
+                  "Cancelling the reassignment of {} partitions, such as {}: {}",
+                  names.size(),
+                  names.getFirst(),
+                  cause));
+      if (!elections.isEmpty()) {
+        calls.elect(elections);
+      }
+      if (!targets.isEmpty()) {
+        var named = new TreeSet<Integer>();
+        targets.values().forEach(named::addAll);
+        registrations.withoutCordon(
+            named, Envoy.this::isUp, look.view, () -> calls.reassign(targets));
+      }
+    }
+  }
+}

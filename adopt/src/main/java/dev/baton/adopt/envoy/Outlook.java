@@ -1,0 +1,259 @@
+package dev.baton.adopt.envoy;
+
+import static org.apache.kafka.common.internals.Topic.GROUP_METADATA_TOPIC_NAME;
+import static org.apache.kafka.common.internals.Topic.isInternal;
+
+import dev.baton.adopt.envoy.CatalogDifferences.Change;
+import dev.baton.adopt.link.KafkaCluster;
+import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.adopt.link.KafkaView;
+import dev.baton.adopt.survey.KafkaSurvey;
+import dev.baton.adopt.survey.Objections;
+import dev.baton.adopt.survey.OwnPort;
+import dev.baton.adopt.survey.ServerConfigs;
+import dev.baton.core.api.Adopter;
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.Catalog;
+import dev.baton.core.api.MovePlan;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.Upstream;
+import dev.baton.groups.request.TopicIds;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.image.MetadataImage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node knows of both sides. The envoy acts on it, and any node answers operators from it.
+ */
+public final class Outlook implements Adopter.KafkaSide {
+  /** A node's own file changes only with a restart. */
+  private static final long CONFIGS_INTERVAL_MS = 5_000;
+
+  private static final long CONFIGS_RETRY_MS = 250;
+
+  private final Broker broker;
+  private final KafkaCluster kafka;
+  private final KafkaSurvey survey;
+  private final OwnPort port;
+  private final Executor loop;
+  private ServerConfigs configs = ServerConfigs.UNKNOWN;
+  private long configsDueMs;
+  private List<Object> copiedFrom = List.of();
+  private long copiedVersion;
+
+  public Outlook(
+      Broker broker, KafkaCluster kafka, KafkaSurvey survey, OwnPort port, Executor loop) {
+    this.broker = broker;
+    this.kafka = kafka;
+    this.survey = survey;
+    this.port = port;
+    this.loop = loop;
+    configsDueMs = broker.scheduler().nowMs();
+  }
+
+  @Override
+  public Optional<String> whyNotCopied() {
+    if (kafka.problem().isPresent()) {
+      return kafka.problem();
+    }
+    return differences(kafka.view()).filter(List::isEmpty).isPresent()
+        ? Optional.empty()
+        : Optional.of(
+            configs.isKnown()
+                ? "Kafka's topics, users and ACLs are still being copied"
+                : "Kafka's brokers or controllers have not given their configs");
+  }
+
+  @Override
+  public void survey(List<PartitionId> taken, Consumer<Findings> done) {
+    List<KafkaPartition> theirs = taken.stream().flatMap(it -> inKafka(it).stream()).toList();
+    var _ =
+        survey
+            .configs()
+            .thenAcceptBoth(
+                survey.examine(theirs),
+                (fresh, outcome) ->
+                    loop.execute(
+                        () -> {
+                          configs = fresh;
+                          done.accept(findings(taken, outcome));
+                        }));
+  }
+
+  @Override
+  public Optional<String> whyNeeded() {
+    KafkaView view = kafka.view();
+    return whyNotCopied()
+        .or(
+            () ->
+                view.image().topics().topicsById().values().stream()
+                    .filter(
+                        it -> !isInternal(it.name()) || it.name().equals(GROUP_METADATA_TOPIC_NAME))
+                    .filter(
+                        it ->
+                            !it.partitions().values().stream()
+                                .flatMapToInt(each -> IntStream.of(each.replicas))
+                                .allMatch(view::isBaton))
+                    .findFirst()
+                    .map(it -> "Kafka's brokers still keep " + it.name()));
+  }
+
+  @Override
+  public Function<PartitionId, Optional<String>> obstacles() {
+    if (kafka.problem().isPresent()) {
+      return _ -> kafka.problem();
+    }
+    var look = new Look(new Cuts(0));
+    return partition ->
+        inKafka(partition)
+            .map(it -> look.compare(new TopicIdPartition(it.topicId(), it.name())))
+            .map(it -> it.next() instanceof Step.Wait(String cause) ? cause : null);
+  }
+
+  /** Nothing while it cannot be known what the catalog lacks. */
+  Optional<List<Change>> differences(KafkaView view) {
+    MetadataImage image = view.image();
+    var differences =
+        new CatalogDifferences(
+            view, configs(), broker.catalog(), broker.topics().nodesForNewTopics());
+    if (!differences.areKnown()) {
+      return Optional.empty();
+    }
+    // Kafka keeps the parts of its image that a record leaves alone, so most compare at once.
+    var partitions = new HashMap<Uuid, Integer>();
+    image
+        .topics()
+        .topicsById()
+        .forEach((id, topic) -> partitions.put(id, topic.partitions().size()));
+    List<Object> source =
+        List.of(configs, image.configs(), image.acls(), image.scram(), partitions);
+    if (broker.catalog().version() == copiedVersion && source.equals(copiedFrom)) {
+      return Optional.of(List.of());
+    }
+    List<Change> changes = differences.next();
+    if (changes.isEmpty()) {
+      copiedFrom = source;
+      copiedVersion = broker.catalog().version();
+    }
+    return Optional.of(changes);
+  }
+
+  /** The last that were heard. Asking keeps them fresh. */
+  private ServerConfigs configs() {
+    if (broker.scheduler().nowMs() >= configsDueMs) {
+      configsDueMs = Long.MAX_VALUE;
+      var _ =
+          survey
+              .configs()
+              .thenAccept(
+                  fresh ->
+                      loop.execute(
+                          () -> {
+                            configs = fresh.equals(configs) ? configs : fresh;
+                            configsDueMs =
+                                broker.scheduler().nowMs()
+                                    + (fresh.isKnown() ? CONFIGS_INTERVAL_MS : CONFIGS_RETRY_MS);
+                          }));
+    }
+    return configs;
+  }
+
+  private Objections objections(KafkaView view) {
+    List<Integer> nodes = broker.nodes().stream().map(NodeInfo::getId).toList();
+    return new Objections(view, configs(), port, broker.catalog(), nodes);
+  }
+
+  private Findings findings(List<PartitionId> taken, KafkaSurvey.Outcome outcome) {
+    Objections objections = objections(kafka.view());
+    List<Topic> topics =
+        taken.stream()
+            .map(PartitionId::topic)
+            .distinct()
+            .flatMap(it -> Optional.ofNullable(broker.catalog().topic(it)).stream())
+            .toList();
+    var checks = new ArrayList<>(objections.toCluster());
+    checks.add(objections.toTopics(topics));
+    checks.addAll(outcome.checks());
+    var bytes = new HashMap<PartitionId, Long>();
+    taken.forEach(
+        id ->
+            inKafka(id)
+                .map(it -> outcome.bytes().get(it.name()))
+                .ifPresent(it -> bytes.put(id, it)));
+    return new Findings(checks, bytes);
+  }
+
+  private Optional<KafkaPartition> inKafka(PartitionId partition) {
+    Catalog catalog = broker.catalog();
+    return Optional.ofNullable(catalog.topic(partition.topic()))
+        .map(it -> kafka.view().partition(TopicIds.of(catalog, it), partition.index()));
+  }
+
+  /** Compares partitions with one view of Kafka. */
+  final class Look {
+    final KafkaView view = kafka.view();
+    final Brokers brokers = Brokers.of(view);
+    private final Objections objections = objections(view);
+    private final Cuts cuts;
+    private @Nullable List<MovePlan.Check> ofCluster;
+
+    Look(Cuts cuts) {
+      this.cuts = cuts;
+    }
+
+    Optional<String> objectionToCluster() {
+      ofCluster = ofCluster == null ? objections.toCluster() : ofCluster;
+      return ofCluster.stream()
+          .filter(it -> it.result() == MovePlan.Result.BLOCKED)
+          .map(MovePlan.Check::detail)
+          .findFirst();
+    }
+
+    /** Null if Kafka has no such partition. */
+    @Nullable Comparison compare(TopicIdPartition id) {
+      KafkaPartition theirs = view.partition(id.topicId(), id.partition());
+      if (theirs == null) {
+        return null;
+      }
+      Topic topic = TopicIds.find(broker.catalog(), id.topicId());
+      Route route =
+          topic == null ? null : broker.route(new PartitionId(topic.getNumber(), id.partition()));
+      if (topic == null || route == null) {
+        int factor = theirs.replicas().size() - theirs.adding().size();
+        return new Comparison(
+            Route.getDefaultInstance(),
+            theirs,
+            brokers,
+            factor,
+            Optional.empty(),
+            cuts.joinedMs(id),
+            cuts.electedMs(id));
+      }
+      Upstream upstream = route.getUpstream();
+      Optional<String> objection =
+          upstream.getCaughtUp() && upstream.getPhase() == Upstream.Phase.SHADOWING
+              ? objectionToCluster().or(() -> objections.toTopic(topic).findFirst())
+              : Optional.empty();
+      return new Comparison(
+          route,
+          theirs,
+          brokers,
+          topic.getReplicas(),
+          objection,
+          cuts.joinedMs(id),
+          cuts.electedMs(id));
+    }
+  }
+}

@@ -1,0 +1,278 @@
+package dev.baton.adopt.survey;
+
+import static dev.baton.adopt.survey.Objections.check;
+import static dev.baton.adopt.survey.Objections.when;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import dev.baton.adopt.link.KafkaCluster;
+import dev.baton.adopt.link.KafkaLink;
+import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.adopt.link.KafkaView;
+import dev.baton.core.api.MovePlan.Check;
+import dev.baton.core.api.MovePlan.Result;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.DescribeLogDirsRequest;
+import org.apache.kafka.common.requests.DescribeProducersRequest;
+import org.apache.kafka.common.requests.ListGroupsRequest;
+import org.apache.kafka.common.requests.ListTransactionsRequest;
+import org.apache.kafka.metadata.ControllerRegistration;
+
+/** Asks Kafka's own nodes what its metadata log does not say. It changes nothing. */
+public final class KafkaSurvey implements AutoCloseable {
+  private static final Set<String> UNSUPPORTED_GROUPS = Set.of("share", "streams");
+
+  /** {@code bytes} are those of each partition's largest replica. */
+  public record Outcome(List<Check> checks, Map<TopicPartition, Long> bytes) {}
+
+  private record Writer(TopicPartition partition, long producerId, boolean inTransaction) {}
+
+  private final KafkaCluster kafka;
+  private final KafkaLink toBrokers;
+  private final KafkaLink toControllers;
+
+  public KafkaSurvey(KafkaCluster kafka) {
+    this.kafka = kafka;
+    toBrokers = kafka.newLink("survey");
+    toControllers = new KafkaLink("survey-controllers", kafka.settings().forControllers());
+  }
+
+  public CompletableFuture<ServerConfigs> configs() {
+    KafkaView view = kafka.view();
+    List<Node> controllers =
+        view.image().cluster().controllers().values().stream().map(this::addressOf).toList();
+    return configsOf(toBrokers, view.liveBrokers())
+        .thenCombine(
+            configsOf(toControllers, controllers),
+            (ofBrokers, ofControllers) ->
+                new ServerConfigs(ofBrokers.given(), ofControllers.given()));
+  }
+
+  /** What running clients and the partitions' own state have against taking them. */
+  public CompletableFuture<Outcome> examine(List<KafkaPartition> taken) {
+    KafkaView view = kafka.view();
+    var transactions = transactionalIds(view.liveBrokers());
+    var writers = writers(view.liveBrokers(), taken);
+    var groups = unsupportedGroups(view.liveBrokers());
+    var sizes = sizes(view.liveBrokers());
+    return CompletableFuture.allOf(transactions, writers, groups, sizes)
+        .thenApply(
+            _ -> {
+              Stream<String> silent =
+                  Stream.of(transactions.join(), writers.join(), groups.join(), sizes.join())
+                      .flatMap(it -> it.firstMissing().stream());
+              var bytes = new HashMap<TopicPartition, Long>();
+              sizes
+                  .join()
+                  .given()
+                  .values()
+                  .forEach(it -> it.forEach((name, size) -> bytes.merge(name, size, Math::max)));
+              return new Outcome(
+                  List.of(
+                      check(
+                          "brokers",
+                          silent,
+                          "all " + view.liveBrokers().size() + " that are up answer"),
+                      check(
+                          "transactions",
+                          transactional(transactions.join(), writers.join()),
+                          "no transactional producer writes to these partitions"),
+                      check(
+                          "groups",
+                          groups.join().given().values().stream().flatMap(List::stream),
+                          "Kafka has no share or streams group"),
+                      check(
+                          "health",
+                          Result.WARNING,
+                          unsettled(taken, view),
+                          "all of Kafka's replicas are in sync"),
+                      check(
+                          "quotas",
+                          Result.WARNING,
+                          when(
+                              !view.image().clientQuotas().isEmpty(),
+                              "Kafka has client quotas, which Baton does not enforce"),
+                          "Kafka has none")),
+                  bytes);
+            });
+  }
+
+  @Override
+  public void close() {
+    toControllers.close();
+  }
+
+  /** A controller may have several listeners, and the operator has named the one to use. */
+  private Node addressOf(ControllerRegistration controller) {
+    List<Integer> named = kafka.settings().controllers().stream().map(Node::port).toList();
+    return controller.listeners().values().stream()
+        .map(it -> new Node(controller.id(), it.host(), it.port()))
+        .max(Comparator.comparing(it -> named.contains(it.port())))
+        .orElseThrow();
+  }
+
+  private static Stream<String> unsettled(List<KafkaPartition> taken, KafkaView view) {
+    return taken.stream()
+        .filter(it -> it.replicas().stream().noneMatch(view::isBaton))
+        .filter(it -> it.isReassigning() || !it.isr().containsAll(it.replicas()))
+        .map(it -> it.name() + " would wait, as Kafka is reassigning it or lacks a replica");
+  }
+
+  private static Stream<String> transactional(
+      Answers<Map<Long, String>> transactions, Answers<List<Writer>> writers) {
+    var ids = new HashMap<Long, String>();
+    transactions.given().values().forEach(ids::putAll);
+    return writers.given().values().stream()
+        .flatMap(List::stream)
+        .filter(it -> it.inTransaction() || ids.containsKey(it.producerId()))
+        .map(
+            it ->
+                "the transactional producer '%s' writes to %s, and would hang after the cut"
+                    .formatted(
+                        ids.getOrDefault(it.producerId(), "" + it.producerId()),
+                        it.partition().topic()));
+  }
+
+  private static CompletableFuture<Answers<Map<String, String>>> configsOf(
+      KafkaLink link, List<Node> nodes) {
+    return Answers.of(
+        link,
+        nodes,
+        node -> {
+          var resource =
+              new DescribeConfigsRequestData.DescribeConfigsResource()
+                  .setResourceType(ConfigResource.Type.BROKER.id())
+                  .setResourceName(node.idString())
+                  .setConfigurationKeys(null);
+          return new DescribeConfigsRequest.Builder(
+              new DescribeConfigsRequestData().setResources(List.of(resource)));
+        },
+        response -> {
+          var result = ((DescribeConfigsResponseData) response.data()).results().getFirst();
+          Errors.forCode(result.errorCode()).maybeThrow();
+          var configs = new HashMap<String, String>();
+          result.configs().stream()
+              .filter(
+                  it ->
+                      it.value() != null
+                          || (it.isSensitive()
+                              && it.configSource()
+                                  != DescribeConfigsResponse.ConfigSource.DEFAULT_CONFIG.id()))
+              .forEach(it -> configs.put(it.name(), Objects.requireNonNullElse(it.value(), "")));
+          return configs;
+        });
+  }
+
+  private CompletableFuture<Answers<Map<Long, String>>> transactionalIds(List<Node> brokers) {
+    return Answers.of(
+        toBrokers,
+        brokers,
+        _ -> new ListTransactionsRequest.Builder(new ListTransactionsRequestData()),
+        response -> {
+          var answer = (ListTransactionsResponseData) response.data();
+          Errors.forCode(answer.errorCode()).maybeThrow();
+          var ids = new HashMap<Long, String>();
+          answer.transactionStates().forEach(it -> ids.put(it.producerId(), it.transactionalId()));
+          return ids;
+        });
+  }
+
+  private CompletableFuture<Answers<List<Writer>>> writers(
+      List<Node> brokers, List<KafkaPartition> taken) {
+    return Answers.of(
+        toBrokers,
+        brokers,
+        broker -> {
+          var request = new DescribeProducersRequest.Builder(new DescribeProducersRequestData());
+          taken.stream()
+              .filter(it -> it.leader() == broker.id())
+              .collect(groupingBy(KafkaPartition::topic, mapping(KafkaPartition::index, toList())))
+              .forEach((topic, indexes) -> request.addTopic(topic).setPartitionIndexes(indexes));
+          return request;
+        },
+        response -> {
+          var writers = new ArrayList<Writer>();
+          for (var topic : ((DescribeProducersResponseData) response.data()).topics()) {
+            for (var partition : topic.partitions()) {
+              Errors.forCode(partition.errorCode()).maybeThrow();
+              var name = new TopicPartition(topic.name(), partition.partitionIndex());
+              partition
+                  .activeProducers()
+                  .forEach(
+                      it ->
+                          writers.add(
+                              new Writer(name, it.producerId(), it.currentTxnStartOffset() >= 0)));
+            }
+          }
+          return writers;
+        });
+  }
+
+  private CompletableFuture<Answers<List<String>>> unsupportedGroups(List<Node> brokers) {
+    return Answers.of(
+        toBrokers,
+        brokers,
+        _ -> new ListGroupsRequest.Builder(new ListGroupsRequestData()),
+        response -> {
+          var answer = (ListGroupsResponseData) response.data();
+          Errors.forCode(answer.errorCode()).maybeThrow();
+          return answer.groups().stream()
+              .filter(it -> UNSUPPORTED_GROUPS.contains(it.groupType().toLowerCase(Locale.ROOT)))
+              .map(
+                  it ->
+                      "'%s' is a %s group, which Baton does not support"
+                          .formatted(it.groupId(), it.groupType()))
+              .toList();
+        });
+  }
+
+  private CompletableFuture<Answers<Map<TopicPartition, Long>>> sizes(List<Node> brokers) {
+    return Answers.of(
+        toBrokers,
+        brokers,
+        _ -> new DescribeLogDirsRequest.Builder(new DescribeLogDirsRequestData().setTopics(null)),
+        response -> {
+          var answer = (DescribeLogDirsResponseData) response.data();
+          Errors.forCode(answer.errorCode()).maybeThrow();
+          var sizes = new HashMap<TopicPartition, Long>();
+          answer.results().stream()
+              .flatMap(folder -> folder.topics().stream())
+              .forEach(
+                  topic ->
+                      topic
+                          .partitions()
+                          .forEach(
+                              it ->
+                                  sizes.put(
+                                      new TopicPartition(topic.name(), it.partitionIndex()),
+                                      it.partitionSize())));
+          return sizes;
+        });
+  }
+}

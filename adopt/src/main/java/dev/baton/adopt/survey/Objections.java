@@ -1,0 +1,236 @@
+package dev.baton.adopt.survey;
+
+import static org.apache.kafka.common.config.TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG;
+
+import dev.baton.adopt.link.KafkaView;
+import dev.baton.core.api.Catalog;
+import dev.baton.core.api.MovePlan.Check;
+import dev.baton.core.api.MovePlan.Result;
+import dev.baton.core.proto.Topic;
+import dev.baton.kafka.admin.ForeignSettings;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.metadata.BrokerRegistration;
+import org.apache.kafka.server.common.MetadataVersion;
+
+/**
+ * What Baton cannot carry safely, as far as Kafka's metadata and configs show. The plan reports it,
+ * and the envoy begins no cut while it stands, since Kafka may have changed since the plan.
+ *
+ * @param nodes the ids of Baton's nodes
+ */
+public record Objections(
+    KafkaView view, ServerConfigs configs, OwnPort port, Catalog catalog, List<Integer> nodes) {
+  /** The cut relies on Kafka's internal protocols, which any release may change. */
+  private static final List<String> TESTED_VERSIONS = List.of("4.4");
+
+  /**
+   * With fewer, Kafka would end the reassignment before the cut, which then cannot be cancelled.
+   */
+  private static final int MIN_NODES = 3;
+
+  private static final String STANDARD_AUTHORIZER =
+      "org.apache.kafka.metadata.authorizer.StandardAuthorizer";
+  private static final String STANDARD_PRINCIPALS =
+      "org.apache.kafka.common.security.authenticator.DefaultKafkaPrincipalBuilder";
+
+  /** Each stands against every partition. */
+  public List<Check> toCluster() {
+    if (!configs.isKnown()) {
+      return List.of(
+          new Check(
+              "reachability",
+              Result.BLOCKED,
+              "Kafka's brokers or controllers have not given their configs"));
+    }
+    return List.of(
+        check("versions", untestedVersions(), "Baton is tested with this version of Kafka"),
+        check("nodes", unfitNodes(), "no id is used on both sides"),
+        check(
+            "elections",
+            uncleanControllers(),
+            "Kafka's controllers elect only replicas that are in sync"),
+        check(
+            "logins",
+            Stream.concat(otherProtocols(), otherLogins()),
+            "clients log in to Baton as they do to Kafka"),
+        check("defaults", unfitDefaults(), "Baton honours the brokers' defaults for topics"));
+  }
+
+  public Check toTopics(List<Topic> topics) {
+    return check(
+        "configs",
+        topics.stream().flatMap(this::toTopic),
+        "Baton honours the configs of these topics");
+  }
+
+  public Stream<String> toTopic(Topic topic) {
+    Stream<String> refused =
+        ForeignSettings.ofTopic(
+            catalog, topic.getReplicas(), nodes.size(), view.configs(topic.getName()))
+            .refused()
+            .stream();
+    return Stream.concat(when(view.allowsUncleanElection(topic.getName()), unclean("it")), refused)
+        .map(why -> "topic " + topic.getName() + ": " + why);
+  }
+
+  static Check check(String name, Stream<String> objections, String otherwise) {
+    return check(name, Result.BLOCKED, objections, otherwise);
+  }
+
+  static Check check(String name, Result ifAny, Stream<String> found, String otherwise) {
+    List<String> all = found.distinct().toList();
+    if (all.isEmpty()) {
+      return new Check(name, Result.OK, otherwise);
+    }
+    return new Check(
+        name,
+        ifAny,
+        all.getFirst() + (all.size() > 1 ? " (and " + (all.size() - 1) + " more)" : ""));
+  }
+
+  static Stream<String> when(boolean holds, String objection) {
+    return holds ? Stream.of(objection) : Stream.empty();
+  }
+
+  private Stream<BrokerRegistration> brokers() {
+    return view.image().cluster().brokers().values().stream().filter(it -> !view.isBaton(it.id()));
+  }
+
+  private Stream<String> untestedVersions() {
+    Stream<Short> ofNodes =
+        Stream.concat(
+                brokers().map(it -> it.supportedFeatures()),
+                view.image().cluster().controllers().values().stream()
+                    .map(it -> it.supportedFeatures()))
+            .flatMap(features -> Stream.ofNullable(features.get(MetadataVersion.FEATURE_NAME)))
+            .map(range -> range.max());
+    return Stream.concat(
+            ofNodes, Stream.of(view.image().features().metadataVersionOrThrow().featureLevel()))
+        .map(Objections::releaseOf)
+        .filter(release -> !TESTED_VERSIONS.contains(release))
+        .map(
+            release ->
+                "a node of Kafka or its metadata.version is at %s, and Baton is tested with %s"
+                    .formatted(release, TESTED_VERSIONS));
+  }
+
+  private static String releaseOf(short level) {
+    return Stream.of(MetadataVersion.VERSIONS)
+        .filter(it -> it.featureLevel() == level)
+        .map(MetadataVersion::shortVersion)
+        .findFirst()
+        .orElse("level " + level);
+  }
+
+  private Stream<String> unfitNodes() {
+    Stream<String> shared =
+        nodes.stream()
+            .filter(
+                id ->
+                    view.image().cluster().controllers().containsKey(id)
+                        || (view.broker(id) != null && !view.isBaton(id)))
+            .map(id -> "Kafka has a node " + id + " too; Baton's nodes need other ids");
+    Stream<String> rival =
+        view.nodeOfAnotherRealm(catalog.realmId()).stream()
+            .map(id -> "another realm has registered its node " + id + " with Kafka");
+    return Stream.of(
+            shared,
+            rival,
+            when(nodes.size() < MIN_NODES, "adopting Kafka takes at least " + MIN_NODES + " nodes"))
+        .flatMap(it -> it);
+  }
+
+  private Stream<String> uncleanControllers() {
+    return configs.controllers().entrySet().stream()
+        .filter(
+            it -> Boolean.parseBoolean(it.getValue().get(UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG)))
+        .map(it -> unclean("Kafka's controller " + it.getKey()));
+  }
+
+  private static String unclean(String subject) {
+    return "%s has %s on, so Kafka could take writes beside Baton"
+        .formatted(subject, UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG);
+  }
+
+  /** Baton's one port stands in for every listener, that of Kafka's own followers included. */
+  private Stream<String> otherProtocols() {
+    return brokers()
+        .flatMap(broker -> broker.listeners().values().stream())
+        .filter(it -> it.securityProtocol() != port.protocol())
+        .map(
+            it ->
+                "Kafka's listener %s is %s, and Baton's Kafka port is %s"
+                    .formatted(it.listener(), it.securityProtocol(), port.protocol()));
+  }
+
+  private Stream<String> otherLogins() {
+    boolean hasLogins = !port.mechanisms().isEmpty();
+    boolean hasAcls = anyListener("authorizer.class.name").findAny().isPresent();
+    return Stream.of(
+            anyListener("ssl.client.auth")
+                .filter(it -> port.encrypted() && !it.equals("none"))
+                .map(
+                    _ ->
+                        "Kafka asks for clients' certificates (ssl.client.auth), and Baton cannot"),
+            anyListener("sasl.enabled.mechanisms")
+                .filter(_ -> hasLogins)
+                .flatMap(this::unfitMechanism),
+            anyListener("authorizer.class.name")
+                .filter(it -> !it.equals(STANDARD_AUTHORIZER))
+                .map(it -> "Baton cannot run the authorizer " + it),
+            anyListener("principal.builder.class")
+                .filter(it -> !it.equals(STANDARD_PRINCIPALS))
+                .map(it -> "Baton cannot run the principal builder " + it),
+            when(
+                hasAcls && !hasLogins,
+                "Kafka enforces ACLs, and Baton does so only with kafka.sasl"),
+            when(
+                hasLogins && !hasAcls,
+                "Kafka has no authorizer, and Baton would refuse its users for want of ACLs"),
+            when(
+                hasAcls && !configs.valuesOf("allow.everyone.if.no.acl.found").isEmpty(),
+                "Kafka sets allow.everyone.if.no.acl.found, and Baton refuses whatever no ACL allows"),
+            when(
+                !view.image().delegationTokens().isEmpty(),
+                "Kafka has delegation tokens, which Baton does not accept"))
+        .flatMap(it -> it);
+  }
+
+  private Stream<String> unfitMechanism(String mechanism) {
+    if (!port.mechanisms().contains(mechanism)) {
+      return Stream.of(
+          "Kafka offers the SASL mechanism %s, and Baton only %s"
+              .formatted(mechanism, port.mechanisms()));
+    }
+    return when(
+        mechanism.equals("PLAIN"),
+        "Kafka offers PLAIN, whose passwords cannot be copied; move its users to SCRAM");
+  }
+
+  /** The items of a config's values, which a listener may set for itself. */
+  private Stream<String> anyListener(String name) {
+    return configs.brokers().values().stream()
+        .flatMap(it -> it.entrySet().stream())
+        .filter(it -> it.getKey().equals(name) || it.getKey().endsWith("." + name))
+        .flatMap(it -> Stream.of(it.getValue().split(",", -1)))
+        .map(String::strip)
+        .filter(it -> !it.isEmpty());
+  }
+
+  private Stream<String> unfitDefaults() {
+    Stream<String> disputed =
+        configs.topicDefaults().entrySet().stream()
+            .filter(it -> it.getValue().size() > 1)
+            .map(
+                it ->
+                    "Kafka's brokers give topics different defaults for %s: %s"
+                        .formatted(it.getKey(), it.getValue()));
+    Stream<String> refused =
+        ForeignSettings.ofTopic(catalog, -1, nodes.size(), configs.agreedTopicDefaults())
+            .refused()
+            .stream()
+            .map(why -> "a default of Kafka's brokers: " + why);
+    return Stream.concat(disputed, refused);
+  }
+}

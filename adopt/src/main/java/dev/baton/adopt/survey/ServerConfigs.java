@@ -1,0 +1,68 @@
+package dev.baton.adopt.survey;
+
+import static org.apache.kafka.server.config.ServerTopicConfigSynonyms.ALL_TOPIC_CONFIG_SYNONYMS;
+
+import dev.baton.core.model.TopicSetting;
+import dev.baton.kafka.admin.ForeignSettings;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The configs in force on those of Kafka's brokers and controllers that have answered, by id. The
+ * metadata log lacks all that their own files set. A value that Kafka keeps secret is empty here.
+ */
+public record ServerConfigs(
+    Map<Integer, Map<String, String>> brokers, Map<Integer, Map<String, String>> controllers) {
+  public static final ServerConfigs UNKNOWN = new ServerConfigs(Map.of(), Map.of());
+
+  public boolean isKnown() {
+    return !brokers.isEmpty() && !controllers.isEmpty();
+  }
+
+  /** All that any broker has for it. */
+  public SortedSet<String> valuesOf(String name) {
+    var values = new TreeSet<String>();
+    brokers
+        .values()
+        .forEach(configs -> Optional.ofNullable(configs.get(name)).ifPresent(values::add));
+    return values;
+  }
+
+  /** For each topic config, all values that the brokers give to a topic which does not set it. */
+  public SortedMap<String, SortedSet<String>> topicDefaults() {
+    var defaults = new TreeMap<String, SortedSet<String>>();
+    for (Map<String, String> configs : brokers.values()) {
+      ALL_TOPIC_CONFIG_SYNONYMS.forEach(
+          (name, synonyms) ->
+              synonyms.stream()
+                  .filter(it -> configs.containsKey(it.name()))
+                  .findFirst()
+                  .map(it -> it.converter().apply(configs.getOrDefault(it.name(), "")))
+                  .map(
+                      it ->
+                          name.equals(TopicSetting.RETENTION_MS.key) && it.startsWith("-")
+                              ? "-1"
+                              : it)
+                  .ifPresent(
+                      value -> defaults.computeIfAbsent(name, _ -> new TreeSet<>()).add(value)));
+    }
+    return defaults;
+  }
+
+  /** Those on which all brokers agree, and which differ from Baton's. */
+  public Map<String, String> agreedTopicDefaults() {
+    var agreed = new TreeMap<String, String>();
+    topicDefaults()
+        .forEach(
+            (name, values) -> {
+              if (values.size() == 1 && !ForeignSettings.isDefault(name, values.getFirst())) {
+                agreed.put(name, values.getFirst());
+              }
+            });
+    return agreed;
+  }
+}

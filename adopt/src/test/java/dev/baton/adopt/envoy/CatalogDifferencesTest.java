@@ -1,0 +1,153 @@
+package dev.baton.adopt.envoy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.adopt.BothSides;
+import dev.baton.adopt.envoy.CatalogDifferences.Change;
+import dev.baton.adopt.link.KafkaView;
+import dev.baton.adopt.survey.ServerConfigs;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.request.TopicIds;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.metadata.AccessControlEntryRecord;
+import org.apache.kafka.common.metadata.RemoveAccessControlEntryRecord;
+import org.apache.kafka.common.metadata.RemoveTopicRecord;
+import org.apache.kafka.common.metadata.RemoveUserScramCredentialRecord;
+import org.apache.kafka.common.metadata.UserScramCredentialRecord;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
+
+class CatalogDifferencesTest {
+  private final BothSides sides = new BothSides();
+
+  @Test
+  void aTopicIsCopiedWithItsIdAndTheConfigsThatBatonHonours() {
+    sides.createInKafka("__consumer_offsets");
+    Uuid id = sides.createInKafka("orders");
+    sides.configureInKafka("orders", "retention.ms", "-1");
+    sides.configureInKafka("orders", "remote.storage.enable", "true");
+    Topic copy = create();
+    assertThat(TopicIds.of(sides, copy)).isEqualTo(id);
+    assertThat(copy.getConfigsMap()).isEqualTo(Map.of("retention.ms", "-1"));
+    assertThat(next()).isEmpty();
+
+    sides.addPartition(id, 1);
+    assertThat(next()).containsExactly(new Change.Grow(copy, 2));
+    sides.configureInKafka("orders", "retention.ms", null);
+    assertThat(next())
+        .containsExactly(new Change.Configure(copy, Map.of(), List.of("retention.ms")));
+  }
+
+  @Test
+  void aRecreatedTopicIsDeletedFirst() {
+    Uuid id = sides.createInKafka("orders");
+    Topic copy = create();
+    sides.log(new RemoveTopicRecord().setTopicId(id));
+    sides.createInKafka("orders");
+    assertThat(next()).containsExactly(new Change.Delete(copy));
+    sides.adopted.setRetired(true);
+    assertThat(next()).isEmpty();
+  }
+
+  @Test
+  void olderMetadataThanTheCatalogsDeletesNothing() {
+    KafkaView before = sides.view();
+    sides.createInKafka("orders");
+    create();
+    sides.adopted.setMetadataOffset(sides.view().offset());
+    assertThat(new CatalogDifferences(before, sides.configs(), sides, 3).next()).isEmpty();
+  }
+
+  @Test
+  void topicsWaitForTheRetentionThatBrokersFilesSet() {
+    sides.createInKafka("orders");
+    assertThat(new CatalogDifferences(sides.view(), ServerConfigs.UNKNOWN, sides, 3).next())
+        .isEmpty();
+    sides.brokerConfigs.put("log.retention.hours", "-1");
+    assertThat(next())
+        .containsExactly(new Change.Defaults(Map.of("retention.ms", "-1"), List.of()));
+  }
+
+  @Test
+  void aDefaultStaysWhileTheBrokersDisagree() {
+    sides.realmConfigs.put("retention.ms", "-1");
+    sides.brokerConfigs.put("log.retention.hours", "-1");
+    sides.brokers.put(1, Map.of("log.retention.hours", "168"));
+    assertThat(next()).isEmpty();
+    sides.brokerConfigs.put("log.retention.hours", "168");
+    assertThat(next()).containsExactly(new Change.Defaults(Map.of(), List.of("retention.ms")));
+  }
+
+  @Test
+  void usersAndAclsAreCopiedAndRevoked() {
+    byte[] key = {1, 2, 3};
+    sides.log(
+        new UserScramCredentialRecord()
+            .setName("billing")
+            .setMechanism((byte) 2)
+            .setIterations(4_096)
+            .setSalt(key)
+            .setStoredKey(key)
+            .setServerKey(key));
+    sides.log(acl(1, "*", AclPermissionType.ALLOW));
+    sides.log(acl(2, "never.matches", AclPermissionType.ALLOW));
+    changeAccess();
+    assertThat(sides.access.user("billing").getCredentials(0).getStoredKey().toByteArray())
+        .isEqualTo(key);
+    assertThat(sides.access.acls()).extracting(Acl::getName).containsExactly("topic1");
+    assertThat(next()).isEmpty();
+
+    sides.log(new RemoveAccessControlEntryRecord().setId(new Uuid(9, 1)));
+    sides.log(new RemoveUserScramCredentialRecord().setName("billing").setMechanism((byte) 2));
+    changeAccess();
+    assertThat(sides.access.users()).isEmpty();
+    assertThat(sides.access.acls()).isEmpty();
+  }
+
+  @Test
+  void denialsAreCopiedBeforeAnyGrant() {
+    for (int number = 0; number < 1_200; number++) {
+      sides.log(
+          acl(number, "*", number % 100 == 0 ? AclPermissionType.DENY : AclPermissionType.ALLOW));
+    }
+    changeAccess();
+    assertThat(sides.access.acls()).hasSize(1_000).filteredOn(Acl::getDeny).hasSize(12);
+  }
+
+  private static AccessControlEntryRecord acl(
+      int number, String host, AclPermissionType permission) {
+    return new AccessControlEntryRecord()
+        .setId(new Uuid(9, number))
+        .setResourceType(ResourceType.TOPIC.code())
+        .setResourceName("topic" + number)
+        .setPatternType(PatternType.LITERAL.code())
+        .setPrincipal("User:billing")
+        .setHost(host)
+        .setOperation(AclOperation.READ.code())
+        .setPermissionType(permission.code());
+  }
+
+  private void changeAccess() {
+    assertThat(sides.access.apply(((Change.Access) next().getFirst()).change()))
+        .isEqualTo(Replies.OK);
+  }
+
+  private Topic create() {
+    assertThat(next()).hasSize(1);
+    var creation = (Change.Create) next().getFirst();
+    sides.topics.add(creation.topic().toBuilder().addFirstLegs(Leg.getDefaultInstance()).build());
+    return sides.topics.getLast();
+  }
+
+  private List<Change> next() {
+    return new CatalogDifferences(sides.view(), sides.configs(), sides, 3).next();
+  }
+}

@@ -1,0 +1,115 @@
+package dev.baton.adopt.survey;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.adopt.BothSides;
+import dev.baton.adopt.link.KafkaView;
+import dev.baton.core.api.MovePlan;
+import dev.baton.core.proto.Topic;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.server.common.MetadataVersion;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ObjectionsTest {
+  private final BothSides sides = new BothSides();
+  private OwnPort port = new OwnPort(false, List.of());
+  private List<Integer> nodes = List.of(11, 12, 13);
+
+  @Test
+  void aPlainClusterPassesWithOurOwnNodesRegistered() {
+    sides.register(11, KafkaView.incarnationOf(sides.realmId(), 11), SecurityProtocol.PLAINTEXT);
+    assertThat(blockers()).isEmpty();
+  }
+
+  @Test
+  void anUntestedVersionIsRefused() {
+    sides.setVersion(MetadataVersion.IBP_4_1_IV1);
+    assertThat(blockers()).contains("is at 4.1");
+  }
+
+  @Test
+  void nodesMustBeThreeWithIdsOfTheirOwn() {
+    nodes = List.of(0, 12, 13);
+    assertThat(blockers()).contains("Kafka has a node 0 too");
+    nodes = List.of(11, 12);
+    assertThat(blockers()).contains("at least 3 nodes");
+  }
+
+  @Test
+  void aSecondRealmIsRefused() {
+    sides.register(11, KafkaView.incarnationOf(777, 11), SecurityProtocol.PLAINTEXT);
+    assertThat(blockers()).contains("another realm");
+  }
+
+  @Test
+  void uncleanElectionsInAControllersFileAreRefused() {
+    sides.controllerConfigs.put("unclean.leader.election.enable", "true");
+    assertThat(blockers()).contains("controller 0 has unclean.leader.election.enable on");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "unclean.leader.election.enable, true",
+    "remote.storage.enable, true",
+    "min.insync.replicas, 4",
+    "vendor.tiering, on"
+  })
+  void aTopicsConfigIsRefusedByName(String name, String value) {
+    sides.createInKafka("orders");
+    sides.topics.add(Topic.newBuilder().setName("orders").setReplicas(3).build());
+    assertThat(blockers()).isEmpty();
+    sides.configureInKafka("orders", name, value);
+    assertThat(blockers()).contains("topic orders", name);
+  }
+
+  @Test
+  void brokersMustAgreeOnRetention() {
+    sides.brokerConfigs.put("log.retention.hours", "1");
+    sides.brokers.put(1, Map.of("log.retention.hours", "1", "log.retention.minutes", "5"));
+    assertThat(blockers()).contains("retention.ms: [300000, 3600000]");
+  }
+
+  @Test
+  void aListenerOfAnotherProtocolIsRefused() {
+    sides.register(1, new Uuid(1, 2), SecurityProtocol.SSL);
+    assertThat(blockers()).contains("CLIENTS is SSL");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "listener.name.clients.ssl.client.auth, required, certificates",
+    "sasl.enabled.mechanisms, 'SCRAM-SHA-512,GSSAPI', GSSAPI",
+    "sasl.enabled.mechanisms, OAUTHBEARER, OAUTHBEARER",
+    "sasl.enabled.mechanisms, PLAIN, cannot be copied",
+    "authorizer.class.name, com.example.Rules, com.example.Rules",
+    "authorizer.class.name, '', no authorizer",
+    "principal.builder.class, com.example.Names, com.example.Names",
+    "allow.everyone.if.no.acl.found, '', allow.everyone"
+  })
+  void aLoginThatBatonLacksIsRefused(String name, String value, String cause) {
+    port = new OwnPort(true, List.of("SCRAM-SHA-512", "PLAIN"));
+    sides.register(0, new Uuid(1, 1), SecurityProtocol.SASL_SSL);
+    sides.brokerConfigs.put("sasl.enabled.mechanisms", "SCRAM-SHA-512");
+    sides.brokerConfigs.put(
+        "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
+    assertThat(blockers()).isEmpty();
+    sides.brokerConfigs.put(name, value);
+    assertThat(blockers()).contains(cause);
+  }
+
+  private String blockers() {
+    var objections = new Objections(sides.view(), sides.configs(), port, sides, nodes);
+    return Stream.concat(
+            objections.toCluster().stream(), Stream.of(objections.toTopics(sides.topics)))
+        .filter(it -> it.result() == MovePlan.Result.BLOCKED)
+        .map(MovePlan.Check::detail)
+        .collect(Collectors.joining("\n"));
+  }
+}

@@ -1,0 +1,134 @@
+package dev.baton.cli.endtoend;
+
+import dev.baton.cli.console.Deadline;
+import dev.baton.cli.local.ClusterSpec;
+import dev.baton.cli.local.JvmOptions;
+import dev.baton.cli.local.LocalRealm;
+import dev.baton.cli.local.RealmFolder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** Three brokers of Apache Kafka for one test, and the way to found a realm that adopts them. */
+final class TestKafka implements AfterEachCallback {
+  static final List<Integer> BROKERS = List.of(0, 1, 2);
+
+  private final int port = TestPorts.nextBlock();
+  private Path dir;
+  private Admin admin;
+
+  void up(String... configs) throws IOException, InterruptedException {
+    dir = Files.createTempDirectory("kafka");
+    var words =
+        new ArrayList<Object>(
+            List.of(KafkaTools.SCRIPT, "up", dir, "--port", port, "--heap", "400m"));
+    words.addAll(List.of("--set", "log.cleaner.dedupe.buffer.size=4000000"));
+    Stream.of(configs).forEach(config -> words.addAll(List.of("--set", config)));
+    Program.run(words.toArray());
+    admin = Admin.create(Map.of("bootstrap.servers", bootstrap()));
+  }
+
+  @Override
+  public void afterEach(ExtensionContext test) throws Exception {
+    if (admin != null) {
+      admin.close(Duration.ZERO);
+      killAll();
+      if (test.getExecutionException().isEmpty()) {
+        Program.run("rm", "-r", dir);
+      }
+    }
+  }
+
+  /** Does what {@code local up --adopt} would. The cluster is named "new". */
+  void adoptBy(TestRealm realm, int nodes) throws IOException, InterruptedException {
+    var properties =
+        Map.of("bootstrap.servers", bootstrap(), "bootstrap.controllers", addresses(port + 100));
+    var spec =
+        new ClusterSpec(
+            "new",
+            nodes,
+            "segments",
+            null,
+            3,
+            false,
+            TestPorts.nextBlock(),
+            JvmOptions.sharing(nodes, 512L << 20));
+    try (var local = new LocalRealm(new RealmFolder(realm.dir()))) {
+      local.up(spec, client -> client.initToAdopt(properties), Deadline.after(Program.PATIENCE));
+    }
+  }
+
+  String bootstrap() {
+    return addresses(port);
+  }
+
+  String address(int broker) {
+    return "127.0.0.1:" + (port + broker);
+  }
+
+  Admin admin() {
+    return admin;
+  }
+
+  /** By a broker of Kafka's own, as an admin client may ask one of Baton's nodes. */
+  MetadataResponseData metadata(int broker) throws IOException {
+    try (var client = new RawClient(address(broker))) {
+      return (MetadataResponseData)
+          client.call(RawClient.Request.of(new MetadataRequestData().setTopics(null), 12));
+    }
+  }
+
+  MetadataResponseData.MetadataResponsePartition partition(int broker, TopicPartition name)
+      throws IOException {
+    return metadata(broker).topics().find(name.topic()).partitions().stream()
+        .filter(it -> it.partitionIndex() == name.partition())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** What is in the broker's segment files. */
+  List<RecordBatch> log(int broker, TopicPartition partition) throws IOException {
+    var batches = new ArrayList<RecordBatch>();
+    try (Stream<Path> files = Files.list(dir.resolve(broker + "/data/" + partition))) {
+      for (Path file : files.filter(it -> it.toString().endsWith(".log")).sorted().toList()) {
+        MemoryRecords.readableRecords(ByteBuffer.wrap(Files.readAllBytes(file)))
+            .batches()
+            .forEach(batches::add);
+      }
+    }
+    return batches;
+  }
+
+  void signal(int broker, String name) throws IOException, InterruptedException {
+    Program.signal(Long.parseLong(Files.readString(dir.resolve(broker + "/pid")).strip()), name);
+  }
+
+  void startStopped() throws IOException, InterruptedException {
+    Program.run(KafkaTools.SCRIPT, "up", dir, "--heap", "400m");
+  }
+
+  void killAll() throws IOException, InterruptedException {
+    Program.run(KafkaTools.SCRIPT, "down", dir);
+  }
+
+  private static String addresses(int firstPort) {
+    return BROKERS.stream()
+        .map(broker -> "127.0.0.1:" + (firstPort + broker))
+        .collect(Collectors.joining(","));
+  }
+}

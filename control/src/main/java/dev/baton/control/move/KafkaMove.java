@@ -1,0 +1,108 @@
+package dev.baton.control.move;
+
+import dev.baton.control.move.MoveScope.Phase;
+import dev.baton.control.placement.Survey;
+import dev.baton.core.model.Adoptions;
+import dev.baton.core.proto.AdoptedKafka;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Upstream;
+import dev.baton.core.proto.UpstreamChange;
+import java.util.Optional;
+
+/**
+ * What a move from or to an adopted Kafka means for a partition. Its leg is on Baton throughout, so
+ * its side and phase are read from its route's upstream.
+ */
+public record KafkaMove(Move move) {
+  public boolean isToBaton() {
+    return move.getFrom().equals(Adoptions.KAFKA);
+  }
+
+  /** Kafka has deleted its copy of a released partition. */
+  boolean canTake(Survey.Item item) {
+    return !item.topic().getKafkaId().isEmpty() && (isToBaton() || !isReleased(item.route()));
+  }
+
+  boolean isOnSource(Route route) {
+    return isAdopted(route) != isToBaton();
+  }
+
+  Phase phase(Route route) {
+    Upstream upstream = route.getUpstream();
+    if (isReleased(route)) {
+      return Phase.RELEASED;
+    }
+    if (upstream.getWish().getMoveId() < move.getFirstId()) {
+      return Phase.PLANNED;
+    }
+    if (upstream.getPhase() != Upstream.Phase.ADOPTED
+        && upstream.getPhase() != Upstream.Phase.SHADOWING) {
+      return Phase.SEALED;
+    }
+    if (upstream.getWish().getOnBaton() != isAdopted(route)) {
+      return Phase.SHADOWING;
+    }
+    if (isOnSource(route)) {
+      return Phase.PLANNED;
+    }
+    if (move.getHold()) {
+      return Phase.HELD;
+    }
+    return isToBaton() ? Phase.DRAINING : Phase.RELEASED;
+  }
+
+  /** What the controller must tell a partition that has come from Kafka, if anything. */
+  public static Optional<UpstreamChange> nextChange(
+      Survey.Item item, MoveScope scope, AdoptedKafka kafka) {
+    Route route = item.route();
+    if (!route.hasUpstream()) {
+      return Optional.empty();
+    }
+    if (kafka.getRetired() && isReleased(route)) {
+      var detach = UpstreamChange.Detach.newBuilder().setEpoch(route.getLeaderEpoch());
+      return Optional.of(UpstreamChange.newBuilder().setDetach(detach).build());
+    }
+    return Optional.of(scope.move())
+        .filter(Move::getWithKafka)
+        .flatMap(move -> new KafkaMove(move).nextWish(route, scope.selects(item)))
+        .map(wish -> UpstreamChange.newBuilder().setWish(wish).build());
+  }
+
+  /** A partition that is not to move stays on its side. */
+  Optional<Upstream.Wish> nextWish(Route route, boolean selected) {
+    Upstream.Wish last = route.getUpstream().getWish();
+    if (isReleased(route) || route.getMoveId() > move.getId()) {
+      return Optional.empty();
+    }
+    boolean isNews = last.getMoveId() < move.getId();
+    boolean moves = selected && move.getState() == Move.State.RUNNING;
+    boolean stays = isNews ? isAdopted(route) : last.getOnBaton();
+    boolean onBaton = moves ? isToBaton() : stays;
+    // Kafka's copies go only once every member has all history.
+    boolean released =
+        onBaton
+            && last.getOnBaton()
+            && isAdopted(route)
+            && !move.getHold()
+            && !route.getUnreleased();
+    if (onBaton == last.getOnBaton() && !released && !(isNews && selected)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Upstream.Wish.newBuilder()
+            .setOnBaton(onBaton)
+            .setMoveId(move.getId())
+            .setWave(moves && isOnSource(route) ? move.getWave() : last.getWave())
+            .setReleased(released)
+            .build());
+  }
+
+  public static boolean isReleased(Route route) {
+    return !route.hasUpstream() || route.getUpstream().getWish().getReleased();
+  }
+
+  private static boolean isAdopted(Route route) {
+    return !route.hasUpstream() || route.getUpstream().getPhase() == Upstream.Phase.ADOPTED;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.baton.control.operator;
+
+import dev.baton.control.move.KafkaMove;
+import dev.baton.control.placement.Survey;
+import dev.baton.core.api.Adopter;
+import dev.baton.core.catalog.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Selection;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Decides whether an adopted Kafka may be switched off for good. A release is final, so an old
+ * route can only delay that.
+ */
+record KafkaRetirement(Host host, CatalogCopy catalog, NodeAdopter adopter) {
+  /** Time for the controller to tell the partitions of a small realm. */
+  private static final long DETACH_MS = 1_000;
+
+  void retire(Consumer<Reply> done) {
+    if (catalog.adoptedKafka().getRetired()) {
+      unlessAny(
+          Route::hasUpstream,
+          "have yet to leave Kafka's leader epochs",
+          done,
+          () -> done.accept(Replies.OK));
+    } else {
+      catalog.confirm(Replies.then(_ -> checkAndRecord(done), done));
+    }
+  }
+
+  private void checkAndRecord(Consumer<Reply> done) {
+    Move move = catalog.content().move();
+    if (!move.getFrom().equals(Adoptions.KAFKA)
+        || !Selection.isEverything(move)
+        || move.getState() == Move.State.CANCELLED) {
+      done.accept(Retirement.notEmptied(Adoptions.KAFKA));
+    } else if (move.getHold()) {
+      done.accept(Retirement.HELD);
+    } else {
+      unlessAny(
+          route -> !KafkaMove.isReleased(route),
+          "still need Kafka",
+          done,
+          () -> adopter.awaitSide(done, side -> record(side, done)));
+    }
+  }
+
+  private void record(Adopter.KafkaSide side, Consumer<Reply> done) {
+    var retire =
+        CatalogChange.Retire.newBuilder()
+            .setCluster(Adoptions.KAFKA)
+            .setCheckedVersion(catalog.version());
+    side.whyNeeded()
+        .ifPresentOrElse(
+            why -> done.accept(Replies.of(Status.NOT_YET, why)),
+            () ->
+                catalog.change(
+                    CatalogChange.newBuilder().setRetire(retire),
+                    Replies.then(
+                        _ -> host.scheduler().after(DETACH_MS, () -> retire(done)), done)));
+  }
+
+  private void unlessAny(
+      Predicate<Route> such, String what, Consumer<Reply> notYet, Runnable next) {
+    Survey.take(
+        host,
+        catalog.content(),
+        item -> such.test(item.route()) && !item.topic().getDeleting(),
+        items -> {
+          if (items.isEmpty()) {
+            next.run();
+          } else {
+            notYet.accept(
+                Replies.of(
+                    Status.NOT_YET,
+                    "%d partitions, such as %s, %s"
+                        .formatted(items.size(), items.getFirst().name(), what)));
+          }
+        });
+  }
+}

@@ -1,0 +1,112 @@
+package dev.baton.control.operator;
+
+import dev.baton.control.controller.TopicAdmin;
+import dev.baton.control.lifecycle.ClusterBootstrap;
+import dev.baton.core.api.Adopter;
+import dev.baton.core.api.Broker;
+import dev.baton.core.catalog.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.AdoptedKafka;
+import dev.baton.core.proto.AdoptionChange;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One node's {@link Adopter}. */
+final class NodeAdopter implements Adopter {
+  private static final long PATIENCE_MS = 2_000;
+  private static final long POLL_MS = 100;
+
+  private final Host host;
+  private final CatalogCopy catalog;
+  private final ClusterBootstrap bootstrap;
+  private final TopicAdmin topics;
+  private Optional<KafkaSide> side = Optional.empty();
+
+  NodeAdopter(Host host, CatalogCopy catalog, ClusterBootstrap bootstrap) {
+    this.host = host;
+    this.catalog = catalog;
+    this.bootstrap = bootstrap;
+    topics = TopicAdmin.forKafka(host, catalog);
+  }
+
+  @Override
+  public void init(AdoptedKafka kafka, Consumer<Reply> done) {
+    if (catalog.realmId() == 0) {
+      bootstrap.adopt(kafka, Replies.then(_ -> withSide(done, _ -> done.accept(Replies.OK)), done));
+      return;
+    }
+    AdoptedKafka known = catalog.adoptedKafka();
+    if (!known.getClusterId().equals(kafka.getClusterId())) {
+      done.accept(
+          Replies.refused(
+              "cluster %s has been started, and not to adopt this Kafka; that takes a new cluster"
+                  .formatted(host.cluster())));
+    } else if (!known.getListener().equals(kafka.getListener())) {
+      done.accept(
+          Replies.refused(
+              "bootstrap.servers must stay at Kafka's listener " + known.getListener()));
+    } else if (known.getRetired() || known.getPropertiesMap().equals(kafka.getPropertiesMap())) {
+      withSide(done, _ -> done.accept(Replies.OK));
+    } else {
+      var properties = AdoptionChange.Properties.newBuilder().putAllAll(kafka.getPropertiesMap());
+      change(AdoptionChange.newBuilder().setSetProperties(properties).build(), done);
+    }
+  }
+
+  @Override
+  public Move move() {
+    return catalog.content().move();
+  }
+
+  @Override
+  public Broker.Topics topics() {
+    return topics;
+  }
+
+  @Override
+  public void createTopic(Topic topic, int partitions, Consumer<Reply> done) {
+    topics.createLike(topic, partitions, done);
+  }
+
+  @Override
+  public void change(AdoptionChange change, Consumer<Reply> done) {
+    catalog.change(CatalogChange.newBuilder().setAdoption(change), done);
+  }
+
+  @Override
+  public void attach(KafkaSide attached) {
+    side = Optional.of(attached);
+  }
+
+  Function<PartitionId, Optional<String>> obstacles() {
+    return side.map(KafkaSide::obstacles).orElse(_ -> Optional.empty());
+  }
+
+  /** Goes on only if this node's catalog is known to match Kafka's metadata. */
+  private void withSide(Consumer<Reply> notYet, Consumer<KafkaSide> action) {
+    side.map(KafkaSide::whyNotCopied)
+        .orElse(Optional.of("this node has not connected to Kafka"))
+        .ifPresentOrElse(
+            why -> notYet.accept(Replies.of(Status.NOT_YET, why)),
+            () -> action.accept(side.orElseThrow()));
+  }
+
+  /** The same, after a short wait for a topic that has just been created. */
+  void awaitSide(Consumer<Reply> notYet, Consumer<KafkaSide> action) {
+    awaitSide(host.scheduler().nowMs() + PATIENCE_MS, notYet, action);
+  }
+
+  private void awaitSide(long deadlineMs, Consumer<Reply> notYet, Consumer<KafkaSide> action) {
+    Consumer<Reply> again =
+        _ -> host.scheduler().after(POLL_MS, () -> awaitSide(deadlineMs, notYet, action));
+    withSide(host.scheduler().nowMs() < deadlineMs ? again : notYet, action);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.baton.control.move;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.control.move.MoveScope.Phase;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Upstream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KafkaMoveTest {
+  private final Move.Builder move =
+      Move.newBuilder()
+          .setWithKafka(true)
+          .setFrom("kafka")
+          .setTo("new")
+          .setId(3)
+          .setFirstId(3)
+          .setWave(3)
+          .setHold(true);
+  private final Route.Builder route = Route.newBuilder().setUpstream(Upstream.getDefaultInstance());
+
+  @Test
+  void aPartitionIsReleasedOnlyAfterTheHoldAndWithAllItsCopies() {
+    assertThat(phase()).isEqualTo(Phase.PLANNED);
+    assertThat(tell(true).getOnBaton()).isTrue();
+    assertThat(phase()).isEqualTo(Phase.SHADOWING);
+    adopt();
+    assertThat(tell(true).getReleased()).isFalse();
+    assertThat(phase()).isEqualTo(Phase.HELD);
+    move.setHold(false).setId(4);
+    route.setUnreleased(true);
+    assertThat(tell(true).getReleased()).isFalse();
+    assertThat(phase()).isEqualTo(Phase.DRAINING);
+    route.setUnreleased(false);
+    assertThat(tell(false).getReleased()).as("of an earlier wave too").isTrue();
+    assertThat(phase()).isEqualTo(Phase.RELEASED);
+  }
+
+  @Test
+  void aPartitionThatIsNotSelectedStaysOnKafka() {
+    assertThat(new KafkaMove(move.build()).nextWish(route.build(), false)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPauseLeavesEachPartitionOnItsSide(boolean adopted) {
+    tell(true);
+    if (adopted) {
+      adopt();
+    }
+    move.setState(Move.State.PAUSED).setId(4);
+    assertThat(tell(true).getOnBaton()).isEqualTo(adopted);
+    assertThat(new MoveScope(move.build()).isSettled(route.build())).isTrue();
+  }
+
+  @Test
+  void aPartitionOnItsWayBackIsNeverReleased() {
+    tell(true);
+    adopt();
+    move.setFrom("new").setTo("kafka").setHold(false).setId(4).setFirstId(4);
+    assertThat(tell(true)).isEqualTo(Upstream.Wish.newBuilder().setMoveId(4).setWave(3).build());
+    assertThat(MoveScope.takesEverythingFrom(move.build(), "new")).isFalse();
+  }
+
+  private void adopt() {
+    route.getUpstreamBuilder().setPhase(Upstream.Phase.ADOPTED);
+  }
+
+  private Upstream.Wish tell(boolean selected) {
+    new KafkaMove(move.build())
+        .nextWish(route.build(), selected)
+        .ifPresent(wish -> route.setMoveId(wish.getMoveId()).getUpstreamBuilder().setWish(wish));
+    return route.getUpstream().getWish();
+  }
+
+  private Phase phase() {
+    return new MoveScope(move.build()).phase(route.build());
+  }
+}

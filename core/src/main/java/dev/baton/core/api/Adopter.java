@@ -1,0 +1,55 @@
+package dev.baton.core.api;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.AdoptedKafka;
+import dev.baton.core.proto.AdoptionChange;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Topic;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** What the code that talks to an adopted Kafka cluster needs of the control plane. */
+public interface Adopter {
+  /**
+   * Founds a realm that takes this cluster over, as {@link Operator#init} does. A repeat replaces
+   * the properties. It is {@code NOT_YET} until the catalog has Kafka's topics.
+   */
+  void init(AdoptedKafka kafka, Consumer<Reply> done);
+
+  /** The latest, by this node's catalog. */
+  Move move();
+
+  /** Changes of topics that clients are refused while Kafka decides them. */
+  Broker.Topics topics();
+
+  /** {@code topic} has its name, Kafka id, replicas and configs. Kafka takes its writes. */
+  void createTopic(Topic topic, int partitions, Consumer<Reply> done);
+
+  void change(AdoptionChange change, Consumer<Reply> done);
+
+  void attach(KafkaSide side);
+
+  /** What operators' commands ask about Kafka. It is asked, and answers, on the protocol loop. */
+  interface KafkaSide {
+    /** {@code bytes} has the size of one replica of each partition that Kafka has measured. */
+    record Findings(List<MovePlan.Check> checks, Map<PartitionId, Long> bytes) {}
+
+    /** Why this node cannot say that the catalog has all of Kafka's topics, users and ACLs. */
+    Optional<String> whyNotCopied();
+
+    /** Checks a move of these partitions to Baton, and changes nothing. */
+    void survey(List<PartitionId> taken, Consumer<Findings> done);
+
+    /** Why Kafka's brokers may not be switched off. */
+    Optional<String> whyNeeded();
+
+    /**
+     * What now keeps each partition from the side that it is meant for, if that lies with Kafka.
+     */
+    Function<PartitionId, Optional<String>> obstacles();
+  }
+}

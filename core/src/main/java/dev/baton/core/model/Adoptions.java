@@ -1,0 +1,50 @@
+package dev.baton.core.model;
+
+import dev.baton.core.proto.AdoptedKafka;
+import dev.baton.core.proto.AdoptionChange;
+import dev.baton.core.proto.Move;
+
+/** Questions about the Apache Kafka cluster that a realm takes over, if it has one. */
+public final class Adoptions {
+  /** What commands call it, in place of a cluster's name. */
+  public static final String KAFKA = "kafka";
+
+  private static final int DEFAULT_CUTS_PER_SECOND = 50;
+
+  private Adoptions() {}
+
+  public static boolean exists(AdoptedKafka kafka) {
+    return !kafka.getClusterId().isEmpty();
+  }
+
+  /** Whether Kafka still decides topics, configs, users and ACLs. */
+  public static boolean isUnderWay(AdoptedKafka kafka) {
+    return exists(kafka) && !kafka.getRetired();
+  }
+
+  /** In a realm that adopts nothing, a cluster of Baton may have that name. */
+  public static boolean isNamedBy(AdoptedKafka kafka, String cluster) {
+    return exists(kafka) && cluster.equals(KAFKA);
+  }
+
+  public static AdoptedKafka apply(AdoptedKafka kafka, AdoptionChange change) {
+    AdoptedKafka.Builder next = kafka.toBuilder();
+    if (change.hasSetProperties()) {
+      next.clearProperties().putAllProperties(change.getSetProperties().getAllMap());
+    }
+    return next.setMetadataOffset(
+            Math.max(kafka.getMetadataOffset(), change.getRaiseMetadataOffset()))
+        .build();
+  }
+
+  /**
+   * A cluster's number is the top of its producer ids, and Kafka's ids lie in those of number 0.
+   */
+  public static int firstClusterNumber(AdoptedKafka kafka) {
+    return exists(kafka) ? 1 : 0;
+  }
+
+  public static int cutsPerSecond(Move move) {
+    return move.getHandoffsPerSecond() > 0 ? move.getHandoffsPerSecond() : DEFAULT_CUTS_PER_SECOND;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.baton.kafka.admin;
+
+import dev.baton.core.api.Catalog;
+import dev.baton.core.model.HostPattern;
+import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+
+/** Puts the configs and ACLs of a real Kafka cluster into the catalog's form. */
+public final class ForeignSettings {
+  /** {@code refused} has a reason for each config that Baton would not honour. */
+  public record Sorted(Map<String, String> accepted, List<String> refused) {}
+
+  private ForeignSettings() {}
+
+  /** For a topic of that replication factor, in a cluster of that many nodes. */
+  public static Sorted ofTopic(
+      Catalog catalog, int replicas, int nodes, Map<String, String> given) {
+    var rules = new TopicConfigs(catalog, Topic.newBuilder().setReplicas(replicas).build(), nodes);
+    var sorted = new Sorted(new TreeMap<>(), new ArrayList<>());
+    new TreeMap<>(given)
+        .forEach(
+            (name, value) -> {
+              try {
+                sorted.accepted().put(name, rules.checkValue(name, value));
+              } catch (InvalidConfigurationException e) {
+                sorted.refused().add(String.valueOf(e.getMessage()));
+              }
+            });
+    return sorted;
+  }
+
+  /** Whether a topic that does not set this config has that value on Baton, whatever its size. */
+  public static boolean isDefault(String name, String value) {
+    ConfigKey key = TopicConfigKeys.all().get(name);
+    return key != null && key.defaultValue().equals(value);
+  }
+
+  /** Nothing for an ACL that names its host by other than an address, which Kafka never matches. */
+  public static Optional<Acl> ofAcl(AclBinding binding) {
+    try {
+      var _ = HostPattern.parse(binding.entry().host());
+      return Optional.of(Acls.of(binding));
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+}
