@@ -25,6 +25,7 @@ import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
+import dev.baton.core.model.Stability;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.CatalogChange;
@@ -195,7 +196,7 @@ record NodeBroker(
   public Optional<List<ProducerPosition>> producers(PartitionId partition) {
     return Optional.ofNullable(replicas.get(partition))
         .filter(replica -> Routes.member(replica.route().getLeg(), host.node()) != null)
-        .map(replica -> replica.state().data().producers().positions());
+        .map(replica -> replica.state().data().producerPositions());
   }
 
   @Override
@@ -304,7 +305,25 @@ record NodeBroker(
   @Override
   public void readAtLeader(
       PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
-    reader.readAtLeader(partition, offset, maxBytes, memory, done);
+    reader.readAtLeader(partition, offset, maxBytes, /* committed= */ false, memory, done);
+  }
+
+  @Override
+  public void readCommitted(
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
+    reader.readCommitted(partition, offset, maxBytes, memory, done);
+  }
+
+  @Override
+  public void readCommittedAtLeader(
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
+    reader.readAtLeader(partition, offset, maxBytes, /* committed= */ true, memory, done);
+  }
+
+  @Override
+  public Stability stability(PartitionId partition) {
+    Replica replica = replicas.get(partition);
+    return replica == null ? Stability.PLAIN : replica.state().data().stability();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Scheduled;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Records} in an {@link EncodedEntry}, whose schema explains the fields. */
 public final class RecordsView {
@@ -27,6 +28,7 @@ public final class RecordsView {
   public long sentAfterIndex;
   public boolean hasSentTimestamp;
   public long sentTimestamp;
+  public Records.@Nullable Transactional transactional;
 
   final ProtoReader in = new ProtoReader();
 
@@ -73,6 +75,8 @@ public final class RecordsView {
           hasSentTimestamp = true;
           sentTimestamp = in.number();
         }
+        case Records.TRANSACTIONAL_FIELD_NUMBER ->
+            transactional = in.message(Records.Transactional.parser());
         default -> {}
       }
     }
@@ -100,5 +104,6 @@ public final class RecordsView {
     sentAfterIndex = 0;
     hasSentTimestamp = false;
     sentTimestamp = 0;
+    transactional = null;
   }
 }

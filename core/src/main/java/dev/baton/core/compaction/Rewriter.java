@@ -123,6 +123,7 @@ final class Rewriter {
         input,
         (batches, more) ->
             selection.rewrite(
+                input,
                 batches,
                 pass.getClean(),
                 left -> {

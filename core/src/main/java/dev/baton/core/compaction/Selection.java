@@ -3,6 +3,7 @@ package dev.baton.core.compaction;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.port.Cleaner;
+import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Compact;
@@ -65,19 +66,33 @@ final class Selection {
     scan(
         chunk,
         (batches, next) ->
-            keys.tally(
+            withCommitted(
+                chunk,
                 batches,
-                pass.getTombstonesBefore(),
-                unlessClosed(
-                    part -> {
-                      sum[0] = sum[0].plus(part);
-                      (enough.test(sum[0]) ? finish : next).run();
-                    })),
+                pass.getEndOffset(),
+                committed ->
+                    keys.tally(
+                        committed.batches(),
+                        pass.getTombstonesBefore(),
+                        unlessClosed(
+                            part -> {
+                              sum[0] = sum[0].plus(committed.complete(part));
+                              (enough.test(sum[0]) ? finish : next).run();
+                            }))),
         finish);
   }
 
-  void rewrite(List<Batch> batches, Compact.Clean pass, Consumer<Cleaner.Rewritten> done) {
-    keys.rewrite(batches, pass.getTombstonesBefore(), unlessClosed(done));
+  void rewrite(
+      Chunk chunk, List<Batch> batches, Compact.Clean pass, Consumer<Cleaner.Rewritten> done) {
+    withCommitted(
+        chunk,
+        batches,
+        pass.getEndOffset(),
+        committed ->
+            keys.rewrite(
+                committed.batches(),
+                pass.getTombstonesBefore(),
+                unlessClosed(left -> done.accept(committed.complete(left)))));
   }
 
   /** Passes all of a chunk to the step. It fails unless that has matched the chunk's digest. */
@@ -121,7 +136,7 @@ final class Selection {
           if (!Chunks.isEmpty(rest)) {
             divide.accept(0);
           } else {
-            keys.note(batches, unlessClosed(divide)::accept);
+            noteCommitted(chunk, batches, unlessClosed(divide));
           }
         },
         () -> {
@@ -132,6 +147,42 @@ final class Selection {
                 Chunks.isEmpty(noted) ? List.of(chunk) : List.of(noted.build(), rest.build()));
           }
         });
+  }
+
+  /** Gives the number of batches before the first whose keys do not fit. */
+  private void noteCommitted(Chunk chunk, List<Batch> all, Consumer<Integer> done) {
+    withCommitted(
+        chunk,
+        all,
+        /* windowEnd= */ 0,
+        committed -> {
+          List<Batch> shown = committed.batches();
+          keys.note(
+              shown,
+              fitted ->
+                  done.accept(
+                      fitted == shown.size() ? all.size() : all.indexOf(shown.get(fitted))));
+        });
+  }
+
+  private void withCommitted(
+      Chunk chunk, List<Batch> batches, long windowEnd, Consumer<CommittedBatches> done) {
+    Consumer<List<AbortedTransaction>> filter =
+        aborted -> done.accept(CommittedBatches.of(batches, aborted, windowEnd));
+    if (Slots.isCleaned(chunk)) {
+      filter.accept(List.of());
+      return;
+    }
+    long from = batches.getFirst().getBaseOffset();
+    Runnable unknown = () -> fail(node() + " cannot read all that follows offset " + from);
+    resources
+        .reader
+        .aborts()
+        .find(
+            replica,
+            from,
+            Chunks.end(batches.getLast()),
+            unlessClosed(found -> found.ifPresentOrElse(filter, unknown)));
   }
 
   private void scan(Chunk chunk, long offset, long digest, Step step, Runnable done) {

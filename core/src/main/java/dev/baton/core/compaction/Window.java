@@ -33,6 +33,7 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages) {
   @Nullable Chunk chunkToClose() {
     Chunk open = data.records().open();
     return open != null
+            && open.getFirstOffset() <= data.stableOffset()
             && ages.ofOldestMs(open) >= policy.minLagMs() / CHUNKS_PER_LAG
             && isWorthCleaning(data.records().chunks())
             && !isWorthCleaning(cleanable())
@@ -68,6 +69,8 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages) {
   /** The chunks that may be cleaned for the first time. Every bound on a window belongs here. */
   private List<Chunk> cleanable() {
     return data.records().chunks().stream()
+        // A record that may yet be aborted must not supersede a committed one.
+        .takeWhile(chunk -> chunk.getEndOffset() <= data.stableOffset())
         .takeWhile(chunk -> chunk.getClosed() && ages.ofYoungestMs(chunk) >= policy.minLagMs())
         .toList();
   }

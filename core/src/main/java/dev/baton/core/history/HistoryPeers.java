@@ -91,7 +91,11 @@ public final class HistoryPeers {
 
   /** The same for a node with no replica, which asks the leader and then the other members. */
   void fetchFromLeader(
-      PartitionId partition, long offset, int maxBytes, Consumer<HistoryReply> done) {
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      boolean committed,
+      Consumer<HistoryReply> done) {
     Route route = host.routes().get(partition);
     var members = new LinkedHashSet<Integer>();
     if (route != null) {
@@ -101,7 +105,7 @@ public final class HistoryPeers {
       members.remove(host.node());
     }
     var request = HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes);
-    fetchFrom(members, partition, request.setForConsumer(true), done);
+    fetchFrom(members, partition, request.setForConsumer(true).setCommitted(committed), done);
   }
 
   private void fetchFrom(
@@ -190,7 +194,9 @@ public final class HistoryPeers {
                       found,
                       reply.getStartOffset(),
                       reply.getEndOffset(),
-                      reply.getCleanedTo())
+                      reply.getCleanedTo(),
+                      reply.hasStableOffset() ? reply.getStableOffset() : reply.getEndOffset(),
+                      List.of())
                   : Reader.failure(Status.NO_LEADER));
         });
   }
@@ -284,7 +290,9 @@ public final class HistoryPeers {
               digest -> send(from, reply.setDigest(digest)));
     } else {
       boolean needsState =
-          request.hasTimestamp() || (request.getForConsumer() && isCompacted.test(key));
+          request.hasTimestamp()
+              || request.getCommitted()
+              || (request.getForConsumer() && isCompacted.test(key));
       (needsState ? searches : reads).add(from, key, request);
     }
   }

@@ -10,11 +10,13 @@ import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer;
+import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.HistoryReply;
 import dev.baton.core.proto.HistoryRequest;
 import dev.baton.core.proto.Status;
+import dev.baton.core.state.Chunks;
 import dev.baton.core.state.CleanedChunks;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.Slots;
@@ -33,6 +35,7 @@ public final class Reader {
   private final HistoryPeers peers;
   private final HistoryRepair repair;
   private final ReadLeases leases;
+  private final AbortSearch aborts;
 
   public Reader(
       Host host,
@@ -47,6 +50,7 @@ public final class Reader {
     this.calls = calls;
     this.peers = peers;
     this.repair = repair;
+    this.aborts = new AbortSearch(host, this);
     peers.onSearch(this::searchForPeer);
     peers.onAskedIfCompacted(this::isCompacted);
   }
@@ -98,11 +102,80 @@ public final class Reader {
     }
   }
 
-  /** See {@link Broker#readAtLeader}. */
+  /** See {@link Broker#readCommitted}. */
+  public void readCommitted(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      ReadMemory memory,
+      Consumer<Broker.Reading> done) {
+    Replica replica = replicas.get(partition);
+    if (replica == null) {
+      done.accept(failure(Status.NO_LEADER));
+      return;
+    }
+    DataContent data = replica.state().data();
+    if (data.stableOffset() <= offset && offset < data.endOffset()) {
+      done.accept(reading(replica, Status.OK, List.of()));
+      return;
+    }
+    long cleanedTo = data.cleaned().cleanedTo();
+    read(
+        partition,
+        offset,
+        maxBytes,
+        memory,
+        got -> {
+          if (got.batches().isEmpty()) {
+            done.accept(got);
+          } else if (got.cleanedTo() != cleanedTo) {
+            // The batches may be from before the swap, and the state has forgotten their aborts.
+            readCommitted(partition, offset, maxBytes, memory, done);
+          } else {
+            addAborts(replica, got, done);
+          }
+        });
+  }
+
+  /** The store may be ahead of the state, which then cannot say what became of those batches. */
+  private void addAborts(Replica replica, Broker.Reading got, Consumer<Broker.Reading> done) {
+    List<Batch> stable =
+        got.batches().stream().takeWhile(it -> Chunks.end(it) <= got.stableOffset()).toList();
+    if (stable.isEmpty() || endOf(stable) <= got.cleanedTo()) {
+      done.accept(with(got, stable, List.of()));
+      return;
+    }
+    aborts.find(
+        replica,
+        stable.getFirst().getBaseOffset(),
+        endOf(stable),
+        found ->
+            done.accept(
+                with(got, found.isPresent() ? stable : List.of(), found.orElse(List.of()))));
+  }
+
+  private static Broker.Reading with(
+      Broker.Reading got, List<Batch> batches, List<AbortedTransaction> aborted) {
+    return new Broker.Reading(
+        got.status(),
+        batches,
+        got.startOffset(),
+        got.endOffset(),
+        got.cleanedTo(),
+        got.stableOffset(),
+        aborted);
+  }
+
+  public AbortSearch aborts() {
+    return aborts;
+  }
+
+  /** See {@link Broker#readAtLeader} and {@link Broker#readCommittedAtLeader}. */
   public void readAtLeader(
       PartitionId partition,
       long offset,
       int maxBytes,
+      boolean committed,
       ReadMemory memory,
       Consumer<Broker.Reading> done) {
     calls.call(
@@ -110,15 +183,19 @@ public final class Reader {
         Requests.BARRIER,
         bounds -> {
           long start = bounds.getStartOffset();
+          long stable = bounds.hasStableOffset() ? bounds.getStableOffset() : bounds.getOffset();
           if (!Replies.isOk(bounds) || offset < start || offset > bounds.getOffset()) {
             done.accept(failure(Status.NO_LEADER));
-          } else if (offset == bounds.getOffset()) {
-            done.accept(new Broker.Reading(Status.OK, List.of(), start, offset));
+          } else if (offset >= (committed ? stable : bounds.getOffset())) {
+            done.accept(
+                new Broker.Reading(
+                    Status.OK, List.of(), start, bounds.getOffset(), 0, stable, List.of()));
           } else {
             peers.fetchFromLeader(
                 partition,
                 offset,
                 maxBytes,
+                committed,
                 reply -> {
                   List<Batch> got = reply.getBatchesList();
                   memory.reuse();
@@ -130,7 +207,9 @@ public final class Reader {
                               memory.copy(got),
                               start,
                               Math.max(bounds.getOffset(), endOf(got)),
-                              reply.getCleanedTo()));
+                              reply.getCleanedTo(),
+                              committed ? Math.max(stable, endOf(got)) : stable,
+                              reply.getAbortedList()));
                 });
           }
         });
@@ -163,6 +242,10 @@ public final class Reader {
           if (found.status() == Status.OK) {
             reply.setStartOffset(found.startOffset()).setEndOffset(found.endOffset());
           }
+          if (found.stableOffset() < found.endOffset()) {
+            reply.setStableOffset(found.stableOffset());
+          }
+          reply.addAllAborted(found.aborted());
           done.accept(reply.addAllBatches(found.batches()).setCleanedTo(found.cleanedTo()));
         };
     if (request.hasTimestamp()) {
@@ -173,6 +256,8 @@ public final class Reader {
           memory,
           answer,
           () -> done.accept(reply));
+    } else if (request.getCommitted()) {
+      readCommitted(partition, request.getOffset(), request.getMaxBytes(), memory, answer);
     } else {
       read(partition, request.getOffset(), request.getMaxBytes(), memory, answer);
     }
@@ -280,7 +365,7 @@ public final class Reader {
     repairAt(replica, Slots.key(replica.id(), chunk), Slots.address(chunk, chunk.getFirstOffset()));
   }
 
-  private void fetchStored(
+  void fetchStored(
       Replica replica,
       PartitionId key,
       long offset,
@@ -345,7 +430,14 @@ public final class Reader {
   static Broker.Reading reading(Replica replica, Status status, List<Batch> batches) {
     DataContent data = replica.state().data();
     long end = batches.isEmpty() ? data.endOffset() : Math.max(data.endOffset(), endOf(batches));
-    return new Broker.Reading(status, batches, data.startOffset(), end, data.cleaned().cleanedTo());
+    return new Broker.Reading(
+        status,
+        batches,
+        data.startOffset(),
+        end,
+        data.cleaned().cleanedTo(),
+        data.stableOffset(),
+        List.of());
   }
 
   static long endOf(List<Batch> batches) {

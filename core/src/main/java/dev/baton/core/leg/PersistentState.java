@@ -358,7 +358,9 @@ final class PersistentState {
           body == BodyCase.TRIM
               || body == BodyCase.WRITE_OFF
               || (importedStart >= 0 && importedStart < state.data().startOffset());
-      if (drops || body == BodyCase.DELIVER) {
+      if (drops
+          || body == BodyCase.DELIVER
+          || (body == BodyCase.MARKER && state.data().schedule().isUsed())) {
         removeExpired();
       }
       if (drops || body == BodyCase.COMPACT) {

@@ -183,6 +183,9 @@ public final class Replica {
 
   void setWatchers(@Nullable Watchers latest) {
     watchers = latest;
+    if (latest != null) {
+      latest.follow(this);
+    }
     persistent.setStore(latest == null ? replicas.store() : latest);
   }
 

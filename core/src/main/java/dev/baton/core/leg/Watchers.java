@@ -1,24 +1,52 @@
 package dev.baton.core.leg;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.Hot;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Stability;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.stripe.Stripes;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Those who watch one partition, a few client loops at most. While there are any, they stand
  * between its fold and the store.
  */
-record Watchers(
-    PartitionId partition, BatchSink store, Stripes stripes, @Hot List<Broker.Watcher> all)
-    implements BatchSink {
+final class Watchers implements BatchSink {
   /** A larger batch is worth a read of its own, which uses no fresh memory. */
   private static final int MAX_SHOWN_BYTES = 16 << 10;
+
+  private final PartitionId partition;
+  private final BatchSink store;
+  private final Stripes stripes;
+  @Hot private final List<Broker.Watcher> all;
+  private @Nullable Replica replica;
+  private @Nullable Stability shown;
+
+  Watchers(PartitionId partition, BatchSink store, Stripes stripes, List<Broker.Watcher> all) {
+    this.partition = partition;
+    this.store = store;
+    this.stripes = stripes;
+    this.all = all;
+  }
+
+  PartitionId partition() {
+    return partition;
+  }
+
+  List<Broker.Watcher> all() {
+    return all;
+  }
+
+  void follow(Replica watched) {
+    replica = watched;
+  }
 
   Watchers with(Broker.Watcher watcher) {
     return new Watchers(
@@ -31,6 +59,7 @@ record Watchers(
   }
 
   void onBounds(long startOffset, long endOffset) {
+    showStability();
     for (int i = 0; i < all.size(); i++) {
       Broker.Watcher watcher = all.get(i);
       stripes.onLoop(() -> watcher.onBounds(startOffset, endOffset));
@@ -58,11 +87,21 @@ record Watchers(
     };
   }
 
+  @SuppressWarnings("ReferenceEquality") // The state replaces it whenever it changes.
+  private void showStability() {
+    Stability latest = requireNonNull(replica).state().data().stability();
+    if (latest != shown) {
+      shown = latest;
+      all.forEach(watcher -> stripes.onLoop(() -> watcher.onStability(latest)));
+    }
+  }
+
   /** A damaged batch is left to a read, which gets it from another node. */
   private void show(Batch batch) {
     if (!Digests.isIntact(batch)) {
       return;
     }
+    showStability();
     for (int i = 0; i < all.size(); i++) {
       Broker.Watcher watcher = all.get(i);
       stripes.onLoop(() -> watcher.onBatch(batch));

@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Scheduled;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * Kafka's {@code LogAppendTime}. A flag in a batch's header gives all its records the header's
@@ -14,9 +13,8 @@ import java.util.zip.CRC32C;
 public final class AppendTimes {
   public static final long NONE = -1;
 
-  // Places in a Kafka batch's header. The checksum covers all from the attributes on.
-  private static final int CRC = 17;
-  private static final int ATTRIBUTES = 21;
+  // Places in a Kafka batch's header.
+  private static final int ATTRIBUTES = BatchHeaders.ATTRIBUTES;
   private static final int MAX_TIMESTAMP = 35;
   private static final int LOG_APPEND_TIME_BIT = 0x08;
 
@@ -50,9 +48,7 @@ public final class AppendTimes {
     byte[] bytes = batch.toByteArray();
     ByteBuffer header = ByteBuffer.wrap(bytes).putLong(MAX_TIMESTAMP, timeMs);
     header.putShort(ATTRIBUTES, (short) (header.getShort(ATTRIBUTES) | LOG_APPEND_TIME_BIT));
-    var crc = new CRC32C();
-    crc.update(bytes, ATTRIBUTES, bytes.length - ATTRIBUTES);
-    header.putInt(CRC, (int) crc.getValue());
+    BatchHeaders.writeChecksum(bytes);
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 }

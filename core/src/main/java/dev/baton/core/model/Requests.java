@@ -1,7 +1,6 @@
 package dev.baton.core.model;
 
 import dev.baton.core.proto.Begin;
-import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Plan;
@@ -36,16 +35,6 @@ public final class Requests {
    */
   public static Request begin(Transaction transaction) {
     return write(Entry.newBuilder().setBegin(Begin.newBuilder().setTransaction(transaction)));
-  }
-
-  /**
-   * The same for any client, with a group's offset that counts once the transaction commits. It can
-   * also be refused as a plain commit is: {@code FENCED}, {@code SUPERSEDED} or {@code REFUSED}.
-   */
-  public static Request pendingOffset(Transaction transaction, Commit offset) {
-    return write(
-        Entry.newBuilder()
-            .setBegin(Begin.newBuilder().setTransaction(transaction).setOffset(offset)));
   }
 
   /** It may be repeated. No leader refuses it, whatever is open and however full its disk is. */

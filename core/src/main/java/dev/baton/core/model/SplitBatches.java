@@ -75,7 +75,7 @@ public final class SplitBatches {
    */
   public static Records withoutKeptRest(
       Records sent, NextSequences next, Predicate<Records> wasSkipped) {
-    if (sent.getScheduledCount() == 0 || !sent.hasProducerId()) {
+    if (sent.getScheduledCount() == 0 || !sent.hasProducerId() || sent.hasTransactional()) {
       return sent;
     }
     long standIn = standIn(name(sent));

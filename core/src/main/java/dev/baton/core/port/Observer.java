@@ -51,6 +51,12 @@ public interface Observer {
     COMPACTED,
     /** A checker has found other records in an offer than it would keep. */
     COMPACTION_DISPUTED,
+    /** A request of a producer's next transaction was held for the marker of its last. */
+    AWAITED_MARKER,
+    /** A leader has asked about a transaction that stays open in its partition. */
+    COORDINATOR_ASKED,
+    /** Records were read to find the aborted transactions among them. */
+    ABORTS_SEARCHED,
     CHECKPOINTED
   }
 

@@ -1,5 +1,6 @@
 package dev.baton.core.service;
 
+import dev.baton.core.call.Calls;
 import dev.baton.core.call.Service;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.codec.Payloads;
@@ -62,6 +63,7 @@ final class DataService implements Service {
   private final BatchRefusals refusals;
   @Hot private final MinInSync minInSync;
   @Hot private final UnnotedRests unnoted;
+  private final TransactionService transactions;
 
   /** The catalog knows of a deleted topic of this name only by its idempotent producers. */
   private boolean isKnownAsRecreated;
@@ -78,6 +80,7 @@ final class DataService implements Service {
       Replica replica,
       Leadership term,
       Reader reader,
+      Calls calls,
       MemberClocks clocks,
       Retention retention,
       ScheduledDelivery scheduledDelivery,
@@ -93,6 +96,8 @@ final class DataService implements Service {
     this.admission = new ProducerAdmission(host, replica, term, producerBudget);
     this.refusals = new BatchRefusals(host, term, admission);
     this.unnoted = new UnnotedRests(host, replica, term, reader);
+    this.transactions =
+        new TransactionService(host, replica, term, calls, clocks, retention, scheduledDelivery);
     this.minInSync = new MinInSync(replica, term);
     this.replica = replica;
     this.term = term;
@@ -122,6 +127,10 @@ final class DataService implements Service {
     } else if (request.getWrite().hasCommit()) {
       replica.prefetch();
       commit(request, done);
+    } else if (request.getWrite().hasMarker()) {
+      transactions.mark(request.getWrite().getMarker(), done);
+    } else if (request.getWrite().hasBegin()) {
+      transactions.begin(request.getWrite().getBegin(), done);
     } else if (request.hasBarrier()) {
       term.barrier(
           reply ->
@@ -149,6 +158,7 @@ final class DataService implements Service {
         && records.getSerializedSize() + Stamp.MAX_BYTES <= EntryPool.MAX_SMALL_BYTES
         && records.getScheduledCount() == 0
         && !records.hasTooFar()
+        && !records.hasTransactional()
         && !unnoted.holds(records);
   }
 
@@ -296,8 +306,12 @@ final class DataService implements Service {
   }
 
   private void append(Records records, Consumer<Reply> done) {
+    if (records.hasTransactional()
+        && transactions.holds(records, () -> appendUnparked(records, done), done)) {
+      return;
+    }
     if (records.hasProducerId()) {
-      if (hasUnrecordedLoss(records)) {
+      if (hasUnrecordedLoss(records) && !records.hasTransactional()) {
         term.barrier(Replies.then(_ -> refuseIfStillLost(records, done), done));
         return;
       }
@@ -313,6 +327,13 @@ final class DataService implements Service {
         stamp(records),
         reply -> {
           writes.giveBack(records.getSerializedSize());
+          if (reply.getStatus() == Status.AWAITS_MARKER) {
+            host.stripes().onLoop(() -> appendUnparked(records, done));
+            return;
+          }
+          if (records.hasTransactional()) {
+            host.stripes().onLoop(transactions::onOpened);
+          }
           outOfOrder.answerOrPark(records, withEvidence(records, reply), done);
           retention.onAppended();
           if (records.getScheduledCount() > 0) {
@@ -368,7 +389,7 @@ final class DataService implements Service {
     boolean ages = records.hasProducerId();
     long nowMs = scheduledDelivery.appendMsFor(records, clocks.appendMs());
     return new Stamp(
-        ages ? FeatureLevel.FENCES : 0,
+        records.hasTransactional() ? FeatureLevel.TRANSACTIONS : ages ? FeatureLevel.FENCES : 0,
         nowMs,
         retention.chunkToClose(nowMs),
         records.getReceivedBy() == 0 ? host.node() : records.getReceivedBy(),
@@ -377,8 +398,11 @@ final class DataService implements Service {
 
   private void commit(Request request, Consumer<Reply> done) {
     if (isOfDeletedTopic(request.getWrite().getCommit())) {
+      // A committed transaction's offset is sent again after any other refusal.
+      Status status =
+          request.getWrite().getCommit().getDecided() ? Status.NOT_FOUND : Status.REFUSED;
       // Only a leader that has not been deposed knows the latest epoch.
-      Reply refusal = Replies.refused("the offset was read from a deleted topic of this name");
+      Reply refusal = Replies.of(status, "the offset was read from a deleted topic of this name");
       term.barrier(Replies.then(_ -> done.accept(refusal), done));
       return;
     }
@@ -435,6 +459,9 @@ final class DataService implements Service {
             .setStartOffset(data.startOffset())
             .setOffset(data.endOffset())
             .setNextOffset(nextOffset);
+    if (data.stableOffset() < data.endOffset()) {
+      bounds.setStableOffset(data.stableOffset());
+    }
     if (asked.hasEndOfEpoch()) {
       EpochStart next = data.epochStarts().after(asked.getEndOfEpoch());
       bounds

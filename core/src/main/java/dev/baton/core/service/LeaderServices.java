@@ -118,6 +118,7 @@ public final class LeaderServices {
                   replica,
                   term,
                   reader,
+                  calls,
                   clocks,
                   retention,
                   scheduledDelivery,

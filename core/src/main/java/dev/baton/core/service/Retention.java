@@ -45,6 +45,9 @@ final class Retention {
   private long waitInDoubtMs = Peers.HEARTBEAT_MS;
   private @Nullable Sighting misdated;
 
+  /** The oldest chunk has records of an open transaction, so no timer runs. */
+  private boolean awaitsMarker;
+
   /** It is set from the question to the catalog until the Trim has committed. */
   private @Nullable Runnable trimming;
 
@@ -89,10 +92,21 @@ final class Retention {
   }
 
   void onAppended() {
+    if (awaitsMarker) {
+      return;
+    }
     boolean lacksTimer = expiry == null && keepMs != Long.MAX_VALUE;
     Chunk oldest = lacksTimer || data().bytes() >= keepBytes ? data().firstChunk() : null;
     if (oldest != null && (lacksTimer || isSurplus(oldest, data().bytes()))) {
       host.stripes().onLoop(this::enforce);
+    }
+  }
+
+  void onMarker() {
+    if (awaitsMarker) {
+      enforce();
+    } else {
+      onAppended();
     }
   }
 
@@ -105,10 +119,11 @@ final class Retention {
     var now = new Moment(clocks.passedMs(), host.scheduler().nowMs());
     long expired = expiredBefore(now);
     Chunk oldest = data().firstChunk();
+    awaitsMarker = oldest != null && !isStable(oldest);
     if (expired > 0) {
       trimming = () -> trim(Math.min(expired, expiredBefore(now)));
       checks.whenConfirmed(trimming);
-    } else if (oldest != null && keepMs != Long.MAX_VALUE) {
+    } else if (oldest != null && keepMs != Long.MAX_VALUE && !awaitsMarker) {
       awaitExpiry(oldest, now);
     }
   }
@@ -146,6 +161,9 @@ final class Retention {
           && !isSurplus(chunk, bytes)) {
         break;
       }
+      if (!isStable(chunk)) {
+        break;
+      }
       bytes -= chunk.getBytes();
       end = chunk.getEndOffset();
     }
@@ -168,6 +186,11 @@ final class Retention {
     expiry =
         host.scheduler()
             .after(Math.min(waitMs, agree ? MAX_WAIT_MS : waitInDoubtMs), this::enforce);
+  }
+
+  /** To expire an open transaction's records would make its commit partial. */
+  private boolean isStable(Chunk chunk) {
+    return chunk.getEndOffset() <= data().stableOffset();
   }
 
   private static long ageMs(Chunk chunk, Moment moment) {

@@ -157,7 +157,15 @@ final class ScheduledDelivery {
   }
 
   void onScheduled(Records records) {
-    long soonestMs = soonestMs(records);
+    wakeBy(soonestMs(records));
+  }
+
+  /** A transaction has ended, and its messages may be due. */
+  void onMarker() {
+    wakeBy(replica.state().data().schedule().nextDueMs());
+  }
+
+  private void wakeBy(long soonestMs) {
     if (!busy && soonestMs < timerDueMs) {
       wakeAt(soonestMs);
     }

@@ -143,6 +143,7 @@ record CompactionFold(DataContent data) {
     long end = pass.getOffer().getEndOffset();
     data.crossings().compact(data.chunksBetween(pass.getDoneTo(), end), outputs);
     data.records().dropChunksBefore(end);
+    data.dropSpentAborts();
     // The leader has written to no slot that its offer leaves out.
     long slot =
         1 + outputs.stream().mapToLong(Slots::slotOf).reduce(pass.getFirstSlot(), Math::max);

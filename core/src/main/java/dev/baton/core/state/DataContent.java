@@ -5,7 +5,9 @@ import dev.baton.core.codec.Stamp;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Hot;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Stability;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
@@ -19,6 +21,7 @@ import dev.baton.core.proto.Refuse;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.TransactionsState;
 import dev.baton.core.proto.Trim;
 import dev.baton.core.proto.WriteOff;
 import java.util.List;
@@ -39,6 +42,11 @@ public final class DataContent implements Content {
   private final Crossings crossings;
   private final EpochStarts epochStarts;
   private CleanedChunks cleaned;
+
+  /** Most partitions never need one. */
+  private @Nullable TransactionTable transactions;
+
+  private Stability stability = Stability.PLAIN;
   private ImportState imports;
   private long startOffset;
 
@@ -46,7 +54,8 @@ public final class DataContent implements Content {
     records =
         new History(partition, state.getChunksList(), state.getEndOffset(), state.getGapsList());
     schedule = new Schedule(partition, state.getLanesList());
-    producers = new ProducerTable(state);
+    producers =
+        new ProducerTable(state, id -> transactions != null && transactions.openOf(id) != null);
     stampedAhead = new StampedAhead(state);
     commits = new CommitTable(state.getCommitsList(), state.getFencesList());
     crossings = new Crossings(state.getCrossingsList());
@@ -54,6 +63,10 @@ public final class DataContent implements Content {
     cleaned = CleanedChunks.of(partition, state.getCleaned());
     imports = state.getImports();
     startOffset = state.getStartOffset();
+    if (state.hasTransactions()) {
+      transactions = new TransactionTable(state.getTransactions());
+      stability = transactions.stability();
+    }
   }
 
   @Override
@@ -82,6 +95,9 @@ public final class DataContent implements Content {
     }
     if (!imports.equals(ImportState.getDefaultInstance())) {
       state.setImports(imports);
+    }
+    if (transactions != null && transactions.isUsed()) {
+      state.setTransactions(transactions.state());
     }
     schedule.writeTo(state);
     producers.writeTo(state);
@@ -173,6 +189,43 @@ public final class DataContent implements Content {
     return producers;
   }
 
+  /** See {@link ProducerTable#positions}. */
+  public List<ProducerPosition> producerPositions() {
+    return producers.positions().stream().map(transactions()::withTransaction).toList();
+  }
+
+  public TransactionTable transactions() {
+    if (transactions == null) {
+      transactions = new TransactionTable(TransactionsState.getDefaultInstance());
+    }
+    return transactions;
+  }
+
+  public boolean hasOpenTransactions() {
+    return transactions != null && transactions.hasOpen();
+  }
+
+  public Stability stability() {
+    return stability;
+  }
+
+  /** Kafka's last stable offset: where the oldest open transaction begins, or else the end. */
+  public long stableOffset() {
+    return stability.stableOffset(startOffset, endOffset());
+  }
+
+  void updateStability() {
+    stability = transactions().stability();
+  }
+
+  /** To be called when records have expired, or have been cleaned. */
+  void dropSpentAborts() {
+    if (transactions != null) {
+      transactions.aborts().dropBefore(records.retainedFrom());
+      updateStability();
+    }
+  }
+
   public StampedAhead stampedAhead() {
     return stampedAhead;
   }
@@ -205,6 +258,14 @@ public final class DataContent implements Content {
   Reply append(
       RecordsView sent, int featureLevel, int leaderEpoch, boolean answered, BatchSink store) {
     long offset = sent.scheduled.isEmpty() ? records.nextOffset() : NO_OFFSET;
+    Records.Transactional transactional = sent.transactional;
+    Reply outside =
+        transactional == null
+            ? null
+            : new TransactionFold(this).answerIfOutside(sent, transactional);
+    if (outside != null) {
+      return outside;
+    }
     if (sent.hasProducerId) {
       if (featureLevel >= FeatureLevel.FENCES) {
         producers.leaveLegacyRules();
@@ -225,17 +286,20 @@ public final class DataContent implements Content {
       if (afterLoss) {
         producers.dropIfOutrun(sent.producerId, sent.producerEpoch, sent.firstSequence);
       }
+      long nowMs = producers.advance(sent.elapsedMs, sent.appendTimeMs);
       Reply verdict =
-          producers.admit(
-              sent.producerId,
-              sent.producerEpoch,
-              sent.firstSequence,
-              sent.count,
-              sent.fingerprint,
-              resumes,
-              sent.receivedBy,
-              offset,
-              producers.advance(sent.elapsedMs, sent.appendTimeMs));
+          transactional != null
+              ? producers.admitInTransaction(sent, resumes, offset, nowMs)
+              : producers.admit(
+                  sent.producerId,
+                  sent.producerEpoch,
+                  sent.firstSequence,
+                  sent.count,
+                  sent.fingerprint,
+                  resumes,
+                  sent.receivedBy,
+                  offset,
+                  nowMs);
       if (verdict != null) {
         return Replies.isOk(verdict)
             ? verdict.toBuilder().setStartOffset(startOffset).build()
@@ -250,6 +314,9 @@ public final class DataContent implements Content {
     if (sent.closesChunk != Stamp.ABSENT) {
       records.closeChunkAt(sent.closesChunk);
     }
+    if (transactional != null) {
+      new TransactionFold(this).add(sent, transactional, store);
+    }
     int immediate = sent.count - sent.scheduled.size();
     if (immediate > 0) {
       records.append(
@@ -263,7 +330,7 @@ public final class DataContent implements Content {
           sent.appendTimeMs,
           store);
     }
-    for (int i = 0; i < sent.scheduled.size(); i++) {
+    for (int i = 0; transactional == null && i < sent.scheduled.size(); i++) {
       schedule.add(sent.scheduled.get(i), sent.appendTimeMs, store);
     }
     if (!answered) {
@@ -365,6 +432,7 @@ public final class DataContent implements Content {
             (key, offset) ->
                 crossings.loseScheduled(schedule.giveUp(PartitionId.unpack(key), offset)));
     records.dropBefore(startOffset);
+    dropSpentAborts();
     return Reply.newBuilder().setStartOffset(startOffset).build();
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** When each pending message of a lane is due, at eight bytes for each, in pages by offset. */
 final class DueTimes {
@@ -128,17 +129,21 @@ final class DueTimes {
     slots++;
   }
 
+  /** Moves a pending message's time. */
+  void shift(long offset, long byMs) {
+    Page page = pageIfPending(offset);
+    if (page != null) {
+      page.dueMs[(int) (offset - page.firstOffset)] += byMs;
+      page.soonestIsStale = true;
+    }
+  }
+
   boolean remove(long offset) {
-    Map.Entry<Long, Page> entry = pages.floorEntry(offset);
-    Page page = entry == null ? null : entry.getValue();
-    if (page == null || offset >= page.firstOffset + page.size) {
+    Page page = pageIfPending(offset);
+    if (page == null) {
       return false;
     }
-    int slot = (int) (offset - page.firstOffset);
-    if (page.dueMs[slot] == DELIVERED) {
-      return false;
-    }
-    page.dueMs[slot] = DELIVERED;
+    page.dueMs[(int) (offset - page.firstOffset)] = DELIVERED;
     page.soonestIsStale = true;
     pending--;
     if (--page.pending == 0) {
@@ -146,5 +151,15 @@ final class DueTimes {
       slots -= page.size;
     }
     return true;
+  }
+
+  private @Nullable Page pageIfPending(long offset) {
+    Map.Entry<Long, Page> entry = pages.floorEntry(offset);
+    Page page = entry == null ? null : entry.getValue();
+    return page == null
+            || offset >= page.firstOffset + page.size
+            || page.dueMs[(int) (offset - page.firstOffset)] == DELIVERED
+        ? null
+        : page;
   }
 }

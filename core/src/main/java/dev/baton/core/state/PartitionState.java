@@ -109,6 +109,9 @@ public final class PartitionState {
       case FORGET_PRODUCERS -> data().producers().forget(entry.getForgetProducers());
       case REFUSE -> data().refuse(entry.getRefuse(), index);
       case DELIVER -> data().deliver(entry.getDeliver(), route.getLeaderEpoch(), store);
+      case BEGIN -> data().transactions().begin(entry.getBegin().getTransaction());
+      case MARKER ->
+          new TransactionFold(data()).mark(entry.getMarker(), route.getLeaderEpoch(), store);
       case FENCE -> data().commits().raise(entry.getFence());
       case WRITE_OFF -> data().writeOff(entry.getWriteOff());
       case COMPACT -> new CompactionFold(data()).apply(entry.getCompact(), route, index);
@@ -122,7 +125,7 @@ public final class PartitionState {
       case WEIGH -> reroute(route.toBuilder().setWeight(entry.getWeigh().getWeight()));
       case RELEASE -> release();
       case UPSTREAM -> followKafka(entry.getUpstream(), store);
-      case RECORDS, COMMIT, BEGIN, MARKER, NO_OP, BODY_NOT_SET ->
+      case RECORDS, COMMIT, NO_OP, BODY_NOT_SET ->
           throw new IllegalStateException("cannot fold " + entry);
     };
   }

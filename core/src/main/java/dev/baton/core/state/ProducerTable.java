@@ -3,6 +3,7 @@ package dev.baton.core.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.core.codec.RecordsView;
 import dev.baton.core.model.Hot;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ProducerRanges;
@@ -20,6 +21,9 @@ import dev.baton.core.proto.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -58,19 +62,36 @@ public final class ProducerTable {
   /** Those forgotten below feature level 4. Replicas differ in this, so no verdict rests on it. */
   private List<ProducerRange> unrecorded;
 
+  /**
+   * Those that have written in a transaction, by rising id. A new client has an epoch for each, and
+   * a joined range with such an epoch would bar other producers for thousands of theirs. So these
+   * are forgotten as of epoch zero, and {@link TransactionTable} keeps their late batches out.
+   */
+  private final Set<Long> transactional;
+
   @Hot private final Refusals refusals;
+  private final LongPredicate isInTransaction;
   private boolean legacy;
   private int week;
   private long weekStartMs;
   private long steadyMs;
 
   ProducerTable(DataState state) {
+    this(state, _ -> false);
+  }
+
+  /**
+   * A producer is never forgotten inside a transaction, whose retries could then be stored twice.
+   */
+  ProducerTable(DataState state, LongPredicate isInTransaction) {
+    this.isInTransaction = isInTransaction;
     legacy = !state.hasProducerRows();
     week = state.getWeek();
     weekStartMs = state.getWeekStartMs();
     steadyMs = state.getSteadyMs();
     forgotten = state.getForgottenList();
     unrecorded = state.getEvictedList();
+    transactional = new TreeSet<>(state.getTransactionalProducersList());
     refusals = new Refusals(state.getRefusalsList());
     for (Producer stored : state.getProducersList()) {
       rows.put(stored.getId(), Sequences.of(stored).pack(Sequences.NO_ROW));
@@ -117,8 +138,53 @@ public final class ProducerTable {
    * @param resumes whether an unknown producer may begin with this batch, whatever its sequence
    * @param node the one that received the batch
    */
-  @SuppressWarnings("ReferenceEquality") // The same array means that it was changed in place.
   @Nullable Reply admit(
+      long id,
+      int epoch,
+      int first,
+      int count,
+      int fingerprint,
+      boolean resumes,
+      int node,
+      long offset,
+      long nowMs) {
+    return hasForgotten(id, epoch)
+        ? FORGOTTEN
+        : sequence(id, epoch, first, count, fingerprint, resumes, node, offset, nowMs);
+  }
+
+  /**
+   * The same for a batch that its transaction takes. An old client numbers on across transactions,
+   * and may never start an epoch, so once forgotten it resumes at any sequence.
+   */
+  @Nullable Reply admitInTransaction(RecordsView sent, boolean resumes, long offset, long nowMs) {
+    long id = sent.producerId;
+    boolean numbersOn = !requireNonNull(sent.transactional).getOpens() && hasForgotten(id, 0);
+    Reply verdict =
+        sequence(
+            id,
+            sent.producerEpoch,
+            sent.firstSequence,
+            sent.count,
+            sent.fingerprint,
+            resumes || numbersOn,
+            sent.receivedBy,
+            offset,
+            nowMs);
+    if (verdict == null) {
+      transactional.add(id);
+    }
+    return verdict;
+  }
+
+  private boolean hasForgotten(long id, int epoch) {
+    return !forgotten.isEmpty()
+        && !rows.containsKey(id)
+        && ProducerRanges.cover(forgotten, id, epoch);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The same array means that it was changed in place.
+  private @Nullable Reply sequence(
       long id,
       int epoch,
       int first,
@@ -313,6 +379,7 @@ public final class ProducerTable {
   void writeTo(DataState.Builder state) {
     state.setWeek(week).setWeekStartMs(weekStartMs).setSteadyMs(steadyMs);
     state.addAllForgotten(forgotten).addAllEvicted(unrecorded).addAllRefusals(refusals.all());
+    state.addAllTransactionalProducers(transactional);
     if (legacy) {
       for (long id : ids()) {
         state.addProducers(Sequences.of(row(id)).stored().setId(id));
@@ -375,7 +442,10 @@ public final class ProducerTable {
   /** Among equally idle ones, the lowest ids go. Returns how many went. */
   private int forgetIdlest(int atMost, long activeBefore) {
     long[] ids = ids();
-    long[] times = Arrays.stream(ids).map(id -> lastActive(row(id))).toArray();
+    long[] times =
+        Arrays.stream(ids)
+            .map(id -> isInTransaction.test(id) ? Long.MAX_VALUE : lastActive(row(id)))
+            .toArray();
     long[] going = Arrays.stream(times).filter(at -> at < activeBefore).sorted().toArray();
     int count = Math.min(atMost, going.length);
     if (count == 0) {
@@ -411,7 +481,7 @@ public final class ProducerTable {
     List<ProducerRange> gone = new ArrayList<>();
     for (long id : ids()) {
       Sequences idle = Sequences.of(row(id));
-      if (week - idle.week() > FORGET_AFTER_WEEKS) {
+      if (week - idle.week() > FORGET_AFTER_WEEKS && !isInTransaction.test(id)) {
         gone.add(remove(id));
       } else if (week - idle.week() > SHRINK_AFTER_WEEKS) {
         rows.put(id, idle.shrunkToLastBatch().pack(row(id)));
@@ -423,7 +493,8 @@ public final class ProducerTable {
   /** The range takes the place of the producer's refusals too, as it bars all of their epochs. */
   private ProducerRange remove(long id) {
     int epoch = Sequences.of(requireNonNull(rows.remove(id))).epoch();
-    return ProducerRanges.only(id, Math.max(epoch, refusals.remove(id)));
+    int barred = Math.max(epoch, refusals.remove(id));
+    return ProducerRanges.only(id, transactional.remove(id) ? 0 : barred);
   }
 
   private void record(List<ProducerRange> gone) {

@@ -11,6 +11,7 @@ import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.ScheduleLane;
 import dev.baton.core.proto.Scheduled;
+import dev.baton.core.proto.TransactionsState;
 import dev.baton.core.proto.WriteOff;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,9 @@ public final class Schedule {
   private static final int BITS_PER_LANE = 3;
   private static final long CHUNK_BYTES = 4 << 20;
 
+  /** Added to a message's time while its transaction is open, so that it never comes due. */
+  private static final long WITHHELD_MS = 1L << 62;
+
   private record Lane(History history, DueTimes dueTimes) {}
 
   private final PartitionId partition;
@@ -56,6 +60,11 @@ public final class Schedule {
   Schedule(PartitionId partition, List<ScheduleLane> stored) {
     this.partition = partition;
     stored.forEach(lane -> lanes.put(lane.getNumber(), lane(lane)));
+  }
+
+  /** Whether it has ever had a message. */
+  public boolean isUsed() {
+    return !lanes.isEmpty();
   }
 
   public long pending() {
@@ -105,7 +114,7 @@ public final class Schedule {
         next = Math.min(next, page.soonestMs());
       }
     }
-    return next;
+    return next >= WITHHELD_MS ? Long.MAX_VALUE : next;
   }
 
   /** The soonest messages that are due, in order. */
@@ -143,6 +152,26 @@ public final class Schedule {
   }
 
   void add(Scheduled message, long nowMs, BatchSink store) {
+    add(message, message.getDueMs(), nowMs, store);
+  }
+
+  /** Adds a message of an open transaction. It waits for {@link #settle}. */
+  Ticket withhold(Scheduled message, long nowMs, BatchSink store) {
+    return add(
+        message, WITHHELD_MS + Math.clamp(message.getDueMs(), 0, WITHHELD_MS / 2), nowMs, store);
+  }
+
+  /** Lets an ended transaction's messages come due, or else removes them. */
+  void settle(List<TransactionsState.Withheld> runs, boolean commit) {
+    for (TransactionsState.Withheld run : runs) {
+      DueTimes times = requireNonNull(lanes.get(run.getLane())).dueTimes();
+      LongStream.range(run.getFrom(), run.getTo())
+          .forEach(commit ? offset -> times.shift(offset, -WITHHELD_MS) : times::remove);
+    }
+    dropDelivered();
+  }
+
+  private Ticket add(Scheduled message, long dueMs, long nowMs, BatchSink store) {
     int delayBits = Long.SIZE - Long.numberOfLeadingZeros(Math.max(message.getDueMs() - nowMs, 0));
     int number =
         Math.clamp(
@@ -164,7 +193,8 @@ public final class Schedule {
                     ? message.getChecksum()
                     : Digests.checksum(message.getPayload()));
     long offset = lane.history().append(batch, nowMs, store);
-    lane.dueTimes().add(offset, message.getDueMs());
+    lane.dueTimes().add(offset, dueMs);
+    return new Ticket(dueMs, number, offset);
   }
 
   /** Returns whether the message was still pending. */

@@ -157,6 +157,9 @@ class CodecTest {
     if (view.elapsedMs != Stamp.ABSENT) {
       records.setElapsedMs(view.elapsedMs);
     }
+    if (view.transactional != null) {
+      records.setTransactional(view.transactional);
+    }
     if (view.hasSentTimestamp) {
       records.setSentTimestamp(view.sentTimestamp);
     }

@@ -1,0 +1,108 @@
+package dev.baton.core.model;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.proto.Marker;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** What a Kafka batch's header says of transactions, and the control batch that ends one. */
+public final class BatchHeaders {
+  /** A batch's part in a transaction. */
+  public enum Kind {
+    PLAIN,
+    TRANSACTIONAL,
+    COMMIT,
+    ABORT;
+
+    public boolean isMarker() {
+      return this == COMMIT || this == ABORT;
+    }
+  }
+
+  // Places in the header. The length counts all after it, and the checksum covers all after it.
+  private static final int LENGTH = 8;
+  private static final int MAGIC = 16;
+  private static final int CRC = 17;
+  static final int ATTRIBUTES = 21;
+  private static final int PRODUCER_EPOCH = 51;
+
+  private static final byte VERSION = 2;
+  private static final int TRANSACTIONAL_BIT = 0x10;
+  private static final int CONTROL_BIT = 0x20;
+
+  /** A marker's one record up to its key: length, attributes, two deltas and the key's length. */
+  private static final byte[] RECORD_START = {32, 0, 0, 0, 8};
+
+  private static final int MARKER_TYPE = 69;
+  private static final int MARKER_BYTES = 78;
+
+  private BatchHeaders() {}
+
+  public static Kind kindOf(ByteString batch) {
+    if (batch.size() < SplitBatches.HEADER_BYTES
+        || batch.byteAt(MAGIC) != VERSION
+        || (batch.byteAt(ATTRIBUTES + 1) & TRANSACTIONAL_BIT) == 0
+        || header(batch).getInt(LENGTH) != batch.size() - LENGTH - Integer.BYTES) {
+      return Kind.PLAIN;
+    }
+    if ((batch.byteAt(ATTRIBUTES + 1) & CONTROL_BIT) == 0) {
+      return Kind.TRANSACTIONAL;
+    }
+    // Kafka's cleaner empties a marker once no record of its transaction is left.
+    return batch.size() < MARKER_BYTES
+        ? Kind.PLAIN
+        : batch.byteAt(MARKER_TYPE) == 0 ? Kind.ABORT : Kind.COMMIT;
+  }
+
+  public static long producerId(ByteString batch) {
+    return header(batch).getLong(SplitBatches.PRODUCER_AT);
+  }
+
+  public static int producerEpoch(ByteString batch) {
+    return header(batch).getShort(PRODUCER_EPOCH);
+  }
+
+  /** Every replica makes these bytes for itself and digests them, so they must never change. */
+  public static byte[] controlBatch(Marker marker) {
+    int epoch = Math.max(marker.getTransaction().getProducerEpoch(), marker.getNextEpoch());
+    byte[] batch = new byte[MARKER_BYTES];
+    ByteBuffer.wrap(batch)
+        .putLong(/* base offset */ 0)
+        .putInt(MARKER_BYTES - LENGTH - Integer.BYTES)
+        .putInt(/* leader epoch */ -1)
+        .put(VERSION)
+        .putInt(/* checksum */ 0)
+        .putShort((short) (TRANSACTIONAL_BIT | CONTROL_BIT))
+        .putInt(/* last offset delta */ 0)
+        .putLong(marker.getAppendTimeMs())
+        .putLong(marker.getAppendTimeMs())
+        .putLong(marker.getTransaction().getProducerId())
+        .putShort((short) Math.min(epoch, Short.MAX_VALUE))
+        .putInt(/* base sequence */ -1)
+        .putInt(/* records */ 1)
+        .put(RECORD_START)
+        .putShort(/* key version */ (short) 0)
+        .putShort((short) (marker.getCommit() ? 1 : 0))
+        .put(/* value length, as a zigzag varint */ (byte) 12)
+        .putShort(/* value version */ (short) 0)
+        .putInt(marker.getCoordinatorEpoch())
+        .put(/* headers */ (byte) 0);
+    writeChecksum(batch);
+    return batch;
+  }
+
+  private static ByteBuffer header(ByteString batch) {
+    return batch.asReadOnlyByteBuffer().slice();
+  }
+
+  /** A copy with its base offset filled in, which Kafka's checksum does not cover. */
+  public static ByteString withBaseOffset(ByteString batch, long offset) {
+    return ByteString.copyFrom(ByteBuffer.wrap(batch.toByteArray()).putLong(0, offset));
+  }
+
+  static void writeChecksum(byte[] batch) {
+    var crc = new CRC32C();
+    crc.update(batch, ATTRIBUTES, batch.length - ATTRIBUTES);
+    ByteBuffer.wrap(batch).putInt(CRC, (int) crc.getValue());
+  }
+}

@@ -1,0 +1,94 @@
+package dev.baton.core.state;
+
+import dev.baton.core.proto.AbortedTransaction;
+import dev.baton.core.proto.TransactionsState;
+import dev.baton.core.proto.TransactionsState.Span;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Where a partition's aborted transactions lie.
+ *
+ * <p>A list of all would grow with every abort. But the records themselves show each one, by their
+ * headers and its marker. So for the transactions that lie within one chunk, the state has only the
+ * <b>span</b> of that chunk in which a reader finds them. It lists those that reach across chunks,
+ * whose markers may be any distance away, and the latest, for consumers that keep up.
+ */
+public final class Aborts {
+  static final int MAX_RECENT = 128;
+
+  // Each is in the order of markers.
+  private final Deque<AbortedTransaction> recent;
+  private final List<AbortedTransaction> acrossChunks;
+  private final List<Span> spans;
+
+  /** Every abort whose marker is at or after this offset is among the recent ones. */
+  private long recentFrom;
+
+  Aborts(TransactionsState state) {
+    recent = new ArrayDeque<>(state.getRecentAbortsList());
+    acrossChunks = new ArrayList<>(state.getAbortsAcrossChunksList());
+    spans = new ArrayList<>(state.getAbortSpansList());
+    recentFrom = state.getRecentAbortsFrom();
+  }
+
+  /** Whether the transaction has begun before one offset, and has not ended before another. */
+  public static boolean overlaps(AbortedTransaction aborted, long from, long to) {
+    return aborted.getMarkerOffset() >= from && aborted.getFirstOffset() < to;
+  }
+
+  /** Those that overlap a range of offsets. Any others are in its {@link #spansToSearch}. */
+  public List<AbortedTransaction> listed(long from, long to) {
+    return (from >= recentFrom ? recent : acrossChunks)
+        .stream().filter(it -> overlaps(it, from, to)).toList();
+  }
+
+  public List<Span> spansToSearch(long from, long to) {
+    return from >= recentFrom
+        ? List.of()
+        : spans.stream().filter(it -> it.getTo() > from && it.getFrom() < to).toList();
+  }
+
+  /** The end of the latest one's marker, or zero. */
+  long endOffset() {
+    return recent.isEmpty() ? 0 : recent.getLast().getMarkerOffset() + 1;
+  }
+
+  int countAcrossChunks() {
+    return acrossChunks.size();
+  }
+
+  /** Takes the first offset of the chunk that has the marker too. */
+  void add(AbortedTransaction aborted, long chunkFrom) {
+    recent.add(aborted);
+    if (recent.size() > MAX_RECENT) {
+      recentFrom = recent.removeFirst().getMarkerOffset() + 1;
+    }
+    long from = aborted.getFirstOffset();
+    if (from < chunkFrom) {
+      acrossChunks.add(aborted);
+      return;
+    }
+    if (!spans.isEmpty() && spans.getLast().getFrom() >= chunkFrom) {
+      from = Math.min(from, spans.removeLast().getFrom());
+    }
+    spans.add(Span.newBuilder().setFrom(from).setTo(aborted.getMarkerOffset() + 1).build());
+  }
+
+  /** For records that have expired, or from which compaction has removed the aborted ones. */
+  void dropBefore(long offset) {
+    recent.removeIf(it -> it.getMarkerOffset() < offset);
+    acrossChunks.removeIf(it -> it.getMarkerOffset() < offset);
+    spans.removeIf(it -> it.getTo() <= offset);
+  }
+
+  void writeTo(TransactionsState.Builder state) {
+    state
+        .addAllRecentAborts(recent)
+        .setRecentAbortsFrom(recentFrom)
+        .addAllAbortsAcrossChunks(acrossChunks)
+        .addAllAbortSpans(spans);
+  }
+}
