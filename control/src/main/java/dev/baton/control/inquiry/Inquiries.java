@@ -242,7 +242,7 @@ public final class Inquiries {
       }
       case SALVAGE -> salvager.salvage(partition, inquiry.getSalvage(), done);
       case RECOVER -> salvager.recover(partition, inquiry.getRecover(), this::ask, done);
-      case STRAYS_FROM -> salvager.readStrays(partition, inquiry.getStraysFrom(), done);
+      case STRAYS_FROM -> salvager.readStrays(partition, inquiry, done);
       case DIGEST -> salvager.digest(partition, inquiry.getDigest(), done);
       case KIND_NOT_SET -> done.accept(Finding.newBuilder());
     }

@@ -122,10 +122,12 @@ public final class Salvager {
                         : Finding.newBuilder()));
   }
 
-  public void readStrays(PartitionId partition, long offset, Consumer<Finding.Builder> done) {
-    strays.cleanedBeyond(
+  public void readStrays(PartitionId partition, Inquiry inquiry, Consumer<Finding.Builder> done) {
+    long offset = inquiry.getStraysFrom();
+    strays.describeCleaned(
         partition,
         offset,
+        inquiry.getWithManifest(),
         cleaned ->
             strays.read(
                 partition,
@@ -133,10 +135,7 @@ public final class Salvager {
                 batches ->
                     done.accept(
                         Finding.newBuilder()
-                            .setStrays(
-                                Finding.Strays.newBuilder()
-                                    .addAllBatches(batches)
-                                    .setCleaned(cleaned)))));
+                            .setStrays(cleaned.toBuilder().addAllBatches(batches)))));
   }
 
   /** Goes on from this node's copy, unless that has changed since the copies were compared. */
@@ -239,6 +238,9 @@ public final class Salvager {
   private void eraseBeyond(PartitionId partition, Inquiry.Salvage order) {
     List<Holdings.Span> spans = order.getSpansList();
     spans.forEach(span -> host.store().erase(PartitionId.unpack(span.getKey()), span.getEnd()));
+    if (partition.isData() && hadLaterCopy(partition, order)) {
+      host.store().erase(partition.manifests(), order.getIndex() + 1);
+    }
     for (int number = 0; partition.isData() && number < PartitionId.LANES; number++) {
       PartitionId lane = partition.lane(number);
       if (spans.stream().noneMatch(span -> span.getKey() == lane.packed())

@@ -1,5 +1,6 @@
 package dev.baton.control.salvage;
 
+import dev.baton.core.compaction.Manifests;
 import dev.baton.core.compaction.Resources;
 import dev.baton.core.compaction.SlotSurvey;
 import dev.baton.core.leg.Host;
@@ -10,9 +11,9 @@ import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
-import dev.baton.core.proto.CleanedState;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.Snapshot;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -60,7 +61,7 @@ final class Strays {
     var places = new LinkedHashSet<Place>();
     for (RecordStore store : stores().toList()) {
       store.partitions().stream()
-          .filter(key -> !key.isScheduleLane())
+          .filter(key -> !key.isScheduleLane() && !key.isManifests())
           .map(PartitionId::owner)
           .filter(key -> !store.equals(host.store()) || replicas.state(key) == null)
           .forEach(key -> places.add(new Place(store, key)));
@@ -91,9 +92,10 @@ final class Strays {
       PartitionId partition,
       SurvivingLog blank,
       BiConsumer<SurvivingLog, StoreSurvey.Beyond> done) {
-    cleanedBeyond(
+    describeCleaned(
         partition,
         0,
+        /* withManifest= */ partition.isData(),
         cleaned ->
             surveyOnce(partition, furthest(partition), blank.skippedTo(cleaned), done)
                 .ifPresent(StoreSurvey::run));
@@ -106,12 +108,12 @@ final class Strays {
       PartitionId partition,
       SurvivingLog log,
       BiConsumer<SurvivingLog, StoreSurvey.Beyond> done) {
-    BiConsumer<Long, Consumer<Finding.Strays>> ask =
-        (offset, next) ->
+    BiConsumer<Inquiry.Builder, Consumer<Finding.Strays>> ask =
+        (inquiry, next) ->
             asker.ask(
                 node,
                 partition,
-                Inquiry.newBuilder().setStraysFrom(offset),
+                inquiry,
                 finding -> {
                   if (finding.hasStrays()) {
                     next.accept(finding.getStrays());
@@ -120,21 +122,41 @@ final class Strays {
                   }
                 });
     StoreSurvey.Sequel sequel =
-        (offset, next) -> ask.accept(offset, it -> next.accept(it.getBatchesList()));
+        (offset, next) ->
+            ask.accept(
+                Inquiry.newBuilder().setStraysFrom(offset), it -> next.accept(it.getBatchesList()));
+    long logEnd = log.fold(BatchSink.NONE).data().records().nextOffset();
     ask.accept(
-        log.fold(BatchSink.NONE).data().records().nextOffset(),
+        Inquiry.newBuilder().setStraysFrom(logEnd).setWithManifest(true),
         first ->
-            surveyOnce(partition, host.store(), log.skippedTo(first.getCleaned()), done)
+            surveyOnce(partition, host.store(), log.skippedTo(first), done)
                 .ifPresent(it -> it.runWith(sequel)));
   }
 
-  /** Gives the cleaned chunks of the store that goes furthest, if they go beyond an offset. */
-  void cleanedBeyond(PartitionId partition, long offset, Consumer<CleanedState> done) {
-    SlotSurvey survey = slots.get(new Place(furthest(partition), partition));
-    if (survey == null || survey.cleanedTo() <= offset) {
-      done.accept(CleanedState.getDefaultInstance());
+  /**
+   * Gives the manifest of the store that goes furthest. One from below feature level 8 has none, so
+   * its cleaned chunks are worked out from its slots, if they go beyond an offset.
+   */
+  void describeCleaned(
+      PartitionId partition, long offset, boolean withManifest, Consumer<Finding.Strays> done) {
+    RecordStore store = furthest(partition);
+    Consumer<Optional<Snapshot>> describe =
+        manifest -> {
+          var found = Finding.Strays.newBuilder();
+          SlotSurvey survey = slots.get(new Place(store, partition));
+          if (manifest.isPresent()) {
+            new PartlyHeldChunks(store, partition)
+                .cut(manifest.get(), cut -> done.accept(found.setManifest(cut).build()));
+          } else if (survey == null || survey.cleanedTo() <= offset) {
+            done.accept(found.build());
+          } else {
+            survey.describe(cleaned -> done.accept(found.setCleaned(cleaned).build()));
+          }
+        };
+    if (withManifest) {
+      new Manifests(store, partition).read(describe);
     } else {
-      survey.describe(done);
+      describe.accept(Optional.empty());
     }
   }
 

@@ -2,8 +2,8 @@ package dev.baton.control.salvage;
 
 import dev.baton.core.leg.Replica;
 import dev.baton.core.port.BatchSink;
-import dev.baton.core.proto.CleanedState;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.PartitionState;
@@ -69,13 +69,35 @@ public record SurvivingLog(Snapshot committed, List<Entry> tail) {
   }
 
   /** A store that has gone further may have compacted the records that would continue this log. */
-  SurvivingLog skippedTo(CleanedState found) {
-    if (found.getChunksCount() == 0) {
+  SurvivingLog skippedTo(Finding.Strays found) {
+    if (found.hasManifest()) {
+      return skippedTo(found.getManifest());
+    }
+    if (found.getCleaned().getChunksCount() == 0) {
       return this;
     }
     var state = new PartitionState(committed);
-    state.data().skipTo(found);
+    state.data().skipTo(found.getCleaned());
     return new SurvivingLog(state.snapshot(), List.of());
+  }
+
+  /** A manifest has committed, so it overrules a tail that has another entry at its index. */
+  private SurvivingLog skippedTo(Snapshot manifest) {
+    long place = manifest.getIndex() - committed.getIndex();
+    if (place < 1
+        || (place <= tail.size()
+            && first((int) place)
+                .fold(BatchSink.NONE)
+                .ballot()
+                .equals(new PartitionState(manifest).ballot()))) {
+      return this;
+    }
+    Snapshot.Builder later = committed.toBuilder().setData(manifest.getData());
+    later
+        .getDataBuilder()
+        .addAllCommits(committed.getData().getCommitsList())
+        .addAllFences(committed.getData().getFencesList());
+    return new SurvivingLog(later.build(), List.of());
   }
 
   SurvivingLog first(int entries) {

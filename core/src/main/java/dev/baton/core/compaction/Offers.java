@@ -34,7 +34,7 @@ public final class Offers {
     this.host = resources.host;
     this.peers = peers;
     this.led = led;
-    this.sweeper = new Sweeper(host.store());
+    this.sweeper = new Sweeper(host);
   }
 
   /** Takes the next step, if any. Calling it too often does no harm. */

@@ -2,37 +2,54 @@ package dev.baton.core.compaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.state.CleanedChunks;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Frees the records that a compacted partition's state no longer lists.
  *
  * <p>It waits until that state is in this node's own journal. Others can commit a swap first, and a
- * recovery from this node after a crash would then need the inputs. It leaves alone the slots that
- * its state has yet to reach: a restart replays to an older state than the store may have.
+ * recovery from this node after a crash would then need the inputs. For a recovery without that
+ * journal, it also waits for a {@linkplain Manifests manifest}. It leaves alone the slots that its
+ * state has yet to reach: a restart replays to an older state than the store may have.
  */
 final class Sweeper {
-  private record Listed(CleanedChunks cleaned, long retainedFrom) {}
+  private record Listed(CleanedChunks cleaned, long retainedFrom, boolean needsManifest) {}
 
+  private record Range(PartitionId key, long from, long to) {}
+
+  private final Host host;
   private final RecordStore store;
   private final Map<PartitionId, Listed> swept = new HashMap<>();
 
-  Sweeper(RecordStore store) {
-    this.store = store;
+  Sweeper(Host host) {
+    this.host = host;
+    this.store = host.store();
   }
 
   void sweep(Replica replica) {
     DataContent data = replica.state().data();
-    var listed = new Listed(data.cleaned(), data.records().retainedFrom());
-    if (!listed.equals(swept.put(replica.id(), listed))) {
-      replica.whenStateIsDurable(() -> remove(replica, listed));
+    int level = host.directory().nodeState().getFeatureLevel();
+    var listed =
+        new Listed(
+            data.cleaned(), data.records().retainedFrom(), level >= FeatureLevel.TRANSACTIONS);
+    if (listed.equals(swept.put(replica.id(), listed))) {
+      return;
+    }
+    if (listed.needsManifest()) {
+      removeBehindManifest(replica, unlisted(replica.id(), listed));
+    } else {
+      remove(replica, unlisted(replica.id(), listed));
     }
   }
 
@@ -40,19 +57,47 @@ final class Sweeper {
     swept.remove(partition);
   }
 
-  private void remove(Replica replica, Listed listed) {
+  private void removeBehindManifest(Replica replica, List<Range> unlisted) {
+    var manifests = new Manifests(store, replica.id());
+    long index = replica.state().index();
+    long latest = manifests.latestBefore(Long.MAX_VALUE);
+    // The upper half of an index changes with each recovery, which may overrule a manifest.
+    boolean isOverruled = latest >> Integer.SIZE != index >> Integer.SIZE;
+    if (!isOverruled && unlisted.stream().noneMatch(this::isHeld)) {
+      return;
+    }
+    if (latest < index) {
+      manifests.add(replica.state());
+    }
+    unlisted.add(new Range(replica.id().manifests(), 0, index));
+    store.flush(List.of(replica.id(), replica.id().manifests()), () -> remove(replica, unlisted));
+  }
+
+  private static List<Range> unlisted(PartitionId partition, Listed listed) {
+    History slots = requireNonNull(listed.cleaned().stored());
+    var ranges = new ArrayList<Range>();
+    ranges.add(
+        new Range(partition, 0, Math.max(listed.retainedFrom(), listed.cleaned().cleanedTo())));
+    ranges.add(new Range(slots.key(), 0, slots.retainedFrom()));
+    slots.gaps().forEach(gap -> ranges.add(new Range(slots.key(), gap.getFrom(), gap.getTo())));
+    return ranges;
+  }
+
+  private void remove(Replica replica, List<Range> ranges) {
     if (replica.isDropped()) {
       return;
     }
-    History slots = requireNonNull(listed.cleaned().stored());
-    remove(replica.id(), 0, Math.max(listed.retainedFrom(), listed.cleaned().cleanedTo()));
-    remove(slots.key(), 0, slots.retainedFrom());
-    slots.gaps().forEach(gap -> remove(slots.key(), gap.getFrom(), gap.getTo()));
+    replica.whenStateIsDurable(
+        () -> {
+          for (Range range : ranges) {
+            if (!replica.isDropped() && isHeld(range)) {
+              store.remove(range.key(), range.from(), range.to());
+            }
+          }
+        });
   }
 
-  private void remove(PartitionId key, long from, long to) {
-    if (store.firstHeld(key, from) < to) {
-      store.remove(key, from, to);
-    }
+  private boolean isHeld(Range range) {
+    return store.firstHeld(range.key(), range.from()) < range.to();
   }
 }

@@ -401,6 +401,7 @@ public final class Replicas {
     if (partition.isData()) {
       host.store().remove(partition, 0, Long.MAX_VALUE);
       host.store().remove(partition.cleaned(), 0, Long.MAX_VALUE);
+      host.store().remove(partition.manifests(), 0, Long.MAX_VALUE);
       for (int lane = 0; lane < PartitionId.LANES; lane++) {
         host.store().remove(partition.lane(lane), 0, Long.MAX_VALUE);
       }

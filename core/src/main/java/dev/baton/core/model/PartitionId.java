@@ -12,6 +12,7 @@ public record PartitionId(int topic, int index) implements Comparable<PartitionI
   public static final int LANES = 9;
 
   private static final int LANE_SHIFT = 24;
+  private static final int MANIFESTS_LANE = 13;
   private static final int CLEANED_LANE = 14;
 
   public static final PartitionId CATALOG = new PartitionId(CATALOG_TOPIC, 0);
@@ -48,8 +49,17 @@ public record PartitionId(int topic, int index) implements Comparable<PartitionI
     return isData() && index >> LANE_SHIFT == CLEANED_LANE + 1;
   }
 
+  /** What the store knows this partition's manifests by, if it is compacted. */
+  public PartitionId manifests() {
+    return lane(MANIFESTS_LANE);
+  }
+
+  public boolean isManifests() {
+    return isData() && index >> LANE_SHIFT == MANIFESTS_LANE + 1;
+  }
+
   public boolean isScheduleLane() {
-    return !equals(owner()) && !isCleaned();
+    return !equals(owner()) && index >> LANE_SHIFT <= LANES;
   }
 
   /** The partition whose lane or cleaned chunks this names, or else this one. */

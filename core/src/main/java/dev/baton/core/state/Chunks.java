@@ -45,6 +45,18 @@ public final class Chunks {
         .setDigest(chunk.getDigest() + digest(chunk, batch));
   }
 
+  /** Its size is an estimate, and its times and its digest are those of the whole. */
+  public static Chunk.Builder partOf(Chunk whole, long from, long to) {
+    long span = whole.getEndOffset() - whole.getFirstOffset();
+    return whole.toBuilder()
+        .setFirstOffset(from)
+        .setEndOffset(to)
+        .setAddress(Slots.isCleaned(whole) ? Slots.address(whole, from) : 0)
+        .setBytes(whole.getBytes() * (to - from) / span)
+        .setRecords(whole.getRecords() * (to - from) / span)
+        .setClosed(true);
+  }
+
   /** Completes a cleaned chunk with what only the cleaner can count. */
   public static Chunk counted(Chunk.Builder cleaned, Cleaner.Tally tally) {
     cleaned.setRecords(tally.kept()).clearFirstTombstone();

@@ -9,14 +9,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.core.state.Chunks;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
+import dev.baton.sim.world.Witness;
 import dev.baton.storage.simulated.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +135,126 @@ class CompactionRecoveryStoriesTest extends CompactionStories {
   }
 
   @Test
+  void aReplacedChunkThatIsStillInAFileRevivesNoDeletedKey() {
+    begin(7, 0);
+    write("a,b");
+    compact();
+    scenario.runUntil("a swap", () -> swaps() > 0);
+    scenario.runFor(3_000);
+    List<Batch> replaced = new ArrayList<>();
+    long slot = slotsOf(leader()).getFirst();
+    onStore(leader(), store -> store.read(partition.cleaned(), slot, 10_000, replaced::addAll));
+    scenario.runFor(100);
+    deleteAllBeyondAGap();
+
+    // A crash may bring back all that a store has removed, or any part of it.
+    for (Machine member : members()) {
+      onStore(member, store -> store.erase(partition, 0));
+      eraseDeadSlots(member);
+      onStore(member, store -> replaced.forEach(it -> store.add(partition.cleaned(), it)));
+    }
+    List<String> before = survivors();
+    loseJournals(members());
+    recover();
+
+    assertThat(survivors()).isEqualTo(before);
+    demandThatAllVerifies();
+  }
+
+  @Test
+  void norDoesAChunkThatOnlyAnOldLogLists() {
+    begin(3, 0);
+    write("a,b");
+    compact();
+    scenario.runUntil("a swap", () -> swaps() > 0);
+    allowLosses();
+    List.of(leader(), follower(0)).forEach(Machine::wipe);
+    recover();
+    Machine behind = realm.machines().getLast();
+    MemoryDisk backup = behind.drive().backup();
+    write("-a,-b", "c");
+    scenario.runFor(4 * TOMBSTONE_MS);
+    List<String> before = survivors();
+    assertThat(before).hasSize(1);
+
+    List<Machine> ahead = realm.allBut(List.of(behind));
+    ahead.forEach(it -> onStore(it, store -> store.erase(partition, 0)));
+    loseJournals(ahead);
+    behind.restore(backup);
+    recover();
+
+    assertThat(survivors()).isEqualTo(before);
+    demandThatAllVerifies();
+  }
+
+  @Test
+  void cleanedRecordsThatNoStoreHoldsAreListedThoughNoJournalIsLeft() {
+    begin(7, 0);
+    write("a", "b", "c", "a");
+    compact();
+    awaitRecords("b@1", "c@2", "a@3");
+    compact(CLEANUP_POLICY, "delete");
+    write("d");
+    scenario.runFor(3_000);
+    allowLosses();
+    for (Machine member : members()) {
+      member.wipe();
+      scenario.recover();
+    }
+    for (Machine member : members()) {
+      long slot = slotsOf(member).getFirst();
+      onStore(member, store -> store.erase(partition.cleaned(), slot + 2));
+    }
+    loseJournals(members());
+    realm.heal();
+    scenario.runFor(3_000);
+
+    assertThat(scenario.recoverLostDisks())
+        .extracting(RecoveryPlan.Partition::atRisk)
+        .contains("offsets 2 to 3, which no disk holds");
+    assertThat(survivors()).startsWith("b@1", "d@4");
+  }
+
+  @Test
+  void aRetryOfACleanedBatchIsKnownThoughNoJournalIsLeft() {
+    begin(7, 0);
+    var sent = new ArrayList<Records>();
+    realm.addWitness(
+        new Witness() {
+          @Override
+          public void applied(Member by, PartitionId id, long index, Entry entry) {
+            if (id.equals(partition) && entry.hasRecords()) {
+              sent.add(entry.getRecords());
+            }
+          }
+        });
+    write("a");
+    write("a");
+    compact();
+    awaitRecords("a@1");
+    scenario.runFor(3_000);
+    allowLosses();
+    members().forEach(it -> onStore(it, store -> store.erase(partition, 0)));
+    loseJournals(members());
+    recover();
+
+    Request retry = Requests.write(Entry.newBuilder().setRecords(sent.getFirst()));
+    Reply reply =
+        scenario.<Reply>insist(
+            "the retry",
+            (via, next) ->
+                via.ask(
+                    "retry",
+                    (server, done) -> server.broker().call(partition, retry, done),
+                    _ -> {},
+                    next),
+            Replies::isOk);
+
+    assertThat(reply.getOffset()).isZero();
+    assertThat(survivors()).containsExactly("a@1");
+  }
+
+  @Test
   void aHeldSourceHasTheWholeTableIfTheTargetIsLostAtASwap() {
     begin(3, 3);
     write("a,b");
@@ -176,6 +307,34 @@ class CompactionRecoveryStoriesTest extends CompactionStories {
     write("b");
     scenario.runFor(5_000);
     assertThat(survivors()).containsExactly("a@3", "b@4");
+  }
+
+  /** No chunk spans the gap of a recovery, so none is left that covers the offsets before it. */
+  private void deleteAllBeyondAGap() {
+    allowLosses();
+    List.of(leader(), follower(0)).forEach(Machine::wipe);
+    recover();
+    write("-a,-b", "c");
+    scenario.runFor(4 * TOMBSTONE_MS);
+    assertThat(survivors()).hasSize(1);
+  }
+
+  /** As if their files had been rewritten. Only one slot may be live. */
+  private void eraseDeadSlots(Machine machine) {
+    List<Batch> live = new ArrayList<>();
+    long slot = slotsOf(machine).getLast();
+    onStore(machine, store -> store.read(partition.cleaned(), slot, 10_000, live::addAll));
+    scenario.runFor(100);
+    onStore(
+        machine,
+        store -> {
+          store.erase(partition.cleaned(), 0);
+          live.forEach(it -> store.add(partition.cleaned(), it));
+        });
+  }
+
+  private static void onStore(Machine machine, Consumer<RecordStore> action) {
+    machine.process().run(() -> action.accept(machine.process().store()));
   }
 
   private void allowLosses() {

@@ -162,6 +162,9 @@ public final class Checks {
   private final class Stores implements Witness {
     @Override
     public void stored(Member by, PartitionId key, Batch batch, boolean isNew) {
+      if (key.isManifests()) {
+        return;
+      }
       Sent original =
           order.identify(key.owner(), key.isCleaned() ? order.beforeCompaction(batch) : batch);
       if (key.equals(key.owner())) {
