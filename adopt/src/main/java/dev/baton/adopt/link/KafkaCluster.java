@@ -4,13 +4,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.apache.kafka.common.message.AlterPartitionRequestData;
-import org.apache.kafka.common.message.AlterPartitionResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.AlterPartitionRequest;
-import org.apache.kafka.image.ClusterImage;
 import org.apache.kafka.image.MetadataImage;
 
 /** One node's access to the Kafka cluster that its realm adopts. Any thread may use it. */
@@ -23,6 +19,7 @@ public final class KafkaCluster implements AutoCloseable {
   private final KafkaLink toController;
   private final List<KafkaLink> links = new CopyOnWriteArrayList<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final IsrChanges isrChanges = new IsrChanges(this::toController);
   private volatile KafkaView view;
 
   /** {@code listener} names the one at which Kafka's brokers are dialled. */
@@ -81,33 +78,7 @@ public final class KafkaCluster implements AutoCloseable {
     if (!now.isBaton(seen.leader())) {
       return CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception());
     }
-    ClusterImage brokers = now.image().cluster();
-    var partition =
-        new AlterPartitionRequestData.PartitionData()
-            .setPartitionIndex(seen.index())
-            .setLeaderEpoch(seen.leaderEpoch())
-            .setPartitionEpoch(seen.partitionEpoch());
-    for (int id : isr) {
-      var member = new AlterPartitionRequestData.BrokerState();
-      partition
-          .newIsrWithEpochs()
-          .add(member.setBrokerId(id).setBrokerEpoch(brokers.brokerEpoch(id)));
-    }
-    var topic = new AlterPartitionRequestData.TopicData().setTopicId(seen.topicId());
-    var request =
-        new AlterPartitionRequestData()
-            .setBrokerId(seen.leader())
-            .setBrokerEpoch(brokers.brokerEpoch(seen.leader()))
-            .setTopics(List.of(topic.setPartitions(List.of(partition))));
-    return toController(new AlterPartitionRequest.Builder(request))
-        .thenApply(
-            response -> {
-              var answer = (AlterPartitionResponseData) response.data();
-              Errors.forCode(answer.errorCode()).maybeThrow();
-              var outcome = answer.topics().getFirst().partitions().getFirst();
-              Errors.forCode(outcome.errorCode()).maybeThrow();
-              return outcome.leaderEpoch();
-            });
+    return isrChanges.add(seen, isr, now.image().cluster());
   }
 
   @Override
