@@ -1,5 +1,9 @@
 package dev.baton.groups;
 
+import com.google.protobuf.ByteString;
+import dev.baton.groups.proto.OffsetsRow;
+import dev.baton.groups.shard.ShardLog;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.groups.Connection.Member;
@@ -149,6 +153,34 @@ class TransactionalOffsetTest extends TransactionFixture {
 
     assertThat(zombie.offset(Member.NONE, 20)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
     assertThat(stable(0).committedOffset()).isEqualTo(10);
+  }
+
+  @Test
+  void anOffsetWhoseEnrolmentFailedIsDroppedThoughNobodyReads() {
+    var zombie = start(true);
+    succeeds(zombie.offset(Member.NONE, 10));
+    succeeds(zombie.commit());
+    start(true);
+    zombie.offset(Member.NONE, 20);
+    assertThat(pendingTransactions()).isOne();
+
+    realm.clock.advance(11_000);
+    assertThat(pendingTransactions()).isZero();
+  }
+
+  private int pendingTransactions() {
+    ByteString key = ShardLog.PENDING_OFFSETS_PREFIX.concat(ByteString.copyFromUtf8(TransactionalProducer.ID));
+    return ShardLog.parse(OffsetsRow.parser(), groups.state.get(key)).getPendingCount();
+  }
+
+  @Test
+  void anOffsetThatItsMarkerOvertakesIsNotAcknowledged() {
+    var producer = start(false);
+    succeeds(producer.addOffsets());
+    var offset = producer.sendOffset(Member.NONE, 10);
+    succeeds(producer.commit());
+
+    assertThat(client.await(offset)).isEqualTo(Errors.INVALID_TXN_STATE);
   }
 
   @Test

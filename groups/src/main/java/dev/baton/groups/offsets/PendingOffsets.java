@@ -1,5 +1,9 @@
 package dev.baton.groups.offsets;
 
+import java.util.HashMap;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.FeatureLevel;
@@ -45,6 +49,23 @@ public final class PendingOffsets {
     UNKNOWN
   }
 
+  /** Notes a transactional id's markers while a request waits for its enrolment. */
+  final class Watch {
+    private final String id;
+    private final Set<Transaction> marked = new HashSet<>();
+
+    private Watch(String id) {
+      this.id = id;
+    }
+
+    /** Returns the transactions that have ended meanwhile. */
+    Set<Transaction> close() {
+      requireNonNull(watches.get(id)).remove(this);
+      watches.remove(id, List.of());
+      return marked;
+    }
+  }
+
   /** Its coordinator is asked about a transaction that has been open this long, and as often. */
   private static final long ASK_AFTER_MS = 5_000;
 
@@ -64,6 +85,10 @@ public final class PendingOffsets {
   private final ServedClock clock;
   private final RowTable<OffsetsRow> rows;
   private final OwedCalls calls;
+
+  /** By transactional id. A connection has at most one. */
+  private final Map<String, List<Watch>> watches = new HashMap<>();
+
   private long askAtMs;
 
   public PendingOffsets(
@@ -86,6 +111,12 @@ public final class PendingOffsets {
 
   RowTable<OffsetsRow> rows() {
     return rows;
+  }
+
+  Watch watch(String id) {
+    var watch = new Watch(id);
+    watches.computeIfAbsent(id, _ -> new ArrayList<>()).add(watch);
+    return watch;
   }
 
   /** Whether a transaction may yet commit an offset of the group. */
@@ -120,15 +151,13 @@ public final class PendingOffsets {
   /** Answers {@code OK} once no term of this shard will need the marker again. */
   public void mark(Marker marker, Consumer<Reply> done) {
     Transaction name = marker.getTransaction();
+    watches.getOrDefault(name.getId(), List.of()).forEach(watch -> watch.marked.add(name));
     OffsetsRow row = rows.get(name.getId());
     int index = row == null ? -1 : indexOf(row, name);
     if (row == null || index < 0) {
       // A later term may have offsets of which this one has never heard.
       log.replyProven(Replies.OK, done);
       return;
-    }
-    if (row.getLatest().equals(name)) {
-      rows.putLazily(name.getId(), row.toBuilder().setLatestEnded(true).build());
     }
     List<Offset> offsets = marker.getCommit() ? row.getPending(index).getOffsetsList() : List.of();
     // No fence stops these, so a term must not store what it has failed to log.

@@ -51,10 +51,6 @@ public final class TransactionalCommits {
   /** What an offset takes of that at most, beside its group and metadata. */
   private static final int BYTES_PER_OFFSET = 100;
 
-  private static final Comparator<Transaction> ORDER =
-      Comparator.comparingInt(Transaction::getProducerEpoch)
-          .thenComparingLong(Transaction::getSerial);
-
   private record Asked(Topic topic, TxnOffsetCommitRequestPartition offset) {
     PartitionId partition() {
       return new PartitionId(topic.getNumber(), offset.partitionIndex());
@@ -133,10 +129,11 @@ public final class TransactionalCommits {
       log.stepWithCurrentCatalog(pending, () -> commit(pending, request, true));
     } else if (job.offsets().isEmpty()) {
       pending.answer(job.response());
-    } else if (pending.version() >= ENROLS_VERSION && isNextEpoch(job.name())) {
-      stampWhileEnrolling(job);
-    } else {
-      enrol(job, answer -> log.step(pending, () -> stampEnrolled(job, answer)));
+    } else if (pending.version() < ENROLS_VERSION || !isNextEpoch(job.name())) {
+      enrol(job, /* isStamped= */ false);
+    } else if (stamp(job, job.name())) {
+      // Both shards write at once. If the enrolment fails, the offsets get no commit marker.
+      enrol(job, /* isStamped= */ true);
     }
   }
 
@@ -151,41 +148,27 @@ public final class TransactionalCommits {
         && name.getProducerEpoch() > row.getLatest().getProducerEpoch();
   }
 
-  /** Both shards write at once. If the enrolment fails, the offsets get no commit marker. */
-  private void stampWhileEnrolling(Job job) {
-    if (!stamp(job, job.name())) {
-      return;
-    }
-    enrol(
-        job,
+  private void enrol(Job job, boolean isStamped) {
+    List<PartitionId> self = List.of(PartitionId.shardOf(job.request().groupId()));
+    PendingOffsets.Watch watch = pendingOffsets.watch(job.request().transactionalId());
+    TransactionCalls.enrol(broker, job.name(), self, job.pending().version() >= ENROLS_VERSION,
         answer -> {
-          if (answer.error() == Errors.NONE && answer.serial() == 0) {
-            answerOnceLogged(job);
-          } else {
-            pendingOffsets.settle(job.name(), _ -> {});
-            log.step(job.pending(), () -> stampEnrolled(job, answer));
-          }
+          Set<Transaction> ended = watch.close();
+          log.step(job.pending(), () -> onEnrolled(job, isStamped, answer, ended));
         });
   }
 
-  private void enrol(Job job, Consumer<Answer> done) {
-    List<PartitionId> self = List.of(PartitionId.shardOf(job.request().groupId()));
-    TransactionCalls.enrol(
-        broker, job.name(), self, job.pending().version() >= ENROLS_VERSION, done);
-  }
-
-  private void stampEnrolled(Job job, Answer answer) {
-    if (answer.error() == Errors.COORDINATOR_NOT_AVAILABLE) {
-      job.pending().tryLater();
+  private void onEnrolled(Job job, boolean isStamped, Answer answer, Set<Transaction> ended) {
+    PendingRequest pending = job.pending();
+    Transaction name = job.name().toBuilder().setSerial(answer.serial()).build();
+    if (answer.error() == Errors.COORDINATOR_NOT_AVAILABLE || ended.contains(name)) {
+      // Offsets behind their marker would be lost. The repeat's enrolment has the true answer.
+      pending.tryLater();
     } else if (answer.error() != Errors.NONE) {
-      job.pending().answer(job.pending().failure(answer.error().exception()));
-    } else if (stamp(job, job.name().toBuilder().setSerial(answer.serial()).build())) {
-      answerOnceLogged(job);
+      pending.answer(pending.failure(answer.error().exception()));
+    } else if ((isStamped && answer.serial() == 0) || stamp(job, name)) {
+      log.afterWrites(pending, () -> pending.answer(job.response()));
     }
-  }
-
-  private void answerOnceLogged(Job job) {
-    log.afterWrites(job.pending(), () -> job.pending().answer(job.response()));
   }
 
   /**
@@ -198,8 +181,7 @@ public final class TransactionalCommits {
     OffsetsRow row = rows.get(name.getId());
     if (row != null && !hasLaterEpoch(name, row) && order.turnsAway(pending, row.getRequest())) {
       return false;
-    } else if ((row != null && hasEnded(name, row)) || !kafka.budget().hasRoomToGrow()) {
-      // The repeat's enrolment says what has become of the transaction.
+    } else if (!kafka.budget().hasRoomToGrow()) {
       pending.tryLater();
       return false;
     }
@@ -217,17 +199,8 @@ public final class TransactionalCommits {
     } else {
       replace(next.getPendingBuilder(index), job.request().groupId(), offsets);
     }
-    rows.put(name.getId(), next.setLatest(name).setLatestEnded(false).setRequest(accepted).build());
+    rows.put(name.getId(), next.setLatest(name).setRequest(accepted).build());
     return true;
-  }
-
-  /**
-   * A repeat of its marker would store the offsets, with a token that beats those of later ones.
-   */
-  private static boolean hasEnded(Transaction name, OffsetsRow row) {
-    int order = ORDER.compare(name, row.getLatest());
-    return name.getProducerId() == row.getLatest().getProducerId()
-        && (order < 0 || (order == 0 && row.getLatestEnded()));
   }
 
   private void requireRoom(Job job, @Nullable OffsetsRow row) {
