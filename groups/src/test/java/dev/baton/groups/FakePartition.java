@@ -63,7 +63,8 @@ final class FakePartition {
       return Status.OK;
     } else if (ORDER.compare(token, stored.getToken()) < 0) {
       return Status.SUPERSEDED;
-    } else if (token.getShardEpoch() < fences.getOrDefault(token.getShard(), 0)) {
+    } else if (token.getShardEpoch() < fences.getOrDefault(token.getShard(), 0)
+        && !commit.getDecided()) {
       return Status.FENCED;
     } else if (commit.getForbidRewind()
         && commit.getCommitter() == stored.getCommitter()

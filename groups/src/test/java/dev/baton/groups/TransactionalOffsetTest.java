@@ -1,12 +1,11 @@
 package dev.baton.groups;
 
-import com.google.protobuf.ByteString;
-import dev.baton.groups.proto.OffsetsRow;
-import dev.baton.groups.shard.ShardLog;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.baton.groups.Connection.Member;
+import dev.baton.groups.proto.OffsetsRow;
+import dev.baton.groups.shard.ShardLog;
 import java.util.List;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
@@ -17,7 +16,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Offsets that count once their transaction commits. */
 class TransactionalOffsetTest extends TransactionFixture {
@@ -63,7 +61,6 @@ class TransactionalOffsetTest extends TransactionFixture {
   }
 
   @Test
-  @ExpectedToFail("Commit has no field yet that takes it past a fence")
   void anOffsetPassesTheFenceOfALaterCoordinator() {
     var producer = start(true);
     succeeds(producer.offset(Member.NONE, 10));
@@ -169,7 +166,8 @@ class TransactionalOffsetTest extends TransactionFixture {
   }
 
   private int pendingTransactions() {
-    ByteString key = ShardLog.PENDING_OFFSETS_PREFIX.concat(ByteString.copyFromUtf8(TransactionalProducer.ID));
+    ByteString key =
+        ShardLog.PENDING_OFFSETS_PREFIX.concat(ByteString.copyFromUtf8(TransactionalProducer.ID));
     return ShardLog.parse(OffsetsRow.parser(), groups.state.get(key)).getPendingCount();
   }
 

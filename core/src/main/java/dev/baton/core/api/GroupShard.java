@@ -2,6 +2,7 @@ package dev.baton.core.api;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Replies;
+import dev.baton.core.port.Observer;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -78,6 +79,8 @@ public interface GroupShard {
 
   /** Adds to the shard's weight, so that its node is given less else to lead. */
   void countRequest();
+
+  default void count(Observer.Event event) {}
 
   Broker broker();
 

@@ -21,6 +21,7 @@ public final class CommitView {
   public long committer;
   public boolean forbidRewind;
   public boolean drop;
+  public boolean decided;
 
   private final ProtoReader in = new ProtoReader();
   private final ProtoReader token = new ProtoReader();
@@ -61,6 +62,7 @@ public final class CommitView {
         case Commit.COMMITTER_FIELD_NUMBER -> committer = in.number();
         case Commit.FORBID_REWIND_FIELD_NUMBER -> forbidRewind = in.flag();
         case Commit.DROP_FIELD_NUMBER -> drop = in.flag();
+        case Commit.DECIDED_FIELD_NUMBER -> decided = in.flag();
         default -> {}
       }
     }
@@ -91,5 +93,6 @@ public final class CommitView {
     committer = 0;
     forbidRewind = false;
     drop = false;
+    decided = false;
   }
 }

@@ -57,6 +57,12 @@ public interface Observer {
     COORDINATOR_ASKED,
     /** Records were read to find the aborted transactions among them. */
     ABORTS_SEARCHED,
+    TRANSACTION_COMMITTED,
+    TRANSACTION_ABORTED,
+    /** One of those aborts, as its producer took longer than its transaction.timeout.ms. */
+    TRANSACTION_TIMED_OUT,
+    /** A coordinator has sent the markers of an earlier one's decision. */
+    MARKERS_INHERITED,
     CHECKPOINTED
   }
 

@@ -8,6 +8,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Replies;
+import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.KeyedWrite;
@@ -149,6 +150,11 @@ public final class ShardService implements Service, GroupShard {
   @Override
   public void countRequest() {
     loadMeter.onRequest(0);
+  }
+
+  @Override
+  public void count(Observer.Event event) {
+    host.observer().on(event, replica.id());
   }
 
   @Override

@@ -163,7 +163,7 @@ public final class CommitTable {
     if (order <= 0) {
       return order == 0 ? Replies.OK : Replies.of(Status.SUPERSEDED);
     }
-    if (commit.shardEpoch < fence(commit.shard)) {
+    if (commit.shardEpoch < fence(commit.shard) && !commit.decided) {
       return Replies.of(Status.FENCED);
     }
     if (stored != null && commit.forbidRewind && rewinds(commit, stored)) {

@@ -63,6 +63,16 @@ class CommitTableTest {
   }
 
   @Test
+  void aTransactionsCommitPassesAFenceButNoLaterCommit() {
+    table.raise(Fence.newBuilder().setShardEpoch(3).build());
+    assertThat(send(commit(2, 1, 10).setDecided(true))).isEqualTo(Status.OK);
+    assertThat(send(commit(2, 2, 20))).isEqualTo(Status.FENCED);
+
+    send(commit(3, 1, 30));
+    assertThat(send(commit(2, 3, 40).setDecided(true))).isEqualTo(Status.SUPERSEDED);
+  }
+
+  @Test
   void aSnapshotToEncodeHasEveryCommitAndNoCopyOfThem() throws InvalidProtocolBufferException {
     for (int i = 0; i < 4_000; i++) {
       send(commit(3, 1, i).setGroup("group-" + i).setMetadata("m".repeat(4_000)));

@@ -1,7 +1,5 @@
 package dev.baton.groups.offsets;
 
-import java.util.HashMap;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.api.Broker;
@@ -27,10 +25,12 @@ import dev.baton.groups.transactions.OwedCalls;
 import dev.baton.groups.transactions.RowTable;
 import dev.baton.groups.transactions.ServedClock;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -174,7 +174,7 @@ public final class PendingOffsets {
         var entry =
             Entry.newBuilder()
                 .setFeatureLevel(FeatureLevel.TRANSACTIONS)
-                .setCommit(offset.getCommit().toBuilder());
+                .setCommit(offset.getCommit().toBuilder().setDecided(true));
         calls.attempt(partition, Requests.write(entry), gather.part(outcomes::add));
       }
     }

@@ -19,12 +19,10 @@ import dev.baton.groups.transactions.RequestOrder;
 import dev.baton.groups.transactions.RowTable;
 import dev.baton.groups.transactions.ServedClock;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.StaleMemberEpochException;
@@ -151,7 +149,11 @@ public final class TransactionalCommits {
   private void enrol(Job job, boolean isStamped) {
     List<PartitionId> self = List.of(PartitionId.shardOf(job.request().groupId()));
     PendingOffsets.Watch watch = pendingOffsets.watch(job.request().transactionalId());
-    TransactionCalls.enrol(broker, job.name(), self, job.pending().version() >= ENROLS_VERSION,
+    TransactionCalls.enrol(
+        broker,
+        job.name(),
+        self,
+        job.pending().version() >= ENROLS_VERSION,
         answer -> {
           Set<Transaction> ended = watch.close();
           log.step(job.pending(), () -> onEnrolled(job, isStamped, answer, ended));

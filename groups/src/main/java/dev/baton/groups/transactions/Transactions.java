@@ -7,6 +7,7 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
+import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Transaction;
@@ -76,6 +77,7 @@ final class Transactions {
     clock.onTick(this::abortOverdue);
     for (TransactionRow row : rows.busyRows().values()) {
       row.getOwedList().forEach(this::sendMarkers);
+      row.getOwedList().forEach(_ -> shard.count(Event.MARKERS_INHERITED));
     }
   }
 
@@ -216,6 +218,7 @@ final class Transactions {
             .setCoordinatorEpoch(shard.epoch())
             .build();
     row.setLast(marker);
+    shard.count(commit ? Event.TRANSACTION_COMMITTED : Event.TRANSACTION_ABORTED);
     if (!isOpen(row)) {
       return null;
     }
@@ -253,8 +256,8 @@ final class Transactions {
     rows.busyRows()
         .forEach(
             (id, row) -> {
-              if (isOpen(row) && ageMs(row) > row.getTimeoutMs()) {
-                abort(id, row);
+              if (isOpen(row) && ageMs(row) > row.getTimeoutMs() && abort(id, row)) {
+                shard.count(Event.TRANSACTION_TIMED_OUT);
               }
             });
   }
