@@ -66,6 +66,15 @@ final class Recovery {
     }
   }
 
+  /** The part of that which needs no records of the simulator's own. */
+  void demandHealth() {
+    realm.demandAllServing(Scenario.STEP_LIMIT_MS);
+    demand("every request is answered", () -> firstOf(scenario.checks().answers.owed()));
+    demandThatMaintenanceEnds();
+    demandThatTheMoveEnds();
+    demand("status is clean", this::problem);
+  }
+
   /** Nodes that are leaving must get to the end of it, and those that are drained come back. */
   private void demandThatMaintenanceEnds() {
     var admin = new NodeAdmin(clients);

@@ -44,7 +44,8 @@ public final class Simulation {
     ABANDON,
     RECOVER,
     RESTORE,
-    REVIVE
+    REVIVE,
+    TRANSACTIONS
   }
 
   /** How long a realm that has lost too many disks is watched for a fork. */
@@ -107,6 +108,12 @@ public final class Simulation {
   }
 
   private void play(@Nullable Kind wanted) {
+    if (wanted == Kind.TRANSACTIONS) {
+      realm.speakKafka();
+      realm.boot();
+      new TransactionRun(scenario, dice).play(this::overload);
+      return;
+    }
     realm.boot();
     PartitionId first = scenario.createTopic("a", dice.between(1, 3));
     compaction.ifPresent(it -> it.begin(first));
@@ -119,6 +126,7 @@ public final class Simulation {
       case RECOVER -> new DiskLoss(scenario, dice, false).play();
       case RESTORE -> new DiskLoss(scenario, dice, true).play();
       case REVIVE -> new Revival(scenario, dice).play();
+      case TRANSACTIONS -> throw new IllegalStateException("they need the ports from the boot on");
     }
   }
 

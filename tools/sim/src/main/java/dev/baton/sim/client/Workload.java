@@ -71,6 +71,12 @@ public final class Workload {
       loop(dice.spread(200, 2_000), () -> running, (via, next) -> access.revoke(via, ok(next)));
       loop(paceMs, () -> running, (via, next) -> access.renewLease(via, ok(next)));
     }
+    startOperators(mayRetire);
+  }
+
+  /** Starts only those who move the realm about and change its nodes. */
+  public void startOperators(boolean mayRetire) {
+    running = true;
     if (dice.chance(0.35)) {
       loop(dice.spread(100, 2_000), () -> running, (via, next) -> nodes.doSomething(via, ok(next)));
     }

@@ -14,6 +14,7 @@ import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.history.Scrubber;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Cleaner;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Entry;
@@ -25,14 +26,17 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.TransferRequest;
 import dev.baton.groups.Coordinators;
 import dev.baton.groups.GroupApi;
+import dev.baton.kafka.cleaner.CleanerWorker;
 import dev.baton.storage.DamagedJournalException;
 import dev.baton.storage.NodeStorage;
 import dev.baton.storage.StoreFormat;
 import dev.baton.storage.host.StorageHost;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +54,7 @@ public final class Incarnation {
   private Stage stage = Stage.STARTING;
   private boolean diskSpaceIsFaked;
   private @Nullable GroupApi groups;
+  private @Nullable KafkaPort port;
 
   private Incarnation(
       Realm realm, Machine machine, Loop loop, Dice dice, NodeStorage storage, long id) {
@@ -90,7 +95,16 @@ public final class Incarnation {
                 storage.folder(),
                 new Coordinators(),
                 new Reporter(),
-                machine.cleaner().on(realm.timeline(), machine.drive(), loop)));
+                newCleaner()));
+  }
+
+  private Cleaner newCleaner() {
+    Drive drive = machine.drive();
+    Executor worker =
+        task -> realm.timeline().afterMicros(drive.backgroundMicros(), () -> loop.run(task));
+    return realm.speaksKafka()
+        ? new CleanerWorker(worker, loop::soon)
+        : machine.cleaner().on(realm.timeline(), drive, loop);
   }
 
   /** Opens the machine's disk and replays its journal, in the same steps as the server. */
@@ -166,7 +180,7 @@ public final class Incarnation {
   }
 
   public boolean isServing() {
-    return stage == Stage.SERVING;
+    return stage == Stage.SERVING && (port != null || !realm.speaksKafka());
   }
 
   /** Runs an action on the protocol loop: now, when a pause ends, or never if the process died. */
@@ -240,6 +254,11 @@ public final class Incarnation {
     return groups;
   }
 
+  /** Dials the Kafka port of a process that serves. */
+  public TcpConnection connect(InetAddress from, TcpConnection.Receiver client) {
+    return Objects.requireNonNull(port).connect(from, client);
+  }
+
   @Override
   public String toString() {
     return machine.toString();
@@ -276,6 +295,14 @@ public final class Incarnation {
           realm.trace().note(id(), null, () -> "lost its connection from n" + peer.getNode());
           node.connectionLost(peer);
         });
+  }
+
+  private void openPort() {
+    if (port == null) {
+      port =
+          new KafkaPort(
+              broker(), loop, realm.timeline(), new Dice(member.getIncarnation() * 1_000 + id()));
+    }
   }
 
   private List<Object> partsWith(NodeStorage storage) {
@@ -350,6 +377,9 @@ public final class Incarnation {
     public void stageChanged(Stage next) {
       trace.note(id(), null, () -> "is " + next);
       stage = next;
+      if (next == Stage.SERVING && realm.speaksKafka()) {
+        loop.soon(Incarnation.this::openPort);
+      }
       if (next == Stage.RETIRED && broker().node(id()) == null) {
         if (!realm.wasAskedToRetire(machine.cluster())) {
           throw new Violation("NoRefusalToServe", machine + " retired unasked");

@@ -42,6 +42,7 @@ public final class Realm {
   private final Set<String> askedToRetire = new HashSet<>();
   private final Set<String> retired = new HashSet<>();
   private boolean keepsRemovedNodes;
+  private boolean speaksKafka;
   private ProducerLimits producerLimits = ProducerLimits.forHeap(1 << 30);
   private long heapBytes = 1 << 30;
   private Consumer<Machine> preparation = _ -> {};
@@ -103,6 +104,17 @@ public final class Realm {
   /** Before the boot: the nodes are of a build that supports no higher feature level. */
   public void foundAt(int featureLevel) {
     firstLevel = featureLevel;
+  }
+
+  /**
+   * Before the boot: the nodes open their Kafka ports, and their cleaners expect Kafka's batches.
+   */
+  public void speakKafka() {
+    speaksKafka = true;
+  }
+
+  boolean speaksKafka() {
+    return speaksKafka;
   }
 
   public Timeline timeline() {

@@ -1,0 +1,91 @@
+package dev.baton.sim;
+
+import dev.baton.sim.client.Workload;
+import dev.baton.sim.fault.FaultBound;
+import dev.baton.sim.fault.Storm;
+import dev.baton.sim.kafka.TransactionalWorkload;
+import dev.baton.sim.world.Dice;
+import dev.baton.sim.world.Realm;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A run in which transactional applications work through the Kafka ports, while operators move the
+ * realm about. Most have storms. In the others nothing fails, so that moves meet many transactions.
+ */
+final class TransactionRun {
+  private final Scenario scenario;
+  private final Realm realm;
+  private final Dice dice;
+  private final KafkaScenario kafka;
+
+  TransactionRun(Scenario scenario, Dice dice) {
+    this.scenario = scenario;
+    this.dice = dice;
+    realm = scenario.realm();
+    kafka = new KafkaScenario(scenario, dice.fork());
+  }
+
+  /**
+   * @param overload leaves every node short of something, until the realm is healed
+   */
+  void play(Runnable overload) {
+    realm.trace().count("run: transactions");
+    createTopics();
+    var workload = new TransactionalWorkload(kafka.clients());
+    var operators = new Workload(scenario.clients());
+    workload.start();
+    scenario.runFor(dice.spread(100, 1_500));
+    operators.startOperators(dice.chance(0.3));
+    var bound = new FaultBound(realm, dice.fork(), false);
+    boolean calm = dice.chance(0.15);
+    for (int spells = dice.spread(1, 2); spells > 0; spells--) {
+      if (!calm) {
+        if (dice.chance(0.1)) {
+          overload.run();
+        }
+        kafka.clients().setMishapChance(dice.spread(5, 100) / 1_000.0);
+        new Storm(realm, dice.fork(), bound).rage(dice.between(1_000, 10_000));
+        realm.heal();
+      }
+      // Late and doubled requests do most harm where all else goes well.
+      scenario.runFor(dice.between(500, 5_000));
+    }
+    kafka.clients().setMishapChance(0);
+    operators.stop();
+    workload.stop();
+    scenario.runFor(dice.spread(1, 2_000));
+    workload.killAll();
+    realm.machines().forEach(machine -> machine.skewWallClock(0));
+    realm.heal();
+    new Recovery(scenario).demandHealth();
+    workload.forEachInput(kafka::stableOffset);
+    kafka.demandThatAllSettles();
+    workload.forEachInput(
+        (group, input) ->
+            kafka
+                .clients()
+                .checks()
+                .offsetSettledAt(group, input, kafka.stableOffset(group, input)));
+    new Recovery(scenario).demandThatAllVerifies();
+  }
+
+  private void createTopics() {
+    kafka.createTopic("a", dice.between(1, 3), Map.of());
+    if (dice.chance(0.6)) {
+      kafka.createTopic(
+          "b",
+          dice.between(1, 2),
+          Map.of(
+              "cleanup.policy",
+              "compact",
+              "segment.ms",
+              "" + dice.spread(50, 2_000),
+              "min.cleanable.dirty.ratio",
+              dice.pick(List.of("0", "0.1", "0.5"))));
+    }
+    if (dice.chance(0.3)) {
+      kafka.createTopic("c", 1, Map.of("retention.ms", "" + dice.spread(100, 5_000)));
+    }
+  }
+}

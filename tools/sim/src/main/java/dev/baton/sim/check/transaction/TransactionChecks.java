@@ -1,0 +1,179 @@
+package dev.baton.sim.check.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Member;
+import dev.baton.sim.check.transaction.SentTransaction.Input;
+import dev.baton.sim.check.transaction.SentTransaction.Outcome;
+import dev.baton.sim.world.Realm;
+import dev.baton.sim.world.Witness;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.Record;
+import org.jspecify.annotations.Nullable;
+
+/** All the invariants of transactions in one run. It hands each event to those that it bears on. */
+public final class TransactionChecks implements Witness {
+  private final Realm realm;
+  private final List<SentTransaction> transactions = new ArrayList<>();
+  private final List<SentRecord> records = new ArrayList<>();
+  private final Map<PartitionId, OneKafkaLog> logsById = new HashMap<>();
+  private final Map<TopicPartition, OneKafkaLog> logs = new LinkedHashMap<>();
+  private final Map<String, Map<String, String>> configs = new HashMap<>();
+  private final TransactionsAreAtomic atomicity = new TransactionsAreAtomic();
+  private final InputsCountOnce inputs = new InputsCountOnce();
+  private final ReadersSeeOnlyCommits readers = new ReadersSeeOnlyCommits();
+  private final NothingEndsUnasked causes;
+
+  public TransactionChecks(Realm realm) {
+    this.realm = realm;
+    causes = new NothingEndsUnasked(realm.timeline()::nowMs);
+  }
+
+  public void watch(PartitionId id, TopicPartition partition, Map<String, String> topicConfigs) {
+    var log = new OneKafkaLog(partition, records::get, this::ended);
+    logsById.put(id, log);
+    logs.put(partition, log);
+    configs.put(partition.topic(), topicConfigs);
+  }
+
+  @Override
+  public void stored(Member by, PartitionId key, Batch batch, boolean isNew) {
+    OneKafkaLog log = logsById.get(key);
+    if (log != null) {
+      log.stored(batch);
+    }
+  }
+
+  /** Before its first request is sent. */
+  public SentTransaction begin(String name, int timeoutMs, BooleanSupplier mayBeFenced) {
+    long timesOutAtMs = realm.timeline().nowMs() + timeoutMs;
+    transactions.add(new SentTransaction(transactions.size(), name, timesOutAtMs, mayBeFenced));
+    return transactions.getLast();
+  }
+
+  /** See {@link SentRecord}. */
+  public SentRecord newRecord(
+      TopicPartition partition,
+      String key,
+      boolean tombstone,
+      long dueMs,
+      @Nullable SentTransaction transaction) {
+    records.add(new SentRecord(records.size(), partition, key, tombstone, dueMs, transaction));
+    if (transaction != null) {
+      transaction.records.add(records.getLast());
+    }
+    return records.getLast();
+  }
+
+  public SentRecord identify(Record record) {
+    return records.get(SentRecord.numberOf(record));
+  }
+
+  public void acknowledged(SentRecord record, long offset) {
+    log(record.partition()).placed(record, offset);
+  }
+
+  /** Its client got this answer. */
+  public void told(SentTransaction transaction, Outcome outcome) {
+    ended(transaction, outcome, "its client's answer");
+    if (outcome == Outcome.COMMIT) {
+      transaction.inputs.forEach(it -> inputs.told(it.group(), it.partition(), it.to()));
+    }
+  }
+
+  /** Its client got an error that is not to be retried. */
+  public void failed(SentTransaction transaction, String error) {
+    causes.failed(transaction, error);
+  }
+
+  /** For an OffsetFetch that is about to be sent. Give the result its offset and metadata. */
+  public BiConsumer<Long, String> offsetAsked(String group, TopicPartition partition) {
+    long told = inputs.highestTold(group, partition);
+    return (offset, tag) -> {
+      if (offset > 0) {
+        SentTransaction transaction = transactions.get(Integer.parseInt(tag));
+        ended(transaction, Outcome.COMMIT, "the offset of " + group + " in " + partition);
+      }
+      inputs.fetched(group, partition, offset, told);
+    };
+  }
+
+  public void offsetSettledAt(String group, TopicPartition partition, long offset) {
+    inputs.settledAt(group, partition, offset);
+  }
+
+  /** A {@code read_committed} reader went from one offset to another, and got these records. */
+  public void read(TopicPartition partition, long from, long to, Map<Long, SentRecord> got) {
+    readers.read(log(partition), from, to, got, sets(partition, "cleanup.policy"));
+  }
+
+  public void stableAt(TopicPartition partition, long offset) {
+    readers.stableAt(log(partition), offset);
+  }
+
+  public void startsAt(TopicPartition partition, long offset) {
+    read(partition, sets(partition, "retention.ms") ? offset : 0, offset, Map.of());
+  }
+
+  /** A reader has come from the start to the end, while nothing was written. */
+  public void readAll(TopicPartition partition, Collection<SentRecord> got) {
+    if (!sets(partition, "retention.ms")) {
+      readers.builtTable(log(partition), got);
+    }
+  }
+
+  public long end(TopicPartition partition) {
+    return log(partition).end();
+  }
+
+  /** A record that still awaits its marker, if there is one. */
+  public @Nullable SentRecord firstOpen() {
+    return logs.values().stream()
+        .flatMap(log -> Stream.ofNullable(log.records.get(log.stableOffset())))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A scheduled message of a committed transaction that has yet to appear, if there is one. */
+  public @Nullable SentRecord firstUndelivered() {
+    return records.stream()
+        .filter(it -> it.transaction() != null && it.isCommitted() && !log(it.partition()).has(it))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void ended(SentTransaction transaction, Outcome outcome, String evidence) {
+    if (!atomicity.ended(transaction, outcome, evidence)) {
+      return;
+    }
+    causes.ended(transaction, outcome);
+    boolean asked = transaction.asked.contains(outcome);
+    realm.trace().count("transaction: " + outcome + (asked ? "" : " by timeout or fence"));
+    if (outcome == Outcome.COMMIT) {
+      transaction.records.forEach(it -> atomicity.committed(it, log(it.partition()).has(it)));
+      for (Input input : transaction.inputs) {
+        realm.trace().count("transaction: offsets committed");
+        inputs.committed(transaction, input);
+      }
+    }
+  }
+
+  private boolean sets(TopicPartition partition, String config) {
+    return requireNonNull(configs.get(partition.topic())).containsKey(config);
+  }
+
+  private OneKafkaLog log(TopicPartition partition) {
+    return requireNonNull(logs.get(partition));
+  }
+}

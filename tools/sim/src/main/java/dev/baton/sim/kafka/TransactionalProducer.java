@@ -1,0 +1,281 @@
+package dev.baton.sim.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.sim.check.transaction.SentRecord;
+import dev.baton.sim.check.transaction.SentTransaction;
+import dev.baton.sim.check.transaction.SentTransaction.Input;
+import dev.baton.sim.check.transaction.SentTransaction.Outcome;
+import dev.baton.sim.check.transaction.TransactionChecks;
+import dev.baton.sim.kafka.KafkaClient.Answer;
+import dev.baton.sim.kafka.KafkaClient.Coordinator;
+import dev.baton.sim.kafka.KafkaClient.Destination;
+import dev.baton.sim.kafka.KafkaClient.Leader;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One instance of a transactional producer. Each call ends with {@code NONE}, or with an error that
+ * is not to be retried. It has one batch in flight for each partition.
+ */
+public final class TransactionalProducer {
+  private static final Set<Errors> LOST_MEMBERSHIP =
+      EnumSet.of(Errors.UNKNOWN_MEMBER_ID, Errors.ILLEGAL_GENERATION, Errors.STALE_MEMBER_EPOCH);
+
+  private final KafkaClients clients;
+  private final TransactionChecks checks;
+  private final Library library;
+  private final TransactionalId id;
+  private final int timeoutMs;
+  private final Coordinator coordinator;
+  private final Map<TopicPartition, Integer> sequences = new HashMap<>();
+  private final Set<TopicPartition> enrolled = new HashSet<>();
+  private KafkaClient client;
+  private BooleanSupplier mayBeFenced = () -> true;
+  private long producerId = -1;
+  private short epoch = -1;
+  private @Nullable SentTransaction transaction;
+
+  public TransactionalProducer(
+      KafkaClients clients, Library library, TransactionalId id, int timeoutMs) {
+    this.clients = clients;
+    this.library = library;
+    this.id = id;
+    this.timeoutMs = timeoutMs;
+    checks = clients.checks;
+    client = new KafkaClient(clients, library);
+    coordinator = new Coordinator(CoordinatorType.TRANSACTION, id.name());
+  }
+
+  /** Fences all earlier instances. Called again, it aborts and raises its own epoch (KIP-360). */
+  public void init(Consumer<Errors> done) {
+    boolean fences = producerId < 0;
+    int attempt = id.initSent();
+    client.insist(
+        coordinator,
+        new InitProducerIdRequestData()
+            .setTransactionalId(id.name())
+            .setTransactionTimeoutMs(timeoutMs)
+            .setProducerId(producerId)
+            .setProducerEpoch(epoch),
+        answer -> {
+          mayBeFenced = id.initAnswered(attempt, fences && answer.repeated());
+          if (answer.isOk()) {
+            var given = answer.as(InitProducerIdResponseData.class);
+            adopt(given.producerId(), given.producerEpoch());
+          }
+          done.accept(answer.error());
+        });
+  }
+
+  public void begin() {
+    enrolled.clear();
+    String name =
+        "%s, %s, %s, producer %d epoch %d".formatted(id.name(), client, library, producerId, epoch);
+    transaction = checks.begin(name, timeoutMs, mayBeFenced);
+  }
+
+  /** Sends one batch, with a record for each delay. Those of zero are not scheduled. */
+  public void send(TopicPartition partition, List<Integer> delaysMs, Consumer<Errors> done) {
+    if (!library.enrols() || !enrolled.add(partition)) {
+      produce(partition, delaysMs, done);
+      return;
+    }
+    var request =
+        new AddPartitionsToTxnRequestData()
+            .setV3AndBelowTransactionalId(id.name())
+            .setV3AndBelowProducerId(producerId)
+            .setV3AndBelowProducerEpoch(epoch);
+    request
+        .v3AndBelowTopics()
+        .add(
+            new AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic()
+                .setName(partition.topic())
+                .setPartitions(List.of(partition.partition())));
+    within(coordinator, request, _ -> produce(partition, delaysMs, done), done);
+  }
+
+  /** Commits the end of the input in the transaction, as a member of its group or from outside. */
+  public void sendOffset(Input input, GroupMember member, Consumer<Errors> done) {
+    requireNonNull(transaction).processes(input);
+    var offset =
+        new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition()
+            .setPartitionIndex(input.partition().partition())
+            .setCommittedOffset(input.to())
+            .setCommittedMetadata(transaction.tag());
+    var request =
+        new TxnOffsetCommitRequestData()
+            .setTransactionalId(id.name())
+            .setProducerId(producerId)
+            .setProducerEpoch(epoch)
+            .setGroupId(input.group())
+            .setMemberId(member.id())
+            .setGenerationIdOrMemberEpoch(member.epoch())
+            .setTopics(
+                List.of(
+                    new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic()
+                        .setName(input.partition().topic())
+                        .setPartitions(List.of(offset))));
+    Runnable commit =
+        () -> within(member.coordinator(), request, _ -> done.accept(Errors.NONE), done);
+    if (library.enrols()) {
+      var enrolment =
+          new AddOffsetsToTxnRequestData()
+              .setTransactionalId(id.name())
+              .setProducerId(producerId)
+              .setProducerEpoch(epoch)
+              .setGroupId(input.group());
+      within(coordinator, enrolment, _ -> commit.run(), done);
+    } else {
+      commit.run();
+    }
+  }
+
+  /** An abort gives up the writes that are still unanswered. */
+  public void end(Outcome outcome, Consumer<Errors> done) {
+    SentTransaction ending = requireNonNull(transaction);
+    transaction = null;
+    ending.ask(outcome);
+    var request =
+        new EndTxnRequestData()
+            .setTransactionalId(id.name())
+            .setProducerId(producerId)
+            .setProducerEpoch(epoch)
+            .setCommitted(outcome == Outcome.COMMIT);
+    Consumer<Answer> next =
+        answer -> {
+          if (answer.isOk()) {
+            checks.told(ending, outcome);
+            if (!library.enrols()) {
+              var given = answer.as(EndTxnResponseData.class);
+              adopt(given.producerId(), given.producerEpoch());
+            }
+          } else if (!KafkaClient.isRetriable(answer.error())) {
+            checks.failed(ending, answer.error() + " in END_TXN");
+          }
+          done.accept(answer.error());
+        };
+    if (library == Library.KAFKAJS) {
+      client.ask(coordinator, request, next);
+    } else {
+      client.insist(coordinator, request, next);
+    }
+  }
+
+  /** Carries on in a new process with no InitProducerId, as Flink does from a checkpoint. */
+  public void resumeElsewhere() {
+    client.die();
+    client = new KafkaClient(clients, library);
+  }
+
+  /** See {@link KafkaClient#delayNextRequest}. */
+  public void delayNextRequest(int ms) {
+    client.delayNextRequest(ms);
+  }
+
+  public void die() {
+    client.die();
+  }
+
+  static ProduceRequestData produceRequest(TopicPartition partition, MemoryRecords batch) {
+    var data =
+        new ProduceRequestData.PartitionProduceData()
+            .setIndex(partition.partition())
+            .setRecords(batch);
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+    request
+        .topicData()
+        .add(
+            new ProduceRequestData.TopicProduceData()
+                .setName(partition.topic())
+                .setPartitionData(List.of(data)));
+    return request;
+  }
+
+  static long baseOffsetIn(Answer answer) {
+    var topic = answer.as(ProduceResponseData.class).responses().iterator().next();
+    return topic.partitionResponses().getFirst().baseOffset();
+  }
+
+  private void produce(TopicPartition partition, List<Integer> delaysMs, Consumer<Errors> done) {
+    long nowMs = clients.realm.wallClockMs();
+    List<SentRecord> records =
+        delaysMs.stream()
+            .map(ms -> clients.newRecord(partition, ms == 0 ? 0 : nowMs + ms, transaction))
+            .toList();
+    int sequence = sequences.merge(partition, records.size(), Integer::sum) - records.size();
+    var batch =
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE, producerId, epoch, sequence, clients.encode(records));
+    within(
+        new Leader(partition),
+        produceRequest(partition, batch).setTransactionalId(id.name()),
+        answer -> {
+          if (records.stream().noneMatch(SentRecord::isScheduled)) {
+            checks.acknowledged(records.getFirst(), baseOffsetIn(answer));
+          }
+          done.accept(Errors.NONE);
+        },
+        done);
+  }
+
+  /** Repeats a request of the present transaction, for as long as that goes on. */
+  private void within(
+      Destination to, ApiMessage request, Consumer<Answer> ok, Consumer<Errors> failed) {
+    SentTransaction current = requireNonNull(transaction);
+    client.ask(
+        to,
+        request,
+        answer -> {
+          if (!current.equals(transaction)) {
+            return;
+          }
+          if (answer.isOk()) {
+            ok.accept(answer);
+          } else if (KafkaClient.isRetriable(answer.error())) {
+            client.backOff(
+                () -> {
+                  if (current.equals(transaction)) {
+                    within(to, request, ok, failed);
+                  }
+                });
+          } else {
+            if (!LOST_MEMBERSHIP.contains(answer.error())) {
+              checks.failed(current, answer.error() + " in " + ApiKeys.forId(request.apiKey()));
+            }
+            clients.realm.trace().count("client: " + answer.error());
+            failed.accept(answer.error());
+          }
+        });
+  }
+
+  private void adopt(long newId, short newEpoch) {
+    transaction = null;
+    producerId = newId;
+    epoch = newEpoch;
+    sequences.clear();
+  }
+}
