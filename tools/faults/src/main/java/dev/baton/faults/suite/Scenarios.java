@@ -83,6 +83,8 @@ public final class Scenarios {
             SMALL.with(Storage.BUSY),
             Scenarios::rottenLeader));
     all.add(compaction());
+    all.add(TransactionFaults.plannedMove());
+    all.add(transactions());
     all.add(Flood.scenario());
     all.add(slowNodes());
     all.add(Overload.scenario());
@@ -160,6 +162,23 @@ public final class Scenarios {
             trial.hurry();
           }
         });
+  }
+
+  private static Scenario transactions() {
+    return TransactionFaults.withPipeline(
+        blows(
+            "transactions",
+            "a transactional pipeline with zombies, through kills, pauses and cuts in mid-move",
+            SMALL,
+            List.of(
+                new Blow(Phase.SEALED, Fault.KILL, Aim.BOTH_LEADERS),
+                new Blow(Phase.SHADOWING, Fault.FREEZE, Aim.SOURCE_LEADER),
+                new Blow(Phase.DRAINING, Fault.ISOLATE, Aim.SOURCE_CLUSTER),
+                new Blow(Phase.RELEASED, Fault.FREEZE, Aim.BOTH_LEADERS),
+                new Blow(Phase.PLANNED, Fault.ISOLATE, Aim.COORDINATOR),
+                new Blow(Phase.SEALED, Fault.MUTE, Aim.SOURCE_CLUSTER),
+                new Blow(Phase.RELEASED, Fault.UNPLUG, Aim.BOTH_LEADERS),
+                new Blow(Phase.DRAINING, Fault.KILL, Aim.BOTH_CLUSTERS))));
   }
 
   private static Storage storageFor(Fault fault) {
