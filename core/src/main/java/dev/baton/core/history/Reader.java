@@ -128,8 +128,8 @@ public final class Reader {
         got -> {
           if (got.batches().isEmpty()) {
             done.accept(got);
-          } else if (got.cleanedTo() != cleanedTo) {
-            // The batches may be from before the swap, and the state has forgotten their aborts.
+          } else if (got.cleanedTo() != cleanedTo || !replica.equals(replicas.get(partition))) {
+            // This state has forgotten the batches' aborts in a swap, or has never heard of them.
             readCommitted(partition, offset, maxBytes, memory, done);
           } else {
             addAborts(replica, got, done);

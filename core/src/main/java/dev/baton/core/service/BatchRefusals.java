@@ -48,9 +48,11 @@ final class BatchRefusals {
             .setCount(batch.getCount())
             .setFingerprint(batch.getFingerprint())
             .setForGap(verdict.getStatus() == Status.OUT_OF_SEQUENCE)
+            .setTransactional(batch.hasTransactional())
             .setElapsedMs(admission.takeElapsedMs());
+    int level = batch.hasTransactional() ? FeatureLevel.TRANSACTIONS : FeatureLevel.PROOFS;
     term.propose(
-        Entry.newBuilder().setFeatureLevel(FeatureLevel.PROOFS).setRefuse(entry),
+        Entry.newBuilder().setFeatureLevel(level).setRefuse(entry),
         reply ->
             done.accept(
                 reply.getStatus() == Status.REFUSED

@@ -51,9 +51,12 @@ public final class Aborts {
         : spans.stream().filter(it -> it.getTo() > from && it.getFrom() < to).toList();
   }
 
-  /** The end of the latest one's marker, or zero. */
+  /**
+   * The end of the latest one's marker, or zero. It never falls, as a port may still hold a copy of
+   * records that have gone.
+   */
   long endOffset() {
-    return recent.isEmpty() ? 0 : recent.getLast().getMarkerOffset() + 1;
+    return recent.isEmpty() ? recentFrom : recent.getLast().getMarkerOffset() + 1;
   }
 
   int countAcrossChunks() {
@@ -64,7 +67,7 @@ public final class Aborts {
   void add(AbortedTransaction aborted, long chunkFrom) {
     recent.add(aborted);
     if (recent.size() > MAX_RECENT) {
-      recentFrom = recent.removeFirst().getMarkerOffset() + 1;
+      forgetOldest();
     }
     long from = aborted.getFirstOffset();
     if (from < chunkFrom) {
@@ -79,9 +82,15 @@ public final class Aborts {
 
   /** For records that have expired, or from which compaction has removed the aborted ones. */
   void dropBefore(long offset) {
-    recent.removeIf(it -> it.getMarkerOffset() < offset);
+    while (!recent.isEmpty() && recent.getFirst().getMarkerOffset() < offset) {
+      forgetOldest();
+    }
     acrossChunks.removeIf(it -> it.getMarkerOffset() < offset);
     spans.removeIf(it -> it.getTo() <= offset);
+  }
+
+  private void forgetOldest() {
+    recentFrom = recent.removeFirst().getMarkerOffset() + 1;
   }
 
   void writeTo(TransactionsState.Builder state) {

@@ -63,9 +63,10 @@ public final class ProducerTable {
   private List<ProducerRange> unrecorded;
 
   /**
-   * Those that have written in a transaction, by rising id. A new client has an epoch for each, and
-   * a joined range with such an epoch would bar other producers for thousands of theirs. So these
-   * are forgotten as of epoch zero, and {@link TransactionTable} keeps their late batches out.
+   * Those that have sent a batch in a transaction, by rising id. A new client has an epoch for
+   * each, and a joined range with such an epoch would bar other producers for thousands of theirs.
+   * So these are forgotten as of epoch zero, and {@link TransactionTable} keeps their late batches
+   * out.
    */
   private final Set<Long> transactional;
 
@@ -277,10 +278,13 @@ public final class ProducerTable {
     }
     byte[] row = rows.get(id);
     if (row == null
-        ? ProducerRanges.cover(forgotten, id, epoch)
+        ? !batch.getTransactional() && ProducerRanges.cover(forgotten, id, epoch)
         : epoch < Sequences.of(row).epoch()) {
       // No batch of that epoch is stored any more.
       return Replies.of(Status.REFUSED);
+    }
+    if (batch.getTransactional()) {
+      transactional.add(id);
     }
     refusals.add(batch, index, Sequences.activeAt(week, (int) (nowMs / 1000)));
     return Reply.newBuilder().setStatus(Status.REFUSED).setRefusedAtIndex(index).build();
@@ -470,7 +474,7 @@ public final class ProducerTable {
             .filter(it -> it.getActiveAt() < activeBefore && !rows.containsKey(it.getProducerId()))
             .map(Refusal::getProducerId)
             .toList();
-    record(ids.stream().map(id -> ProducerRanges.only(id, refusals.remove(id))).toList());
+    record(ids.stream().map(id -> rangeOf(id, refusals.remove(id))).toList());
     return ids.size();
   }
 
@@ -493,8 +497,11 @@ public final class ProducerTable {
   /** The range takes the place of the producer's refusals too, as it bars all of their epochs. */
   private ProducerRange remove(long id) {
     int epoch = Sequences.of(requireNonNull(rows.remove(id))).epoch();
-    int barred = Math.max(epoch, refusals.remove(id));
-    return ProducerRanges.only(id, transactional.remove(id) ? 0 : barred);
+    return rangeOf(id, Math.max(epoch, refusals.remove(id)));
+  }
+
+  private ProducerRange rangeOf(long id, int epoch) {
+    return ProducerRanges.only(id, transactional.remove(id) ? 0 : epoch);
   }
 
   private void record(List<ProducerRange> gone) {

@@ -18,6 +18,7 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.ForgetProducers;
 import dev.baton.core.proto.ProducerRange;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Refuse;
 import dev.baton.core.proto.Scheduled;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Transaction;
@@ -189,6 +190,20 @@ class TransactionFoldTest {
   }
 
   @Test
+  void aRefusalBindsAForgottenProducerAndItsEpochBarsNoOther() {
+    var refusal = Refuse.newBuilder().setProducerId(1).setCount(1).setTransactional(true);
+    apply(Entry.newBuilder().setRefuse(refusal.clone().setProducerEpoch(900)));
+    forgetAll();
+    assertThat(state.snapshot().getData().getForgottenList())
+        .map(ProducerRange::getEpoch)
+        .containsExactly(0);
+
+    apply(Entry.newBuilder().setRefuse(refusal));
+
+    assertThat(write(batch(name(1, 0, 0), 0))).isEqualTo(Status.NOT_YET);
+  }
+
+  @Test
   void theStateDoesNotGrowWithTheAbortsInAChunk() {
     write(batch(name(2, 0, 0), 0));
     write(Samples.records("plain", 1).setClosesChunk(0));
@@ -210,6 +225,7 @@ class TransactionFoldTest {
     apply(Entry.newBuilder().setTrim(Trim.newBuilder().setBeforeOffset(end)));
     assertThat(aborts().listed(0, end)).isEmpty();
     assertThat(aborts().spansToSearch(0, end)).isEmpty();
+    assertThat(state.data().stability().abortedBefore()).isEqualTo(end);
   }
 
   @Test
