@@ -2,8 +2,12 @@ package dev.baton.adopt;
 
 import dev.baton.adopt.envoy.Envoy;
 import dev.baton.adopt.envoy.Outlook;
+import dev.baton.adopt.importer.Importer;
 import dev.baton.adopt.link.KafkaCluster;
+import dev.baton.adopt.link.KafkaRelay;
 import dev.baton.adopt.link.KafkaSettings;
+import dev.baton.adopt.standby.StandbyPort;
+import dev.baton.adopt.standby.Standbys;
 import dev.baton.adopt.survey.FirstContact;
 import dev.baton.adopt.survey.KafkaSurvey;
 import dev.baton.adopt.survey.OwnPort;
@@ -13,10 +17,14 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.Reply;
+import dev.baton.kafka.adopted.KafkaSide;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * One node's part in taking over a Kafka cluster, on the protocol loop. A realm that adopts nothing
  * never loads this class.
  */
-public final class Adoption implements AutoCloseable {
+public final class Adoption implements KafkaSide, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Adoption.class);
   private static final long REVIEW_MS = 1_000;
 
@@ -86,6 +94,28 @@ public final class Adoption implements AutoCloseable {
     }
   }
 
+  @Override
+  public CompletableFuture<ApiMessage> serveFollower(FetchRequestData request) {
+    Parts running = parts;
+    if (running == null) {
+      return notConnected();
+    }
+    var answer = new CompletableFuture<ApiMessage>();
+    loop.execute(() -> running.standbyPort.fetch(request, answer::complete));
+    return answer;
+  }
+
+  @Override
+  public CompletableFuture<ApiMessage> relay(ApiMessage request, short version) {
+    Parts running = parts;
+    return running == null ? notConnected() : running.relay.send(request, version);
+  }
+
+  private static CompletableFuture<ApiMessage> notConnected() {
+    return CompletableFuture.failedFuture(
+        new KafkaException("this node is not connected to Kafka"));
+  }
+
   /** Any thread may call it, once the loop has stopped. */
   @Override
   public void close() {
@@ -118,6 +148,9 @@ public final class Adoption implements AutoCloseable {
     private final KafkaCluster kafka;
     private final KafkaSurvey survey;
     private final Envoy envoy;
+    private final KafkaRelay relay;
+    private final StandbyPort standbyPort;
+    private final Importer importer;
 
     Parts(AdoptedKafka adopted) {
       kafka =
@@ -130,10 +163,15 @@ public final class Adoption implements AutoCloseable {
       adopter.attach(outlook);
       envoy = new Envoy(broker, adopter, kafka, outlook, port, loop);
       envoy.start();
+      relay = new KafkaRelay(kafka);
+      var standbys = new Standbys(broker.scheduler());
+      standbyPort = new StandbyPort(broker, standbys);
+      importer = Importer.start(broker, kafka, standbys, loop);
     }
 
     void close() {
       envoy.stop();
+      importer.close();
       survey.close();
       kafka.close();
     }

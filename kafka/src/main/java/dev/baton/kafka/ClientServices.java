@@ -4,6 +4,8 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
+import dev.baton.kafka.adopted.AdoptedApis;
+import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.fetch.EpochEndApi;
 import dev.baton.kafka.fetch.FetchApi;
 import dev.baton.kafka.fetch.FetchMessage;
@@ -66,6 +68,7 @@ final class ClientServices implements AutoCloseable {
    */
   record Shared(
       Optional<SaslSettings> sasl,
+      Optional<KafkaSide> adopted,
       GroupApi groups,
       AnswerRooms answerRooms,
       SharedByLoops shedding,
@@ -122,6 +125,7 @@ final class ClientServices implements AutoCloseable {
     addDataApis();
     AdminApis.addTo(apis, mirror, metadataCache, redirects);
     addCoordinatorApis();
+    shared.adopted().ifPresent(kafka -> new AdoptedApis(mirror, kafka).wrap(apis));
     // This comes last, because it guards the APIs that the table has by now.
     this.access = new AccessServices(mirror, apis, clients, metadataCache, shared.sasl(), loop);
     shedder.start();

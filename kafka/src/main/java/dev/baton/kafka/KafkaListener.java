@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.proto.NodeStats;
+import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.socket.Platform;
 import dev.baton.kafka.socket.TlsPort;
@@ -38,6 +39,7 @@ public final class KafkaListener implements AutoCloseable {
    *
    * @param server names the loop that accepts and the client loops, which must use epoll
    * @param sasl how clients log in, if they must
+   * @param adopted the Kafka cluster that the realm takes over, if it does
    * @throws UncheckedIOException if the address cannot be bound
    */
   public static KafkaListener start(
@@ -46,11 +48,12 @@ public final class KafkaListener implements AutoCloseable {
       ServerBootstrap server,
       InetSocketAddress bind,
       Optional<TlsPort> tls,
-      Optional<SaslSettings> sasl) {
+      Optional<SaslSettings> sasl,
+      Optional<KafkaSide> adopted) {
     Invariants.check(!protocolLoop.inEventLoop(), "the listener starts off the protocol loop");
     List<EventLoop> clientLoops = loopsOf(server.config().childGroup());
     var loops = new KafkaService.Loops(protocolLoop, clientLoops, loopsOf(server.config().group()));
-    var service = new KafkaService(broker, loops, Platform.SYSTEM, tls, sasl);
+    var service = new KafkaService(broker, loops, Platform.SYSTEM, tls, sasl, adopted);
     var sockets = new SocketAcceptor(service.acceptor(), clientLoops);
     // Netty insists on a handler for the accepted channels, though the acceptor passes none on.
     server.handler(sockets).childHandler(new ChannelInboundHandlerAdapter());

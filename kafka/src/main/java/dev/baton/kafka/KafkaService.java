@@ -7,6 +7,7 @@ import dev.baton.core.proto.NodeStats;
 import dev.baton.core.proto.Request;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
+import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
@@ -67,10 +68,21 @@ public final class KafkaService implements AutoCloseable {
       Platform platform,
       Optional<TlsPort> tls,
       Optional<SaslSettings> sasl) {
+    this(broker, loops, platform, tls, sasl, Optional.empty());
+  }
+
+  KafkaService(
+      Broker broker,
+      Loops loops,
+      Platform platform,
+      Optional<TlsPort> tls,
+      Optional<SaslSettings> sasl,
+      Optional<KafkaSide> adopted) {
     protocolLoop = loops.protocol();
     shared =
         new ClientServices.Shared(
             sasl,
+            adopted,
             on(protocolLoop, () -> new GroupApi(broker)),
             new AnswerRooms(broker.scheduler(), Runtime.getRuntime().maxMemory()),
             new SharedByLoops(loops.clients().size(), broker.scheduler()::nowMs),

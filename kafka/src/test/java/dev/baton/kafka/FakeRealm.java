@@ -123,7 +123,9 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     for (FakeBroker broker : List.of(old, fresh)) {
       var server = new ServerBootstrap().group(clientLoops).channel(EpollServerSocketChannel.class);
-      var listener = KafkaListener.start(broker, loop, server, anyPort, Optional.empty(), sasl);
+      var listener =
+          KafkaListener.start(
+              broker, loop, server, anyPort, Optional.empty(), sasl, Optional.empty());
       listeners.add(listener);
       run(() -> broker.listenOn(listener.address()));
     }

@@ -3,6 +3,7 @@ package dev.baton.server;
 import dev.baton.core.api.Broker;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.kafka.KafkaListener;
+import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.socket.TlsPort;
 import dev.baton.server.net.Address;
@@ -57,7 +58,7 @@ final class KafkaPort {
     return listener != null;
   }
 
-  void open(Broker broker) throws StartupException {
+  void open(Broker broker, Optional<KafkaSide> adopted) throws StartupException {
     if (isOpen()) {
       return;
     }
@@ -69,7 +70,8 @@ final class KafkaPort {
               Sockets.server(acceptLoop, clientLoops, protocolLoop::fail),
               address,
               tls,
-              sasl);
+              sasl,
+              adopted);
     } catch (UncheckedIOException e) {
       throw new StartupException(String.valueOf(e.getMessage()));
     }

@@ -134,7 +134,7 @@ final class RunningNode implements AutoCloseable {
     while (true) {
       switch (nextTurn()) {
         case Turn.Staged(Stage next) when next == Stage.SERVING ->
-            kafka.open(requireNonNull(core).broker());
+            kafka.open(requireNonNull(core).broker(), Optional.ofNullable(adoption));
         case Turn.Staged _ -> kafka.close();
         case Turn.Retired(List<String> successors) -> kafka.becomeSignpost(successors);
         case Turn.Refused(String reason) -> throw new StartupException(reason);

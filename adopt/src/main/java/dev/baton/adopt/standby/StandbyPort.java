@@ -43,7 +43,7 @@ public final class StandbyPort {
       var parts = new FetchableTopicResponse().setTopicId(asked.topicId());
       answer.responses().add(parts);
       for (FetchRequestData.FetchPartition wanted : asked.partitions()) {
-        if (topic == null) {
+        if (topic == null || !TopicIds.has(topic, wanted.partition())) {
           parts
               .partitions()
               .add(FetchResponse.partitionResponse(wanted.partition(), Errors.UNKNOWN_TOPIC_ID));

@@ -1,13 +1,16 @@
 package dev.baton.core.state;
 
+import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Import;
 import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.KafkaProducer;
+import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Trim;
+import java.util.HashSet;
 
 /**
  * Adds batches of Apache Kafka's log to a partition, at their offsets and with their ages.
@@ -78,6 +81,21 @@ final class ImportFold {
     data.setImports(data.imports().toBuilder().setCopiedTo(copiedTo).build());
   }
 
+  /** Kafka's coordinator would send such a transaction's marker to Baton, which takes none. */
+  boolean leavesTransactionOpen(Import tail) {
+    var open = new HashSet<Long>();
+    data.transactions().open().forEach(it -> open.add(it.getProducerId()));
+    for (KafkaBatch batch : tail.getBatchesList()) {
+      BatchHeaders.Kind kind = BatchHeaders.kindOf(batch.getPayload());
+      if (kind.isMarker()) {
+        open.remove(batch.getProducerId());
+      } else if (kind == BatchHeaders.Kind.TRANSACTIONAL) {
+        open.add(batch.getProducerId());
+      }
+    }
+    return !open.isEmpty();
+  }
+
   void keepTail(Import tail) {
     data.setImports(data.imports().toBuilder().setTail(tail).build());
   }
@@ -123,6 +141,11 @@ final class ImportFold {
         || (open != null && endOf(batch) - open.getFirstOffset() > MAX_CHUNK_SPAN)) {
       records.closeChunk();
     }
+    // A transaction's records must never look stable, and its marker must be there when it ends.
+    boolean isMarker = BatchHeaders.kindOf(batch.getPayload()).isMarker();
+    if (!isMarker) {
+      noteTransaction(batch);
+    }
     records.append(
         Batch.newBuilder()
             .setCount((int) (endOf(batch) - records.nextOffset()))
@@ -132,10 +155,21 @@ final class ImportFold {
             .setPayload(batch.getPayload()),
         appendMs,
         store);
+    if (isMarker) {
+      noteTransaction(batch);
+    }
+  }
+
+  private void noteTransaction(KafkaBatch batch) {
+    new TransactionFold(data).noteStored(batch.getPayload(), batch.getBaseOffset());
   }
 
   private void trim(long beforeOffset) {
     if (beforeOffset > records.endOffset()) {
+      // The markers of the open transactions may have expired unread, after all their records.
+      data.transactions()
+          .open()
+          .forEach(it -> data.transactions().end(Marker.newBuilder().setTransaction(it).build()));
       records.dropBefore(beforeOffset);
     }
     if (beforeOffset > data.startOffset()) {

@@ -138,6 +138,9 @@ final class UpstreamFold {
         || !imports.continuesWith(proof.getTail())) {
       return OVERTAKEN;
     }
+    if (imports.leavesTransactionOpen(proof.getTail())) {
+      return Replies.refused("a transaction is open in Kafka");
+    }
     imports.keepTail(proof.getTail());
     route.setLeaderEpoch(proof.getEpoch());
     upstream().setPhase(Phase.PROVED).clearKafkaLeader();

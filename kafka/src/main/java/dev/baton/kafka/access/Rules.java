@@ -28,6 +28,7 @@ import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
@@ -65,7 +66,7 @@ public final class Rules {
     RULES.put(
         ApiKeys.PRODUCE, (auth, request) -> DataRules.produce(auth, (ProduceMessage) request));
     add(new InitProducerIdRequestData(), DataRules::initProducerId);
-    RULES.put(ApiKeys.FETCH, (auth, _) -> auth.screenTopics(READ));
+    RULES.put(ApiKeys.FETCH, Rules::fetch);
     add(new ListOffsetsRequestData(), DataRules::listOffsets);
     add(new OffsetForLeaderEpochRequestData(), DataRules::epochEnds);
     add(new MetadataRequestData(), DataRules::metadata);
@@ -123,6 +124,15 @@ public final class Rules {
 
   static Rule of(ApiKeys key) {
     return RULES.getOrDefault(key, SUPER_USERS_ONLY);
+  }
+
+  /** Only the fetch of an adopted Kafka's broker comes in Kafka's own class. */
+  private static void fetch(Authorization auth, Object request) {
+    if (request instanceof FetchRequestData) {
+      auth.require(auth.cluster(Acl.Operation.CLUSTER_ACTION));
+    } else {
+      auth.screenTopics(READ);
+    }
   }
 
   /** The sample gives both the API's key and the type of its requests. */

@@ -86,7 +86,8 @@ public final class EpochEndApi {
         partition,
         Request.newBuilder().setBarrier(Request.Barrier.newBuilder().setEndOfEpoch(epoch)).build(),
         reply -> {
-          Route route = Replies.isOk(reply) ? mirror.route(partition) : null;
+          Route route =
+              Replies.isOk(reply) && !reply.getLedByKafka() ? mirror.route(partition) : null;
           if (route != null && epoch < firstEpoch) {
             answer.setLeaderEpoch(firstEpoch).setEndOffset(reply.getStartOffset());
           } else if (route != null
@@ -101,7 +102,9 @@ public final class EpochEndApi {
                     reply.hasEndedEpoch()
                         ? reply.getEpochEndOffset()
                         : Math.max(reply.getOffset(), reply.getNextOffset()));
-          } else if (route == null || route.getVersion() < reply.getRouteVersion()) {
+          } else if (route == null
+              || route.getVersion() < reply.getRouteVersion()
+              || route.hasUpstream()) {
             answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
           } else if (exchange.client().profile().has(Trait.KEEPS_EPOCH_OF_DELETED_TOPIC)) {
             answer.setLeaderEpoch(route.getLeaderEpoch()).setEndOffset(reply.getStartOffset());

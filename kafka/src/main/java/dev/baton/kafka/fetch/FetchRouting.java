@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.Upstream;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
@@ -61,6 +62,9 @@ final class FetchRouting {
       poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return false;
     }
+    if (route.hasUpstream() && awaitsKafka(cursor, route)) {
+      return false;
+    }
     if (cursor.leaderEpoch > route.getLeaderEpoch()) {
       meetLaterEpoch(cursor, partition, route);
       return false;
@@ -93,6 +97,24 @@ final class FetchRouting {
       return offset != endOffset
           || cursor.endOffset != endOffset
           || cursor.stableOffset < tail.stableOffset();
+    }
+    return false;
+  }
+
+  /**
+   * Holds a consumer that has heard of Kafka's election before this node, and sends one back to
+   * Kafka that is still here after the partition has gone back.
+   */
+  private boolean awaitsKafka(Cursor cursor, Route route) {
+    Upstream.Phase phase = route.getUpstream().getPhase();
+    boolean isEarly = cursor.leaderEpoch > route.getLeaderEpoch() || phase == Upstream.Phase.PROVED;
+    if (isEarly && phase != Upstream.Phase.BROKEN) {
+      session.revisit(cursor, RETRY_MS);
+      return true;
+    }
+    if (phase == Upstream.Phase.SHADOWING || phase == Upstream.Phase.BROKEN) {
+      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
+      return true;
     }
     return false;
   }

@@ -157,7 +157,7 @@ public final class ListOffsetsApi {
       if (readCommitted) {
         hiddenFrom = LeaderEnd.stableOffsetOf(reply);
       }
-      if (!Replies.isOk(reply)) {
+      if (!Replies.isOk(reply) || reply.getLedByKafka()) {
         fail(Errors.NOT_LEADER_OR_FOLLOWER);
       } else if (timestamp == LATEST_TIMESTAMP) {
         succeed(Math.min(reply.getOffset(), hiddenFrom));

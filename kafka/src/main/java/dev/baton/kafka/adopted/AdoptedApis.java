@@ -1,0 +1,95 @@
+package dev.baton.kafka.adopted;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.model.Adoptions;
+import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.wire.Api;
+import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.RefusalLog;
+import dev.baton.kafka.wire.RequestReader;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+
+/**
+ * Stands before some of a client loop's APIs until Kafka is retired. Baton's nodes are brokers of
+ * that cluster meanwhile, so clients must hear the same of it from all, and its brokers fetch here.
+ */
+public final class AdoptedApis {
+  private static final List<ApiKeys> RELAYED =
+      List.of(ApiKeys.METADATA, ApiKeys.DESCRIBE_CLUSTER, ApiKeys.FIND_COORDINATOR);
+
+  private static final short FIRST_FETCH_WITH_BROKER_EPOCH = 15;
+
+  private final Mirror mirror;
+  private final KafkaSide kafka;
+  private final RefusalLog log = new RefusalLog(AdoptedApis.class);
+
+  public AdoptedApis(Mirror mirror, KafkaSide kafka) {
+    this.mirror = mirror;
+    this.kafka = kafka;
+  }
+
+  /** The access rules must be put round the result. */
+  public void wrap(Map<ApiKeys, Api> apis) {
+    RELAYED.forEach(key -> apis.put(key, relayed(requireNonNull(apis.get(key)))));
+    apis.put(ApiKeys.FETCH, withFollowers(requireNonNull(apis.get(ApiKeys.FETCH))));
+  }
+
+  private Api relayed(Api own) {
+    return own.withHandler(
+        (exchange, request) ->
+            isUnderWay()
+                ? () -> answer(exchange, kafka.relay((ApiMessage) request, exchange.version()))
+                : own.handler().prepare(exchange, request));
+  }
+
+  private Api withFollowers(Api own) {
+    Api.Parser<Object> parser = (in, version) -> parseFetch(own, in, version);
+    return new Api(
+        own.minVersion(),
+        own.maxVersion(),
+        parser,
+        (exchange, request) ->
+            request instanceof FetchRequestData ofBroker
+                ? () -> answer(exchange, kafka.serveFollower(ofBroker))
+                : own.handler().prepare(exchange, request));
+  }
+
+  /** Only a broker's fetch stays in Kafka's class. The first reading has bounded its size. */
+  private Object parseFetch(Api own, RequestReader in, short version) {
+    if (version < FIRST_FETCH_WITH_BROKER_EPOCH || !isUnderWay()) {
+      return own.parser().parse(in, version);
+    }
+    ByteBuffer body = in.buffer().duplicate();
+    Object ofConsumer = own.parser().parse(in, version);
+    var whole = new FetchRequestData(new ByteBufferAccessor(body), version);
+    return whole.replicaState().replicaId() >= 0 ? whole : ofConsumer;
+  }
+
+  /** Without Kafka's answer the connection is closed, which makes every client ask elsewhere. */
+  private void answer(Exchange exchange, CompletableFuture<ApiMessage> answer) {
+    var _ =
+        answer.whenCompleteAsync(
+            (response, failure) -> {
+              if (failure == null) {
+                exchange.answer(response);
+              } else {
+                log.warn("Closing " + exchange.client().describe() + ": " + failure.getMessage());
+                exchange.client().bar();
+                exchange.finish();
+              }
+            },
+            mirror::fromAnyThread);
+  }
+
+  private boolean isUnderWay() {
+    return Adoptions.isUnderWay(mirror.catalog().adoptedKafka());
+  }
+}

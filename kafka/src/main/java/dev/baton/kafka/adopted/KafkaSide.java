@@ -1,0 +1,14 @@
+package dev.baton.kafka.adopted;
+
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/** The Kafka cluster that is being adopted. Any thread may call it, and any may answer. */
+public interface KafkaSide {
+  /** Answers one of its brokers, which follows partitions that Baton leads. */
+  CompletableFuture<ApiMessage> serveFollower(FetchRequestData request);
+
+  /** Has one of its brokers answer a client's request, under Baton's own login. */
+  CompletableFuture<ApiMessage> relay(ApiMessage request, short version);
+}
