@@ -1,5 +1,9 @@
 package dev.baton.kafka;
 
+import java.util.ArrayList;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.channel.unix.Socket;
 import dev.baton.core.api.Broker;
 import dev.baton.kafka.wire.Acceptor;
 import io.netty.bootstrap.ServerBootstrap;
@@ -17,13 +21,18 @@ import org.slf4j.LoggerFactory;
  */
 final class Port {
   private static final long CHECK_MS = 250;
+  private static final int MAX_BACKLOG = 4_096;
+
+  /** What Netty needs for a peer's address and port. */
+  private static final int ADDRESS_BYTES = 26;
+
   private static final Logger LOG = LoggerFactory.getLogger(Port.class);
 
   /** A failed attempt may have had no socket, and closing its stand-in would throw. */
   private static final ChannelFutureListener CLOSE_IF_BOUND =
       attempt -> {
         if (attempt.isSuccess()) {
-          var _ = attempt.channel().close();
+          closeBehindBacklog((UnixChannel) attempt.channel());
         }
       };
 
@@ -78,6 +87,34 @@ final class Port {
     }
     if (last.awaitUninterruptibly().isSuccess()) {
       last.channel().close().awaitUninterruptibly();
+    }
+  }
+
+  /**
+   * A close resets the connections that the kernel has accepted and the node has not, and kafkajs
+   * drops a batch that it has sent on one. So those are taken first. A starved node can stand still
+   * anywhere, so nothing is done between the last of them and the end of listening.
+   */
+  private static void closeBehindBacklog(UnixChannel port) throws IOException {
+    var listener = (Socket) port.fd();
+    var waiting = new ArrayList<Integer>();
+    byte[] peer = new byte[ADDRESS_BYTES];
+    try {
+      int fd;
+      while (waiting.size() < MAX_BACKLOG && (fd = listener.accept(peer)) >= 0) {
+        waiting.add(fd);
+      }
+      listener.shutdown();
+    } finally {
+      for (int fd : waiting) {
+        var connection = new EpollSocketChannel(fd);
+        if (connection.remoteAddress() == null) {
+          connection.fd().close();
+        } else {
+          port.pipeline().fireChannelRead(connection);
+        }
+      }
+      var _ = port.close();
     }
   }
 

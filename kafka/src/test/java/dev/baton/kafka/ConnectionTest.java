@@ -228,7 +228,7 @@ class ConnectionTest extends OnFakeRealm {
 
   /** kafkajs asks only its first node for versions. */
   @ParameterizedTest
-  @ValueSource(booleans = {false})
+  @ValueSource(booleans = {false, true})
   void andTheFirstBatchThatKafkajsSendsThere(boolean isFirstNode) throws Exception {
     if (isFirstNode) {
       client.call(new ApiVersionsRequestData(), 2, ApiVersionsResponseData.class);

@@ -1,5 +1,8 @@
 package dev.baton.kafka;
 
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.Channel;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -42,6 +45,37 @@ class PortTest extends OnFakeRealm {
       realm.await(() -> isListening(port));
       port.close();
     } finally {
+      loops.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
+    }
+  }
+
+  /** A close would reset them, over whatever they have sent. */
+  @Test
+  void aPauseTakesTheConnectionsThatTheKernelHasAccepted() throws Exception {
+    var loops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+    var taken = new AtomicInteger();
+    var server =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel connection) {
+                    taken.incrementAndGet();
+                  }
+                });
+    var port =
+        new Port(realm.old, server, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    try (var waiting = new Socket()) {
+      waiting.connect(port.address());
+
+      realm.run(port::pause);
+
+      realm.await(() -> taken.get() == 1);
+    } finally {
+      port.close();
       loops.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
     }
   }

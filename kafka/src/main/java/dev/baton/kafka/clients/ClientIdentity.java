@@ -55,8 +55,8 @@ final class ClientIdentity {
                       || (it.transactsLikeKafkajs && !it.hasOldSaramasVersions),
               Trait.RETRIES_PARTLY,
               Trait.FRAGILE_PRODUCER),
-          // kafkajs asks only its first node for versions, so it shows nothing before it sends.
-          rule(UNKNOWN, it -> it.apiVersionsVersion < 0, Trait.DIALS_WITHIN_SEND),
+          // kafkajs sends ApiVersions v2 to its first node, and to others nothing before a batch.
+          rule(UNKNOWN, it -> it.apiVersionsVersion < 0 || it.apiVersionsVersion == 2, Trait.DIALS_WITHIN_SEND),
           rule(UNKNOWN, it -> it.apiVersionsVersion == 0, Trait.GREETS_IN_OLDEST_VERSION),
           // Too weak a sign of old Sarama to decide how a producer is sent on. These harm no other.
           rule(
