@@ -1,17 +1,17 @@
 package dev.baton.kafka;
 
-import java.util.ArrayList;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.unix.UnixChannel;
-import io.netty.channel.unix.Socket;
 import dev.baton.core.api.Broker;
 import dev.baton.kafka.wire.Acceptor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

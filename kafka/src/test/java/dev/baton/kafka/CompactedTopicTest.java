@@ -91,6 +91,20 @@ class CompactedTopicTest extends OnFakeRealm {
   }
 
   @Test
+  void aRetryFindsItsFirstCopyAndItsTimeAfterAppendTimesAreSwitchedOff() throws IOException {
+    write(client, 0, keyed(1, 10, "a"));
+    stampWithTheirOwnTimes();
+    realm.run(() -> realm.old.appendTimesTo = 1);
+    configure("message.timestamp.type", "CreateTime");
+    // Its producer's clock was ahead of the leader's.
+    MemoryRecords retry = keyed(1, 20, "a");
+
+    assertThat(appendTimeOfRetry(0, retry)).isEqualTo(10);
+    realm.run(() -> realm.old.callStatus = Status.PRODUCER_FORGOTTEN);
+    assertThat(appendTimeOfRetry(0, retry)).isEqualTo(10);
+  }
+
+  @Test
   void recordsAreDeletedOnlyIfThePolicyHasDelete() throws IOException {
     write(client, 0, keyed(1, 1, "a"));
 

@@ -86,6 +86,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   Status callStatus = Status.OK;
   boolean wasForgotten;
   long newAfterMs;
+  long appendTimesTo;
   Intake intake;
 
   /** While it is set, replies to calls wait here. */
@@ -306,13 +307,14 @@ final class FakeBroker implements Broker, Broker.Topics {
       realm.soon(() -> done.accept(groupReply));
       return;
     }
-    Reply reply =
+    Reply verdict =
         callStatus == Status.OK
             ? realm.apply(partition, request)
             : Replies.of(callStatus).toBuilder()
                 .setWasForgotten(wasForgotten)
                 .setNewAfterMs(newAfterMs)
                 .build();
+    Reply reply = verdict.toBuilder().setAppendTimesTo(appendTimesTo).build();
     if (heldReplies == null) {
       realm.soon(() -> done.accept(reply));
     } else {

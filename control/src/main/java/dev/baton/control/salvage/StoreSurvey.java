@@ -1,6 +1,7 @@
 package dev.baton.control.salvage;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.AppendTimes;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.SplitBatches;
@@ -225,6 +226,9 @@ final class StoreSurvey {
     }
     long producer = header.position(SplitBatches.PRODUCER_AT).getLong();
     var sent = Records.newBuilder().setCount(batch.getCount()).setAppendTimeMs(nowMs);
+    if (AppendTimes.of(batch.getPayload()) != AppendTimes.NONE) {
+      sent.setSentTimestamp(batch.getMaxTimestamp());
+    }
     if (producer >= 0) {
       sent.setProducerId(producer)
           .setProducerEpoch(header.getShort())

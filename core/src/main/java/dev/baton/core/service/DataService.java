@@ -373,7 +373,7 @@ final class DataService implements Service {
     DataContent data = replica.state().data();
     long aheadUntilMs = data.stampedAhead().untilMs(records.getProducerId());
     Chunk oldest = data.records().first();
-    return reply.toBuilder()
+    return data.toRetry(reply).toBuilder()
         .setNewAfterMs(Math.max(aheadUntilMs, clocks.appendMs() - StampedAhead.SURELY_NEW_MS))
         .setRetainedSinceMs(oldest == null || aheadUntilMs > 0 ? 0 : oldest.getLastAppendMs())
         .build();

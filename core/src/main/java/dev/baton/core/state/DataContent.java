@@ -49,6 +49,7 @@ public final class DataContent implements Content {
   private Stability stability = Stability.PLAIN;
   private ImportState imports;
   private long startOffset;
+  private long appendTimesTo;
 
   DataContent(PartitionId partition, DataState state) {
     records =
@@ -63,6 +64,7 @@ public final class DataContent implements Content {
     cleaned = CleanedChunks.of(partition, state.getCleaned());
     imports = state.getImports();
     startOffset = state.getStartOffset();
+    appendTimesTo = state.getAppendTimesTo();
     if (state.hasTransactions()) {
       transactions = new TransactionTable(state.getTransactions());
       stability = transactions.stability();
@@ -86,6 +88,7 @@ public final class DataContent implements Content {
   private DataState.Builder withoutCommits() {
     var state = DataState.newBuilder().setStartOffset(startOffset).setEndOffset(endOffset());
     state
+        .setAppendTimesTo(appendTimesTo)
         .addAllChunks(records.chunks())
         .addAllGaps(records.gaps())
         .addAllEpochStarts(epochStarts.all())
@@ -248,7 +251,15 @@ public final class DataContent implements Content {
                 sent.getCount(),
                 sent.getFingerprint())
             : null;
-    return stored == null ? null : stored.toBuilder().setStartOffset(startOffset).build();
+    return stored == null ? null : toRetry(stored);
+  }
+
+  /**
+   * Completes the verdict on what may be a retry. The topic's present config does not show whether
+   * its first copy got its leader's time.
+   */
+  public Reply toRetry(Reply verdict) {
+    return verdict.toBuilder().setStartOffset(startOffset).setAppendTimesTo(appendTimesTo).build();
   }
 
   /**
@@ -301,9 +312,10 @@ public final class DataContent implements Content {
                   offset,
                   nowMs);
       if (verdict != null) {
-        return Replies.isOk(verdict)
-            ? verdict.toBuilder().setStartOffset(startOffset).build()
-            : verdict;
+        return Replies.isOk(verdict) ? toRetry(verdict) : verdict;
+      }
+      if (sent.hasSentTimestamp) {
+        appendTimesTo = records.nextOffset() + 1;
       }
       long producersMs = sent.hasSentTimestamp ? sent.sentTimestamp : sent.maxTimestamp;
       stampedAhead.note(sent.producerId, producersMs, sent.appendTimeMs);
@@ -342,7 +354,7 @@ public final class DataContent implements Content {
 
   Reply refuse(Refuse batch, long index) {
     Reply reply = producers.refuse(batch, index);
-    return Replies.isOk(reply) ? reply.toBuilder().setStartOffset(startOffset).build() : reply;
+    return Replies.isOk(reply) ? toRetry(reply) : reply;
   }
 
   /** If so, none of its batches can be missing, and it has no reason to skip a sequence. */
@@ -373,6 +385,9 @@ public final class DataContent implements Content {
         offset,
         producers.advance(0, sent.getAppendTimeMs()));
     stampedAhead.note(sent.getProducerId(), sent.getMaxTimestamp(), sent.getAppendTimeMs());
+    if (sent.hasSentTimestamp()) {
+      appendTimesTo = offset + 1;
+    }
   }
 
   /**

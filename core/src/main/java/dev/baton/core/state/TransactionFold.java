@@ -60,7 +60,7 @@ public record TransactionFold(DataContent data) {
                 sent.firstSequence,
                 sent.count,
                 sent.fingerprint);
-    return stored == null ? refusal : stored.toBuilder().setStartOffset(data.startOffset()).build();
+    return stored == null ? refusal : data.toRetry(stored);
   }
 
   /** Comes before the batch is appended, so that no watcher takes it for stable. */

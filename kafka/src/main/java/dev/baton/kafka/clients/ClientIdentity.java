@@ -56,7 +56,10 @@ final class ClientIdentity {
               Trait.RETRIES_PARTLY,
               Trait.FRAGILE_PRODUCER),
           // kafkajs sends ApiVersions v2 to its first node, and to others nothing before a batch.
-          rule(UNKNOWN, it -> it.apiVersionsVersion < 0 || it.apiVersionsVersion == 2, Trait.DIALS_WITHIN_SEND),
+          rule(
+              UNKNOWN,
+              it -> it.apiVersionsVersion < 0 || it.apiVersionsVersion == 2,
+              Trait.DIALS_WITHIN_SEND),
           rule(UNKNOWN, it -> it.apiVersionsVersion == 0, Trait.GREETS_IN_OLDEST_VERSION),
           // Too weak a sign of old Sarama to decide how a producer is sent on. These harm no other.
           rule(

@@ -160,7 +160,9 @@ final class DuplicateSearch {
       boolean missProves =
           !Replies.isOk(verdict)
               && !OldRetries.seemsNew(verdict, retry, mirror.scheduler().wallClockMs());
-      return retry.hasSentTimestamp() && missProves ? -1 : retry.getMaxTimestamp();
+      boolean mayBeStamped =
+          retry.hasSentTimestamp() || verdict.getAppendTimesTo() > verdict.getStartOffset();
+      return mayBeStamped && missProves ? -1 : retry.getMaxTimestamp();
     }
 
     void goBack() {

@@ -537,7 +537,9 @@ public final class ProduceApi {
         boolean hasOffset = write.records().getScheduledCount() == 0 && reply.getOffset() >= 0;
         write.baseOffset = hasOffset ? reply.getOffset() : noOffset(write.records());
         write.logStartOffset = reply.getStartOffset();
-        if (hasOffset && write.records().hasSentTimestamp()) {
+        if (hasOffset
+            && (write.records().hasSentTimestamp()
+                || reply.getOffset() < reply.getAppendTimesTo())) {
           tellAppendTime(write, partition, reply);
         }
       } else if (reply.getStatus() == Status.SEQUENCE_TAKEN) {
