@@ -38,6 +38,7 @@ final class WriteWaits {
   void start() {
     host.scheduler().after(INTERVAL_MS, this::start);
     NodeState nodeState = host.directory().nodeState();
+    host.directory().averageHeadroom().sample(INTERVAL_MS);
     takeWaits();
     // A request has waited for the loop before it is timed.
     longestMs[next] = longestSinceStateMs + nodeState.getLagMs();

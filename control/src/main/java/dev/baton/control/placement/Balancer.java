@@ -136,8 +136,8 @@ public final class Balancer {
       return;
     }
     boolean allUp = members.stream().allMatch(this::isUp);
-    if (allUp && offload.isOverloaded(route.getLeader())) {
-      stepsLeft -= relieve(item, members, placer) ? 1 : 0;
+    if (allUp && offload.isOverloaded(route.getLeader()) && relieve(item, members, placer)) {
+      stepsLeft--;
     } else if (freeADisk(item, members, allUp, placer)) {
       stepsLeft--;
     } else if (Assignments.inForce(item.topic(), item.id().index(), route.getLeg()) != null) {

@@ -23,6 +23,12 @@ public final class LeaderOffload {
 
   private static final int LEAST_PART_PERCENT = 12;
 
+  /**
+   * How much more room a taker must have had than the giver, on average. Each handoff costs clients
+   * a reconnect and a wait, and between nodes at about the same limit it gains nothing.
+   */
+  private static final int CLEAR_GAP_PERCENT = 25;
+
   private final Host host;
   private final Map<Integer, Long> relievedAtMs = new HashMap<>();
   private final Set<Integer> overloaded = new HashSet<>();
@@ -42,7 +48,9 @@ public final class LeaderOffload {
   /** The placer is told whom to spare. */
   public void beginRound(Placer placer) {
     long nowMs = host.scheduler().nowMs();
-    relievedAtMs.values().removeIf(atMs -> nowMs - atMs > SPARED_MS);
+    relievedAtMs
+        .entrySet()
+        .removeIf(it -> nowMs - it.getValue() > SPARED_MS && !isStillBusy(it.getKey()));
     full.clear();
     overloaded.clear();
     for (NodeInfo node : host.directory().nodesOf(host.cluster())) {
@@ -89,8 +97,10 @@ public final class LeaderOffload {
   /** All that the giver leads is taken to fill one node. */
   boolean allows(int giver, int taker, int weight, Placer placer) {
     long load = (long) placer.leads(giver) + given.get(giver);
-    int roomPercent = host.directory().headroom(taker).least() - Headroom.RESERVE;
-    return given.get(giver) * 100L < load * partPercent(giver, taker)
+    int roomPercent =
+        Math.min(host.directory().headroom(taker).least(), averageRoom(taker)) - Headroom.RESERVE;
+    return averageRoom(taker) - averageRoom(giver) >= CLEAR_GAP_PERCENT
+        && given.get(giver) * 100L < load * partPercent(giver, taker)
         && (taken.get(taker) + weight) * 100L <= load * roomPercent;
   }
 
@@ -106,6 +116,14 @@ public final class LeaderOffload {
     }
     return Math.max(
         LEAST_PART_PERCENT, 100 - 100 * (from.getBusyPercent() + 1) / (to.getBusyPercent() + 1));
+  }
+
+  private boolean isStillBusy(int node) {
+    return host.directory().isUp(node) && averageRoom(node) <= Headroom.RESERVE;
+  }
+
+  private int averageRoom(int node) {
+    return host.directory().averageHeadroom().percentOf(node);
   }
 
   void count(int giver, int taker, int weight) {

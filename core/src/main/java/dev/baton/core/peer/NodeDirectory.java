@@ -52,6 +52,7 @@ public final class NodeDirectory {
   private final SlowNodes slowNodes;
   private final Starvation starvation;
   private final ReactionBudget budget;
+  private final AverageHeadroom averageHeadroom = new AverageHeadroom(this);
   private final Throttle neverOn = new Throttle();
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
   private WriterPool outboxBuffers = new WriterPool(0);
@@ -328,6 +329,10 @@ public final class NodeDirectory {
   public Headroom headroom(int node) {
     NodeState stands = nodeState(node);
     return stands == null ? Headroom.NONE : Headroom.of(stands);
+  }
+
+  public AverageHeadroom averageHeadroom() {
+    return averageHeadroom;
   }
 
   /** How far at least the node's wall clock is ahead of this one's, if the node is up. */

@@ -424,6 +424,27 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void equallyBusyNodesThatAreOverloadedByTurnsKeepTheirLeaders() {
+    start(6, 0, 60);
+    for (Machine machine : realm.machines()) {
+      // Each has 4.5 s of long turns in every 12, and later a lull of 2 s.
+      keepWorking(
+          machine,
+          () -> {
+            long phaseMs = (realm.timeline().nowMs() + 2_000L * machine.id()) % 12_000;
+            return phaseMs < 4_500 ? 300 : phaseMs < 10_000 ? 40 : 15;
+          },
+          10);
+    }
+    scenario.runFor(20_000);
+    long before = count(Event.REBALANCED);
+
+    scenario.runFor(40_000);
+
+    assertThat(count(Event.REBALANCED) - before).isZero();
+  }
+
+  @Test
   void anOverloadedTargetIsGivenLessToLeadWhileTheMoveGoesOn() {
     startBusy(3, 3, 240);
     Machine weak = realm.cluster(NEW).getLast();
