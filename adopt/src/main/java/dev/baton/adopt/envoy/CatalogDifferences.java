@@ -3,6 +3,7 @@ package dev.baton.adopt.envoy;
 import static org.apache.kafka.common.internals.Topic.isInternal;
 
 import com.google.protobuf.ByteString;
+import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.survey.ServerConfigs;
 import dev.baton.core.api.Catalog;
@@ -199,10 +200,11 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
   }
 
   private Optional<AccessChange.UserChange> ofUser(String name, List<Credential> wanted) {
-    List<Credential> present =
-        Objects.requireNonNullElse(catalog.access().user(name), User.getDefaultInstance())
-            .getCredentialsList();
-    if (Set.copyOf(present).equals(Set.copyOf(wanted))) {
+    User ours = Objects.requireNonNullElse(catalog.access().user(name), User.getDefaultInstance());
+    List<Credential> present = ours.getCredentialsList();
+    boolean isSuper =
+        KafkaSettings.superUsers(catalog.adoptedKafka().getPropertiesMap()).contains(name);
+    if (Set.copyOf(present).equals(Set.copyOf(wanted)) && ours.getSuperUser() == isSuper) {
       return Optional.empty();
     }
     return Optional.of(
@@ -210,6 +212,7 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
             .setName(name)
             .addAllRemoveMechanisms(present.stream().map(Credential::getMechanism).toList())
             .addAllSetCredentials(wanted)
+            .setSuperUser(isSuper)
             .build());
   }
 }

@@ -113,7 +113,8 @@ record Comparison(
     if (!brokers.baton().containsAll(members()) || !brokers.unfenced().containsAll(members())) {
       return new Step.Wait("Kafka does not count all of its members as live brokers");
     }
-    return new Step.Begin(join(members(), kafka.replicas()));
+    // A cancel elects the first of Kafka's replicas, and only its leader has all acks=1 writes.
+    return new Step.Begin(join(members(), join(List.of(kafka.leader()), kafka.replicas())));
   }
 
   /**
@@ -216,7 +217,11 @@ record Comparison(
     if (!brokers.baton().containsAll(members())) {
       return new Step.Wait("some of its members are not registered with Kafka");
     }
-    if (!Collections.disjoint(kafka.removing(), target) || !target.containsAll(kafka.adding())) {
+    boolean isOutdated =
+        !Collections.disjoint(kafka.removing(), target) || !target.containsAll(kafka.adding());
+    // Kafka 3.9 leaves the cut's own reassignment open. Cancelling that would be an unclean
+    // election.
+    if (isOutdated && !kafka.adding().containsAll(kafka.isr())) {
       return new Step.Cancel("its reassignment is out of date");
     }
     if (!isSameSet(staying, target) || staying.getFirst() != route.getLeader()) {

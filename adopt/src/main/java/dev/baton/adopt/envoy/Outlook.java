@@ -7,6 +7,7 @@ import dev.baton.adopt.envoy.CatalogDifferences.Change;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaView;
+import dev.baton.adopt.report.LogComparisons;
 import dev.baton.adopt.survey.KafkaSurvey;
 import dev.baton.adopt.survey.Objections;
 import dev.baton.adopt.survey.OwnPort;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -46,6 +48,7 @@ public final class Outlook implements Adopter.KafkaSide {
   private final Broker broker;
   private final KafkaCluster kafka;
   private final KafkaSurvey survey;
+  private final LogComparisons logs;
   private final OwnPort port;
   private final Executor loop;
   private ServerConfigs configs = ServerConfigs.UNKNOWN;
@@ -58,6 +61,7 @@ public final class Outlook implements Adopter.KafkaSide {
     this.broker = broker;
     this.kafka = kafka;
     this.survey = survey;
+    this.logs = new LogComparisons(broker, kafka, loop);
     this.port = port;
     this.loop = loop;
     configsDueMs = broker.scheduler().nowMs();
@@ -90,6 +94,15 @@ public final class Outlook implements Adopter.KafkaSide {
                           configs = fresh;
                           done.accept(findings(taken, outcome));
                         }));
+  }
+
+  @Override
+  public void compare(
+      PartitionId partition,
+      long bytesPerSecond,
+      BooleanSupplier isWanted,
+      Consumer<Compared> done) {
+    logs.compare(partition, bytesPerSecond, isWanted, done);
   }
 
   @Override

@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.utils.Utils;
@@ -16,13 +19,25 @@ import org.apache.kafka.common.utils.Utils;
  * bootstrap.controllers}. One that starts with {@code controller.} applies to the controllers only.
  */
 public record KafkaSettings(Map<String, String> properties) {
+  /** As in a broker's file. Kafka shows it to nobody, so the operator must repeat it. */
+  public static final String SUPER_USERS = "super.users";
+
   private static final String CONTROLLER_PREFIX = "controller.";
+  private static final String USER = "User:";
 
   /** Throws {@link ConfigException} if either list of addresses is missing or malformed. */
   public KafkaSettings {
     properties = Map.copyOf(properties);
     nodes(properties, BOOTSTRAP_SERVERS_CONFIG);
     nodes(properties, BOOTSTRAP_CONTROLLERS_CONFIG);
+  }
+
+  public static Set<String> superUsers(Map<String, String> properties) {
+    return Stream.of(properties.getOrDefault(SUPER_USERS, "").split(";", -1))
+        .map(String::strip)
+        .filter(it -> it.startsWith(USER))
+        .map(it -> it.substring(USER.length()))
+        .collect(Collectors.toSet());
   }
 
   public Map<String, Object> forBrokers() {

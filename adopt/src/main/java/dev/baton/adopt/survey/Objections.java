@@ -2,6 +2,7 @@ package dev.baton.adopt.survey;
 
 import static org.apache.kafka.common.config.TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG;
 
+import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.MovePlan.Check;
@@ -191,6 +192,11 @@ public record Objections(
             when(
                 hasAcls && !configs.valuesOf("allow.everyone.if.no.acl.found").isEmpty(),
                 "Kafka sets allow.everyone.if.no.acl.found, and Baton refuses whatever no ACL allows"),
+            when(
+                hasAcls
+                    && !configs.valuesOf(KafkaSettings.SUPER_USERS).isEmpty()
+                    && !catalog.adoptedKafka().containsProperties(KafkaSettings.SUPER_USERS),
+                "Kafka sets super.users, and shows it to nobody; add that line to the properties, and repeat baton init --adopt"),
             when(
                 !view.image().delegationTokens().isEmpty(),
                 "Kafka has delegation tokens, which Baton does not accept"))

@@ -89,6 +89,7 @@ class CatalogDifferencesTest {
   @Test
   void usersAndAclsAreCopiedAndRevoked() {
     byte[] key = {1, 2, 3};
+    sides.adopted.putProperties("super.users", "User:other; User:billing");
     sides.log(
         new UserScramCredentialRecord()
             .setName("billing")
@@ -102,6 +103,7 @@ class CatalogDifferencesTest {
     changeAccess();
     assertThat(sides.access.user("billing").getCredentials(0).getStoredKey().toByteArray())
         .isEqualTo(key);
+    assertThat(sides.access.user("billing").getSuperUser()).isTrue();
     assertThat(sides.access.acls()).extracting(Acl::getName).containsExactly("topic1");
     assertThat(next()).isEmpty();
 

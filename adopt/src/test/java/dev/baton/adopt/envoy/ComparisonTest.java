@@ -62,6 +62,12 @@ class ComparisonTest {
   }
 
   @Test
+  void aCancelledCutWouldGoBackToTheSameLeader() {
+    leader = 2;
+    assertThat(next()).isEqualTo(new Step.Begin(List.of(12, 11, 13, 2, 0, 1)));
+  }
+
+  @Test
   void noCutBeginsUnlessItIsWishedAndCaughtUp() {
     upstream.setCaughtUp(false);
     assertThat(next()).isEqualTo(REST);
@@ -256,7 +262,8 @@ class ComparisonTest {
                 upstream.getPhase() != ADOPTED
                     || replicas.getFirst() > 10
                     || !isr.contains(replicas.getFirst());
-            case Step.Cancel _, Step.Rest _, Step.Wait _ -> true;
+            case Step.Cancel _ -> !adding.containsAll(isr) || !ofKafka(isr).isEmpty();
+            case Step.Rest _, Step.Wait _ -> true;
           };
       assertThat(isSafe).as(() -> step + " for " + comparison()).isTrue();
     }

@@ -91,6 +91,7 @@ class ObjectionsTest {
     "authorizer.class.name, com.example.Rules, com.example.Rules",
     "authorizer.class.name, '', no authorizer",
     "principal.builder.class, com.example.Names, com.example.Names",
+    "super.users, '', super.users",
     "allow.everyone.if.no.acl.found, '', allow.everyone"
   })
   void aLoginThatBatonLacksIsRefused(String name, String value, String cause) {

@@ -35,10 +35,14 @@ final class CountingWriter implements AutoCloseable {
   private volatile boolean stopped;
 
   CountingWriter(String bootstrap, List<TopicPartition> partitions) {
+    this(bootstrap, Map.of(), partitions);
+  }
+
+  CountingWriter(String bootstrap, Map<String, String> login, List<TopicPartition> partitions) {
+    var settings = new HashMap<String, Object>(login);
+    settings.put("bootstrap.servers", bootstrap);
     this.partitions = partitions;
-    producer =
-        new KafkaProducer<>(
-            Map.of("bootstrap.servers", bootstrap), new StringSerializer(), new StringSerializer());
+    producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
     thread = Thread.ofPlatform().start(this::write);
   }
 

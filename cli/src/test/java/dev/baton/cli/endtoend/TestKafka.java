@@ -9,10 +9,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -33,11 +36,16 @@ final class TestKafka implements AfterEachCallback {
   private Admin admin;
 
   void up(String... configs) throws IOException, InterruptedException {
+    up(BROKERS.size(), configs);
+  }
+
+  /** Brokers beyond the first three are no controllers. */
+  void up(int brokers, String... configs) throws IOException, InterruptedException {
     dir = Files.createTempDirectory("kafka");
     var words =
         new ArrayList<Object>(
             List.of(KafkaTools.SCRIPT, "up", dir, "--port", port, "--heap", "400m"));
-    words.addAll(List.of("--set", "log.cleaner.dedupe.buffer.size=4000000"));
+    words.addAll(List.of("--brokers", brokers, "--set", "log.cleaner.dedupe.buffer.size=4000000"));
     Stream.of(configs).forEach(config -> words.addAll(List.of("--set", config)));
     Program.run(words.toArray());
     admin = Admin.create(Map.of("bootstrap.servers", bootstrap()));
@@ -56,8 +64,14 @@ final class TestKafka implements AfterEachCallback {
 
   /** Does what {@code local up --adopt} would. The cluster is named "new". */
   void adoptBy(TestRealm realm, int nodes) throws IOException, InterruptedException {
-    var properties =
-        Map.of("bootstrap.servers", bootstrap(), "bootstrap.controllers", addresses(port + 100));
+    adoptBy(realm, nodes, Map.of());
+  }
+
+  void adoptBy(TestRealm realm, int nodes, Map<String, String> login)
+      throws IOException, InterruptedException {
+    var properties = new HashMap<>(login);
+    properties.put("bootstrap.servers", bootstrap());
+    properties.put("bootstrap.controllers", addresses(controllerPort(0)));
     var spec =
         new ClusterSpec(
             "new",
@@ -79,6 +93,22 @@ final class TestKafka implements AfterEachCallback {
 
   String address(int broker) {
     return "127.0.0.1:" + (port + broker);
+  }
+
+  int controllerPort(int broker) {
+    return port + 100 + broker;
+  }
+
+  /** Restarts all brokers. In a properties file, a later line overrides an earlier one. */
+  void restartWith(IntFunction<String> lines) throws IOException, InterruptedException {
+    killAll();
+    for (int broker = 0; Files.exists(dir.resolve("" + broker)); broker++) {
+      Files.writeString(
+          dir.resolve(broker + "/server.properties"),
+          lines.apply(broker),
+          StandardOpenOption.APPEND);
+    }
+    startStopped();
   }
 
   Admin admin() {

@@ -16,6 +16,7 @@ import dev.baton.core.proto.Assignment;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.ProducerRange;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
@@ -35,6 +36,10 @@ public final class TopicAdmin implements Broker.Topics {
   private static final long POLL_MS = 50;
   private static final long DELETE_TIMEOUT_MS = 30_000;
   private static final PartitionId ANY_DATA = new PartitionId(PartitionId.FIRST_USER_TOPIC, 0);
+
+  /** One that Kafka has forgotten may go on at any sequence, as it may there. */
+  private static final ProducerRange KAFKAS_PRODUCERS =
+      ProducerRange.newBuilder().setLastId((1L << 52) - 1).setEpoch(Short.MAX_VALUE).build();
 
   private final Host host;
   private final CatalogCopy catalog;
@@ -69,7 +74,8 @@ public final class TopicAdmin implements Broker.Topics {
   public void createLike(Topic model, int partitions, Consumer<Reply> done) {
     Topic.Builder topic =
         newTopic(model.getName(), model.getReplicas(), model.getConfigsMap())
-            .setKafkaId(model.getKafkaId());
+            .setKafkaId(model.getKafkaId())
+            .addFormerProducers(KAFKAS_PRODUCERS);
     place(partitions, model.getReplicas(), List.of(), legs -> creation(topic, legs), done);
   }
 

@@ -1,10 +1,13 @@
 package dev.baton.control.inquiry;
 
 import dev.baton.control.placement.Survey;
+import dev.baton.core.api.Adopter;
+import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -23,10 +26,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,14 +69,21 @@ public final class Inspections {
   private final CatalogCopy catalog;
   private final Calls calls;
   private final Inquiries inquiries;
+  private final Supplier<Optional<Adopter.KafkaSide>> kafka;
   private final Map<Long, Run> runs = new HashMap<>();
   private long runsBegun;
 
-  public Inspections(Host host, CatalogCopy catalog, Calls calls, Inquiries inquiries) {
+  public Inspections(
+      Host host,
+      CatalogCopy catalog,
+      Calls calls,
+      Inquiries inquiries,
+      Supplier<Optional<Adopter.KafkaSide>> kafka) {
     this.host = host;
     this.catalog = catalog;
     this.calls = calls;
     this.inquiries = inquiries;
+    this.kafka = kafka;
   }
 
   /** The catalog is confirmed first, since an old copy could leave topics out. */
@@ -231,6 +243,7 @@ public final class Inspections {
               }
               if (unanswered.remove(node) && unanswered.isEmpty()) {
                 conclude(
+                    route,
                     Verdicts.of(
                         item.name(),
                         request.depth(),
@@ -244,24 +257,45 @@ public final class Inspections {
     }
 
     /** Damage is repaired once it is found, so another attempt could hide it. */
-    private void conclude(Inspection.Partition judged) {
-      boolean wanted = host.scheduler().nowMs() - run.askedAtMs <= ABANDONED_AFTER_MS;
-      if (judged.verdict() == Inspection.Verdict.UNANSWERED && attempts < ATTEMPTS && wanted) {
+    private void conclude(Route route, Inspection.Partition judged) {
+      if (judged.verdict() == Inspection.Verdict.UNANSWERED && attempts < ATTEMPTS && isWanted()) {
         host.scheduler().after(RETRY_MS, this::examine);
+      } else if (request.depth() == Inspection.Depth.MOVED && Adoptions.isHeld(route)) {
+        Consumer<Compared> done = compared -> finish(Verdicts.with(judged, compared));
+        kafka
+            .get()
+            .ifPresentOrElse(
+                side -> side.compare(item.id(), bytesPerSecond(), this::isWanted, done),
+                () ->
+                    done.accept(
+                        new Compared(
+                            Inspection.Verdict.UNANSWERED,
+                            "this node has not connected to Kafka")));
       } else {
-        row = judged;
-        finished = true;
+        finish(judged);
       }
+    }
+
+    private void finish(Inspection.Partition judged) {
+      row = judged;
+      finished = true;
+    }
+
+    private boolean isWanted() {
+      return host.scheduler().nowMs() - run.askedAtMs <= ABANDONED_AFTER_MS;
+    }
+
+    private long bytesPerSecond() {
+      return request.bytesPerSecond() > 0
+          ? request.bytesPerSecond()
+          : Inspection.DEFAULT_BYTES_PER_SECOND;
     }
 
     private Examine.Builder question() {
       return Examine.newBuilder()
           .setInspection(run.id)
           .setRenews(true)
-          .setBytesPerSecond(
-              request.bytesPerSecond() > 0
-                  ? request.bytesPerSecond()
-                  : Inspection.DEFAULT_BYTES_PER_SECOND)
+          .setBytesPerSecond(bytesPerSecond())
           .setReading(
               switch (request.depth()) {
                 case QUICK -> Examine.Reading.NOTHING;

@@ -1,18 +1,23 @@
 package dev.baton.control.inquiry;
 
+import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Inspection.Verdict;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Contents;
 import dev.baton.core.proto.Crossing;
 import dev.baton.core.proto.Examination;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Upstream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Judges one partition by what its nodes found. */
 final class Verdicts {
@@ -54,10 +59,16 @@ final class Verdicts {
     if (depth != Inspection.Depth.ALL) {
       verdicts.judgeLosses(latest(first));
     }
+    Upstream upstream = first.getRoute().getUpstream();
+    if (upstream.getPhase() == Upstream.Phase.BROKEN) {
+      verdicts.note(Verdict.DAMAGED, upstream.getFault());
+    }
+    boolean isOnKafka =
+        first.getRoute().hasUpstream() && upstream.getPhase() != Upstream.Phase.ADOPTED;
     return new Inspection.Partition(
         name,
         verdicts.verdict,
-        first.getRoute().getLeg().getCluster(),
+        isOnKafka ? Adoptions.KAFKA : first.getRoute().getLeg().getCluster(),
         first.getRoute().getLeg().getNumber(),
         Routes.nodes(first.getRoute().getLeg()),
         first.getStartOffset(),
@@ -70,6 +81,27 @@ final class Verdicts {
         groups(first),
         found.values().stream().mapToLong(Examination::getBytesRead).sum(),
         List.copyOf(verdicts.flaws));
+  }
+
+  static Inspection.Partition with(Inspection.Partition row, Adopter.KafkaSide.Compared compared) {
+    return new Inspection.Partition(
+        row.name(),
+        Collections.max(List.of(row.verdict(), compared.verdict())),
+        row.cluster(),
+        row.leg(),
+        row.members(),
+        row.startOffset(),
+        row.endOffset(),
+        row.scheduled(),
+        row.handovers(),
+        row.target(),
+        row.expired(),
+        row.compacted(),
+        row.groups(),
+        row.bytesRead(),
+        Stream.concat(row.flaws().stream(), Stream.of(compared.flaw()))
+            .filter(it -> !it.isEmpty())
+            .toList());
   }
 
   private void judge(int node, Examination found) {

@@ -20,6 +20,7 @@ import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
@@ -212,6 +213,11 @@ record NodeBroker(
 
   @Override
   public void changeAccess(AccessChange change, Sender sender, Consumer<Reply> done) {
+    // The envoy would undo the change, and so bring back a right that was reported as revoked.
+    if (Adoptions.isUnderWay(catalog.adoptedKafka()) && !sender.equals(Sender.SELF)) {
+      done.accept(Replies.refused("Kafka decides users and ACLs until it is retired"));
+      return;
+    }
     catalog
         .onBehalfOf(sender)
         .change(

@@ -86,6 +86,10 @@ final class NodeAdopter implements Adopter {
     side = Optional.of(attached);
   }
 
+  Optional<KafkaSide> side() {
+    return side;
+  }
+
   Function<PartitionId, Optional<String>> obstacles() {
     return side.map(KafkaSide::obstacles).orElse(_ -> Optional.empty());
   }

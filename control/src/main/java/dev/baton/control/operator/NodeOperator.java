@@ -61,7 +61,7 @@ public final class NodeOperator implements Operator {
     this.adopter = new NodeAdopter(host, catalog, bootstrap);
     this.moves = new Moves(host, catalog, inquiries, adopter);
     this.moveWatch = new MoveWatch(host, catalog, inquiries, adopter);
-    this.inspections = new Inspections(host, catalog, calls, inquiries);
+    this.inspections = new Inspections(host, catalog, calls, inquiries, adopter::side);
     this.retirement = new Retirement(host, catalog, inquiries);
   }
 

@@ -9,6 +9,7 @@ import dev.baton.core.proto.Topic;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -38,11 +39,23 @@ public interface Adopter {
     /** {@code bytes} has the size of one replica of each partition that Kafka has measured. */
     record Findings(List<MovePlan.Check> checks, Map<PartitionId, Long> bytes) {}
 
+    /** {@code flaw} is empty if the verdict is {@code INTACT}. */
+    record Compared(Inspection.Verdict verdict, String flaw) {
+      public static final Compared EQUAL = new Compared(Inspection.Verdict.INTACT, "");
+    }
+
     /** Why this node cannot say that the catalog has all of Kafka's topics, users and ACLs. */
     Optional<String> whyNotCopied();
 
     /** Checks a move of these partitions to Baton, and changes nothing. */
     void survey(List<PartitionId> taken, Consumer<Findings> done);
+
+    /** Reads a held partition from both sides, at that pace, while the answer is wanted. */
+    void compare(
+        PartitionId partition,
+        long bytesPerSecond,
+        BooleanSupplier isWanted,
+        Consumer<Compared> done);
 
     /** Why Kafka's brokers may not be switched off. */
     Optional<String> whyNeeded();

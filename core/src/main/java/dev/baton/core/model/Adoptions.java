@@ -3,6 +3,8 @@ package dev.baton.core.model;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Upstream;
 
 /** Questions about the Apache Kafka cluster that a realm takes over, if it has one. */
 public final class Adoptions {
@@ -46,5 +48,11 @@ public final class Adoptions {
 
   public static int cutsPerSecond(Move move) {
     return move.getHandoffsPerSecond() > 0 ? move.getHandoffsPerSecond() : DEFAULT_CUTS_PER_SECOND;
+  }
+
+  /** Whether Baton takes the partition's writes, and Kafka's brokers keep a copy. */
+  public static boolean isHeld(Route route) {
+    Upstream upstream = route.getUpstream();
+    return upstream.getPhase() == Upstream.Phase.ADOPTED && !upstream.getWish().getReleased();
   }
 }
