@@ -31,6 +31,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Members that must rejoin](forced-rejoins.md): true answers, forwarding, and what still skips.
 - [Seeks and repeats](seeks-and-repeats.md): when a lower commit is stored.
 - [Late commits](late-commits.md): fencing a commit that is read after its client has left.
+- [The transaction coordinator](transaction-coordinator.md): one entry decides, and offsets wait in their group's shard.
 - [Late leaves](late-leaves.md): a KIP-848 leave that arrives after its member is back.
 
 ## Moves and upgrades

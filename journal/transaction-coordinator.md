@@ -1,0 +1,50 @@
+# The transaction coordinator
+
+**Problem.** A transaction spans partitions and a group, which a move hands over one by one. No seal may wait for it, and no planned step may abort it or fail
+a request. Kafka's coordinator is Scala on `ReplicaManager`, so unlike its group coordinator it cannot be borrowed.
+
+## Where the decision lives
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Participants only in memory | A failover aborts what is open, Flink's checkpoints included |
+| Internal partitions of their own | Placement, moves, recovery and budgets would each get a new case |
+| A row for each transactional id, in the group shard of its name | **Chosen.** One entry decides, and the handoff carries it |
+
+The row keeps a decision until every participant has committed its marker. Clearing that rides on the row's next write, so a transaction costs its shard two
+entries, against Kafka's three, and the next one need not wait for the markers. What must wait goes back to the client's node, which repeats it every 10 ms.
+Kafka answers `CONCURRENT_TRANSACTIONS`, after which Java sleeps for 20 to 100 ms.
+
+## Where pending offsets live
+
+Committed offsets are in [the data partitions](commits-in-the-partition.md), and the first design put pending ones there too. Only the second was built.
+
+| | In each data partition | In the group's shard (**chosen**) |
+|---|---|---|
+| Entries for n offsets | 2n | n + 2 |
+| A rebalance races an offset | Two logs, ordered by a fence | One log |
+| A deposed coordinator's offset | May arrive superseded, and must be stamped again | Fails to commit |
+| The data partition's fold | A table of pending offsets | One flag, `Commit.decided`, which passes the fence |
+| A partition with no room for a new group | Refuses before the commit | Refuses after it, so the offset stays pending until there is room |
+| The group's shard is lost for good | Pending offsets survive | They are lost |
+
+## Late requests
+
+Before KIP-890 nothing in EndTxn names its transaction, so a late one commits half of the next (KAFKA-17754). Forwarding makes that likelier than on Kafka.
+`RequestOrder` applies the rule for [late commits](late-commits.md), with a number for each request, as a node may repeat its own. A producer that turns to a
+connection which it already had pays once: Java with a retry after 100 ms, and other libraries with a probe of 200 ms, as kafkajs never repeats EndTxn.
+
+- InitProducerId is compared only with the last InitProducerId. Against every request, a busy zombie would keep its successor out for ever.
+- KIP-890 does not spare TxnOffsetCommit the rule: a late copy can replace a later offset of the same transaction.
+- Serials begin with the shard's epoch. `Begin` goes out beside the write that enrols it, so a deposed coordinator can use a serial that it never logs.
+
+**A wrong guess.** *A group's shard can tell from its row which transactions have ended.* A marker that overtook a transaction's first offset found nothing to note.
+The offset was then acknowledged, and later aborted though its transaction had committed. Requests now watch for markers while they wait for their enrolment,
+which also made the flag in the row needless.
+
+## Evidence
+
+Nineteen one-line changes each removed a rule from the coordinator. The unit tests missed two. Writing the test for one of those showed the wrong guess above.
+All nineteen now fail a test.
