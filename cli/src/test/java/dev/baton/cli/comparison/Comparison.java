@@ -143,9 +143,11 @@ public final class Comparison {
     var members = new MemberRequests(session, topics);
     var groups = new GroupRequests(session, topics, members);
     var access = new AccessRequests(session, topics, baton.hasLogin());
-    // Kafka makes its topic of offsets, and takes its block of producer ids, on first use.
+    var transactions = new TransactionRequests(session, topics, startMs);
+    // Kafka makes its internal topics, and takes its block of producer ids, on first use.
     writes.newProducerId();
     groups.awaitCoordinator();
+    transactions.awaitCoordinator();
     return List.of(
         cluster::apiVersions,
         cluster::metadata,
@@ -198,6 +200,7 @@ public final class Comparison {
         groups::describe,
         groups::describeConsumers,
         groups::delete,
+        transactions::whole,
         access::createAcl,
         access::createAcl,
         access::describeAcls,

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Message;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
@@ -64,7 +65,8 @@ final class Fields {
           "clusterId",
           "producerId",
           "sessionId",
-          "leaderEpoch");
+          "leaderEpoch",
+          "transactionStartTimeMs");
 
   private final Map<Object, String> aliases = new HashMap<>();
 
@@ -130,6 +132,12 @@ final class Fields {
     var lines = new ArrayList<String>();
     for (RecordBatch batch : records.batches()) {
       batch.ensureValid();
+      if (batch.isControlBatch()) {
+        // Its time and its coordinator's epoch are the broker's own.
+        lines.add(
+            batch.baseOffset() + " " + ControlRecordType.parse(batch.iterator().next().key()));
+        continue;
+      }
       lines.add(batch.compressionType() + " to " + batch.maxTimestamp());
       lines.add("sequence " + batch.baseSequence());
       for (var record : batch) {

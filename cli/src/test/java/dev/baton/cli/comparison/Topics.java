@@ -39,7 +39,7 @@ final class Topics {
     this.session = session;
     this.isKafka = isKafka;
     var request = new CreateTopicsRequestData().setTimeoutMs(30_000);
-    for (String name : List.of(lasting(), scratch(), marker(), session.name("a.b"))) {
+    for (String name : List.of(lasting(), scratch(), ledger(), marker(), session.name("a.b"))) {
       request
           .topics()
           .add(
@@ -60,6 +60,11 @@ final class Topics {
   /** For writes that only one of the brokers accepts. It is never read. */
   String scratch() {
     return session.name("scratch");
+  }
+
+  /** Only transactions write to it. */
+  String ledger() {
+    return session.name("ledger");
   }
 
   /** A topic that comes and goes. */

@@ -31,7 +31,10 @@ class KafkaComparisonIT {
           "group.consumer.session.timeout.ms=1000000",
           "group.consumer.max.session.timeout.ms=1000000",
           "controller.quorum.append.linger.ms=0",
-          "offsets.topic.num.partitions=1");
+          "offsets.topic.num.partitions=1",
+          "transaction.state.log.num.partitions=1",
+          "transaction.state.log.replication.factor=1",
+          "transaction.state.log.min.isr=1");
 
   @RegisterExtension final TestRealm realm = new TestRealm();
 
