@@ -16,6 +16,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Offsets that count once their transaction commits. */
 class TransactionalOffsetTest extends TransactionFixture {
@@ -179,6 +180,13 @@ class TransactionalOffsetTest extends TransactionFixture {
     succeeds(producer.commit());
 
     assertThat(client.await(offset)).isEqualTo(Errors.INVALID_TXN_STATE);
+  }
+
+  @Test
+  @ExpectedToFail("A partition is asked for room only once the transaction has committed")
+  void anOffsetForWhichItsPartitionHasNoRoomIsRefused() {
+    realm.partitionsFull = true;
+    assertThat(start(true).offset(Member.NONE, 10)).isEqualTo(Errors.INVALID_COMMIT_OFFSET_SIZE);
   }
 
   @Test

@@ -8,6 +8,8 @@ import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.shard.ShardLog;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Calls that carry a decision out. Each must commit in the end, unless its partition is deleted.
@@ -15,9 +17,12 @@ import java.util.function.Consumer;
 public final class OwedCalls {
   private static final long FIRST_PAUSE_MS = 10;
   private static final long LONGEST_PAUSE_MS = 250;
+  private static final long WARNING_INTERVAL_MS = 60_000;
+  private static final Logger LOG = LoggerFactory.getLogger(OwedCalls.class);
 
   private final Broker broker;
   private final ShardLog log;
+  private long quietUntilMs = Long.MIN_VALUE;
 
   public OwedCalls(Broker broker, ShardLog log) {
     this.broker = broker;
@@ -54,9 +59,21 @@ public final class OwedCalls {
         reply -> {
           switch (reply.getStatus()) {
             case OK, NOT_FOUND, SUPERSEDED -> done.accept(true);
+            case REFUSED -> {
+              warn(partition, reply.getReason());
+              done.accept(false);
+            }
             default -> confirmAbsence(partition, done);
           }
         });
+  }
+
+  private void warn(PartitionId partition, String reason) {
+    long nowMs = broker.scheduler().nowMs();
+    if (nowMs >= quietUntilMs) {
+      quietUntilMs = nowMs + WARNING_INTERVAL_MS;
+      LOG.warn("A transaction has been decided, but cannot complete in {}: {}", partition, reason);
+    }
   }
 
   private void confirmAbsence(PartitionId partition, Consumer<Boolean> done) {
