@@ -107,7 +107,7 @@ class MarkerStoriesTest extends Stories {
 
     assertThat(realm.allBut(members())).hasSize(1);
     for (Machine machine : realm.machines()) {
-      for (long from : List.of(700L, 333L, 0L)) {
+      for (long from : List.of(machine.id() * 41L, 700L, 0L)) {
         assertThat(consume(machine, from))
             .containsExactlyInAnyOrderElementsOf(
                 committed.stream().filter(it -> Long.parseLong(it.substring(1)) >= from).toList());
