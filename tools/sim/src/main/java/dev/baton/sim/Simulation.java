@@ -52,6 +52,7 @@ public final class Simulation {
   private static final long AFTERMATH_MS = 6_000;
 
   private static final double COMPACTING_SHARE = 0.3;
+  private static final double TRANSACTING_SHARE = 0.15;
 
   private final Dice dice;
   private final Scenario scenario;
@@ -59,6 +60,7 @@ public final class Simulation {
   private final boolean restores;
   private final Dice shortages;
   private final boolean revives;
+  private final boolean transacts;
   private final Optional<RandomCompaction> compaction;
   private final List<Committer> committers = new ArrayList<>();
 
@@ -81,6 +83,7 @@ public final class Simulation {
         crowding.chance(COMPACTING_SHARE)
             ? Optional.of(new RandomCompaction(scenario, crowding))
             : Optional.empty();
+    transacts = new Dice(Long.rotateLeft(seed, Integer.SIZE)).chance(TRANSACTING_SHARE);
   }
 
   public static Outcome run(long seed, Trace.@Nullable Log log) {
@@ -108,7 +111,7 @@ public final class Simulation {
   }
 
   private void play(@Nullable Kind wanted) {
-    if (wanted == Kind.TRANSACTIONS) {
+    if (wanted == null ? transacts : wanted == Kind.TRANSACTIONS) {
       realm.speakKafka();
       realm.boot();
       new TransactionRun(scenario, dice).play(this::overload);

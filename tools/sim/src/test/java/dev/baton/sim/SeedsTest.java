@@ -46,6 +46,10 @@ class SeedsTest {
             "REBALANCED",
             "client: batches found by time",
             "client: commits acknowledged",
+            "client: aborted records dropped",
+            "transaction: offsets committed",
+            "transaction: ABORT by timeout or fence",
+            "COORDINATOR_ASKED",
             "operator: retire",
             "run: disks go back to backups",
             "run: a cluster is abandoned");
@@ -82,6 +86,13 @@ class SeedsTest {
       assertThat(silent.counts()).isEqualTo(logged.counts());
       assertThat(Simulation.run(seed + 100, null).traceHash()).isNotEqualTo(silent.traceHash());
     }
+  }
+
+  @Test
+  void aRunThroughTheKafkaPortsRepeatsToo() {
+    Outcome first = Simulation.run(1, Simulation.Kind.TRANSACTIONS, null);
+
+    assertThat(Simulation.run(1, Simulation.Kind.TRANSACTIONS, null)).isEqualTo(first);
   }
 
   private static List<Outcome> run(long firstSeed, long lastSeed) {

@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * is not to be retried. It has one batch in flight for each partition.
  */
 public final class TransactionalProducer {
+  /** An acknowledged batch. */
+  private record Write(SentTransaction transaction, long firstSentMs) {}
+
   private static final Set<Errors> LOST_MEMBERSHIP =
       EnumSet.of(Errors.UNKNOWN_MEMBER_ID, Errors.ILLEGAL_GENERATION, Errors.STALE_MEMBER_EPOCH);
 
@@ -53,6 +56,7 @@ public final class TransactionalProducer {
   private final Coordinator coordinator;
   private final Map<TopicPartition, Integer> sequences = new HashMap<>();
   private final Set<TopicPartition> enrolled = new HashSet<>();
+  private final Map<Destination, Write> lastWrites = new HashMap<>();
   private KafkaClient client;
   private BooleanSupplier mayBeFenced = () -> true;
   private long producerId = -1;
@@ -234,6 +238,7 @@ public final class TransactionalProducer {
         new Leader(partition),
         produceRequest(partition, batch).setTransactionalId(id.name()),
         answer -> {
+          lastWrites.put(new Leader(partition), new Write(requireNonNull(transaction), nowMs));
           if (records.stream().noneMatch(SentRecord::isScheduled)) {
             checks.acknowledged(records.getFirst(), baseOffsetIn(answer));
           }
@@ -263,13 +268,24 @@ public final class TransactionalProducer {
                   }
                 });
           } else {
-            if (!LOST_MEMBERSHIP.contains(answer.error())) {
+            boolean forgotten =
+                answer.error() == Errors.UNKNOWN_PRODUCER_ID && mayBeForgottenBy(to);
+            if (!forgotten && !LOST_MEMBERSHIP.contains(answer.error())) {
               checks.failed(current, answer.error() + " in " + ApiKeys.forId(request.apiKey()));
             }
             clients.realm.trace().count("client: " + answer.error());
             failed.accept(answer.error());
           }
         });
+  }
+
+  /** A partition that is short of room forgets idle producers, but none inside a transaction. */
+  private boolean mayBeForgottenBy(Destination partition) {
+    Write last = lastWrites.get(partition);
+    return last == null
+        || (!last.transaction().equals(transaction)
+            && clients.realm.wallClockMs() - last.firstSentMs()
+                >= clients.realm.producerLimits().keptMs());
   }
 
   private void adopt(long newId, short newEpoch) {

@@ -1,0 +1,124 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.check.transaction.SentTransaction.Outcome.ABORT;
+import static dev.baton.sim.check.transaction.SentTransaction.Outcome.COMMIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.sim.check.transaction.SentRecord;
+import dev.baton.sim.check.transaction.SentTransaction.Input;
+import dev.baton.sim.kafka.GroupMember;
+import dev.baton.sim.kafka.Library;
+import dev.baton.sim.kafka.TransactionalId;
+import dev.baton.sim.kafka.TransactionalProducer;
+import dev.baton.sim.world.Dice;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Realm;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Transactional clients at the Kafka ports, with coordinators and partitions behind them. */
+class TransactionStoriesTest extends Stories {
+  private static final TopicPartition LEDGER = new TopicPartition("ledger", 0);
+  private static final List<Integer> ONE_RECORD = List.of(0);
+  private static final int TIMEOUT_MS = 30_000;
+
+  private KafkaScenario kafka;
+  private TransactionalId id = new TransactionalId("billing");
+
+  @ParameterizedTest
+  @EnumSource(names = {"JAVA_4", "JAVA_2"})
+  void anOpenTransactionCommitsWholeAfterItsClusterHasGone(Library library) {
+    startWithPorts(3);
+    TransactionalProducer producer = begin(library);
+    var consumer = new GroupMember(kafka.clients(), "group");
+    succeeds(done -> producer.send(LEDGER, List.of(0, 100), done));
+    succeeds(done -> producer.sendOffset(new Input("group", LEDGER, 0, 7), consumer, done));
+
+    scenario.startMove(Layout.OLD, Layout.NEW);
+    retireTheOldCluster();
+    succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
+    succeeds(done -> producer.end(COMMIT, done));
+
+    assertThat(committedRecords()).containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(kafka.stableOffset("group", LEDGER)).isEqualTo(7);
+  }
+
+  /** KAFKA-17754. The first copy's connection still looks open when it arrives. */
+  @ParameterizedTest
+  @EnumSource(names = {"JAVA_4", "JAVA_2", "LIBRDKAFKA"})
+  void aLateCommitDoesNotEndTheNextTransaction(Library library) {
+    startWithPorts(0);
+    TransactionalProducer producer = begin(library);
+    succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
+    producer.delayNextRequest(2_000);
+    succeeds(done -> producer.end(COMMIT, done));
+
+    producer.begin();
+    succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
+    scenario.runFor(3_000);
+    succeeds(done -> producer.end(ABORT, done));
+
+    assertThat(committedRecords()).containsExactly(0);
+  }
+
+  @Test
+  void aBatchWhosePortAndProducerDieBeforeItsEnrolmentIsAborted() {
+    startWithPorts(0);
+    id =
+        IntStream.range(0, PartitionId.GROUP_SHARDS)
+            .mapToObj(i -> new TransactionalId("billing" + i))
+            .filter(it -> !scenario.leader(PartitionId.shardOf(it.name())).equals(leader()))
+            .findFirst()
+            .orElseThrow();
+    TransactionalProducer producer = begin(Library.JAVA_4);
+    long shard = PartitionId.shardOf(id.name()).packed();
+    int port = leader().id();
+    wires.drop((from, _, it) -> from == port && it.getPartition() == shard && it.hasCall());
+    var answers = new ArrayList<Errors>();
+
+    producer.send(LEDGER, ONE_RECORD, answers::add);
+    scenario.runUntil("the batch is stored", () -> kafka.clients().checks().firstOpen() != null);
+    scenario.runFor(20);
+    producer.die();
+    depose(Machine::kill);
+
+    assertThat(answers).isEmpty();
+    scenario.realm().heal();
+    assertThat(committedRecords()).isEmpty();
+  }
+
+  private void startWithPorts(int newNodes) {
+    scenario = Scenario.start(1, Layout.of(3, newNodes), Realm::speakKafka);
+    realm = scenario.realm();
+    wires = realm.wires();
+    kafka = new KafkaScenario(scenario, new Dice(1));
+    partition = kafka.createTopic(LEDGER.topic(), 1, Map.of());
+  }
+
+  private TransactionalProducer begin(Library library) {
+    var producer = new TransactionalProducer(kafka.clients(), library, id, TIMEOUT_MS);
+    succeeds(producer::init);
+    producer.begin();
+    return producer;
+  }
+
+  private void succeeds(Consumer<Consumer<Errors>> call) {
+    assertThat(kafka.await("a producer's call ends", call)).isEqualTo(Errors.NONE);
+  }
+
+  /** By their numbers, which count from zero in the order of sending. */
+  private List<Integer> committedRecords() {
+    kafka.demandThatAllSettles();
+    return kafka.readAll(LEDGER, leader().id()).stream().map(SentRecord::number).toList();
+  }
+}
