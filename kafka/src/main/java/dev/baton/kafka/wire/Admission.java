@@ -96,7 +96,11 @@ final class Admission {
   /** ApiVersions, a login, Metadata, five retries, and the five batches that waited behind them. */
   private static final int RECONNECT_REQUESTS = 16;
 
-  private static final int PROMPT_MS = 100;
+  /**
+   * A request that follows an answer within this time was probably waiting for it. In a storm that
+   * includes long turns of the client and of this loop, and the network's queues.
+   */
+  private static final int PROMPT_MS = 1_000;
 
   private final Executor afterProtocol;
   private final Executor loop;
@@ -159,6 +163,10 @@ final class Admission {
   /** Whether the flow's next request may start now. If not, the flow is resumed in its turn. */
   boolean admits(Flow flow, Kind kind) {
     Lane lane = laneOf(kind);
+    if (flow.requests == 0 && !flow.queued && lane == others) {
+      // A producer connects because it has batches waiting, so its handshake counts as their wait.
+      writes.queue.startAge(flow.placeFor(writes.index));
+    }
     boolean hasTurn = turn != null && turn.flow == flow;
     if (hasTurn
         ? turnWorkLeft > 0 && (lane == turnLane || hasRoom(lane))

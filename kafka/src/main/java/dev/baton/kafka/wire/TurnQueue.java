@@ -68,11 +68,16 @@ final class TurnQueue {
     return byAge.isEmpty();
   }
 
+  /** Counts the place's age from now. It must not be in the queue. */
+  void startAge(Place place) {
+    place.ticket = ++tickets;
+    place.position = Math.max(place.position, (round + 1) * ROUND_WORK);
+  }
+
   /** A connection that carries on with what it has already waited for keeps its age. */
   void add(Place place, boolean carriesOn) {
     if (!carriesOn || place.ticket == 0) {
-      place.ticket = ++tickets;
-      place.position = Math.max(place.position, (round + 1) * ROUND_WORK);
+      startAge(place);
     }
     place.due = Math.max(place.due, virtualTime - CREDIT_WORK);
     byAge.add(place);

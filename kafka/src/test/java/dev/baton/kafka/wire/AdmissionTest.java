@@ -113,9 +113,11 @@ class AdmissionTest {
     }
   }
 
-  @Test
-  void retriesAfterAReconnectWaitForOneRoundTogether() {
-    quietMs = 1;
+  /** In a storm both ends are busy, so even a prompt client's next request is read late. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 400})
+  void retriesAfterAReconnectWaitForOneRoundTogether(int turnAroundMs) {
+    quietMs = turnAroundMs;
     var producer = new Sender(Kind.OTHER, 1);
     int waited = 0;
     for (int request = 0; request < 16; request++) {
@@ -124,6 +126,24 @@ class AdmissionTest {
     assertThat(waited).isLessThan(2 * CROWD);
 
     assertThat(workUntilServedInACrowd(producer, 1)).as("then it queues").isGreaterThan(CROWD / 2);
+  }
+
+  @Test
+  void aFirstWritePassesThoseThatCameWhileItsConnectionShookHands() {
+    new Sender(Kind.PRODUCE, WRITING).send(1);
+    turn();
+    var returning = new Sender(Kind.OTHER, 1);
+    returning.send(1);
+    var later = Stream.generate(() -> new Sender(Kind.PRODUCE, 1)).limit(CROWD).toList();
+    later.forEach(each -> each.send(1));
+
+    quietMs = 1;
+    returning.kind = Kind.PRODUCE;
+    returning.send(1);
+    admission.answered(10, Kind.PRODUCE);
+    turn();
+
+    assertThat(returning.served).isEqualTo(2);
   }
 
   @Test
@@ -257,8 +277,8 @@ class AdmissionTest {
 
   private final class Sender {
     final Admission.Flow flow = new Admission.Flow(() -> send(0), () -> quietMs);
-    final Kind kind;
     final int work;
+    Kind kind;
     int unstarted;
     int served;
 
