@@ -188,6 +188,11 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
   }
 
   @Override
+  public void abortUndecided(Request.Loss loss, Consumer<Reply> done) {
+    transactions.abortUndecided(loss, done);
+  }
+
+  @Override
   public Term term() {
     return sequencer.term();
   }

@@ -101,7 +101,12 @@ final class Abandonment {
         new HoldingsPoll(
             host, inquiries, heirs.stream().flatMap(this::nodesOf).toList(), this::veto);
     Runnable survey =
-        () -> holdingsPoll.take(round, inventory -> giveUp(inventory, done, failed), failed);
+        () ->
+            holdingsPoll.take(
+                round,
+                inventory ->
+                    abortUndecided(inventory, aborted -> giveUp(inventory, aborted, done, failed)),
+                failed);
     if (catalog.content().clusters().isEmpty()) {
       failed.accept(HoldingsPoll.noCatalog(host.node()));
     } else if (catalog.content().clusters().stream().noneMatch(it -> it.getName().equals(lost))) {
@@ -145,7 +150,28 @@ final class Abandonment {
             .anyMatch(member -> member.getNode() == node);
   }
 
-  private void giveUp(Inventory inventory, Consumer<Losses> done, Consumer<Reply> failed) {
+  private void abortUndecided(Inventory inventory, Consumer<Boolean> done) {
+    List<Survey.Item> items = acts ? Survey.of(catalog.content(), inventory.routes()) : List.of();
+    List<PartitionId> stranded =
+        items.stream().filter(it -> isStranded(it, inventory)).map(Survey.Item::id).toList();
+    Stream<PartitionId> shortened =
+        items.stream()
+            .filter(it -> Routes.hasHistoryOn(it.route(), lost))
+            .filter(it -> !lostRecords(bestFirst(it, inventory), /* stranded= */ false).isEmpty())
+            .map(Survey.Item::id);
+    TransactionLosses.abortUndecided(
+        calls,
+        TransactionLosses.coordinators(catalog, items, stranded),
+        Stream.concat(stranded.stream(), shortened).toList(),
+        done);
+  }
+
+  /**
+   * @param aborted false while a transaction may yet commit without writes that would be given up.
+   *     Only the catalog goes on then, as the coordinators may be waiting for it
+   */
+  private void giveUp(
+      Inventory inventory, boolean aborted, Consumer<Losses> done, Consumer<Reply> failed) {
     List<Survey.Item> items = Survey.of(catalog.content(), inventory.routes());
     boolean retired = catalog.content().isRetired(lost);
     heir = heir(heirs, catalog.content().home(), items);
@@ -162,15 +188,16 @@ final class Abandonment {
       int noted = losses.size();
       // Gaps need feature level 4, and nothing can raise that without the internal partitions.
       boolean waits = !hasLevel() && item.id().isData();
+      boolean now = acts && !waits && (aborted || item.id().equals(PartitionId.CATALOG));
       List<Copy> held = bestFirst(item, inventory);
       Optional<Route> lostRoute = Stranding.lostRoute(lost, item.route(), held);
       boolean stranded = lostRoute.isPresent();
       if (!item.route().getDeleted() && stranded) {
         List<Copy> copies = held.stream().filter(Stranding::holdsAnything).toList();
-        salvage(item, lostRoute.get(), copies, inventory.departedAt(item.id()), acts && !waits);
+        salvage(item, lostRoute.get(), copies, inventory, now);
       }
       if (!held.isEmpty() && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
-        writeOff(item, held, stranded, acts && !waits);
+        writeOff(item, held, stranded, now);
       }
       raisesLevel |= waits && losses.size() > noted;
     }
@@ -310,7 +337,7 @@ final class Abandonment {
   }
 
   private void salvage(
-      Survey.Item item, Route route, List<Copy> copies, long departedAt, boolean now) {
+      Survey.Item item, Route route, List<Copy> copies, Inventory inventory, boolean now) {
     Inquiry.Salvage.Builder order =
         Inquiry.Salvage.newBuilder()
             .setRound(round)
@@ -327,9 +354,10 @@ final class Abandonment {
       note(
           item,
           Kind.EVERYTHING,
-          item.id().isData()
-              ? "starts empty at offset " + SalvagedState.offsetAfterTotalLoss(order) + later
-              : "its groups' members must join again");
+          (item.id().isData()
+                  ? "starts empty at offset " + SalvagedState.offsetAfterTotalLoss(order) + later
+                  : "its groups' members must join again")
+              + TransactionLosses.describe(item.id(), null, inventory));
     } else {
       Copy best = copies.getFirst();
       chosen = best.getNode();
@@ -339,14 +367,15 @@ final class Abandonment {
           Kind.LATEST_WRITES,
           "goes on from the copy on node "
               + chosen
-              + (item.id().isData() ? offsets(order, best, later) : ""));
+              + (item.id().isData() ? offsets(order, best, later) : "")
+              + TransactionLosses.describe(item.id(), best, inventory));
     }
     if (now) {
       List<Integer> holders = copies.stream().map(Copy::getNode).toList();
       order.setNext(legFrom(chosen, holders, item));
       var others = new TreeSet<>(holders);
       others.addAll(Routes.nodes(order.getNext()));
-      if (!copies.isEmpty() && departedAt > order.getIndex()) {
+      if (!copies.isEmpty() && inventory.departedAt(item.id()) > order.getIndex()) {
         // The best copy is stale, and files may still hold what was deleted of later ones.
         heirs.stream().flatMap(this::nodesOf).forEach(others::add);
       }
@@ -396,19 +425,24 @@ final class Abandonment {
   }
 
   /** A leg that lives has its own writes, though copies described at different moments may not. */
-  private void writeOff(Survey.Item item, List<Copy> copies, boolean stranded, boolean now) {
+  private static List<LostRecords> lostRecords(List<Copy> copies, boolean stranded) {
+    if (copies.isEmpty()) {
+      return List.of();
+    }
     Copy best = copies.getFirst();
     Map<Long, Long> movedEnds =
         best.getSpansList().stream()
             .collect(toMap(Holdings.Span::getKey, Holdings.Span::getMovedEnd));
-    List<LostRecords> gone =
-        LostRecords.in(best, copies).stream()
-            .filter(
-                it ->
-                    stranded
-                        || it.chunk().getEndOffset()
-                            <= movedEnds.getOrDefault(it.key().packed(), 0L))
-            .toList();
+    return LostRecords.in(best, copies).stream()
+        .filter(
+            it ->
+                stranded
+                    || it.chunk().getEndOffset() <= movedEnds.getOrDefault(it.key().packed(), 0L))
+        .toList();
+  }
+
+  private void writeOff(Survey.Item item, List<Copy> copies, boolean stranded, boolean now) {
+    List<LostRecords> gone = lostRecords(copies, stranded);
     if (!gone.stream().allMatch(LostRecords::isScheduled)) {
       note(item, Kind.HISTORY, "loses " + LostRecords.describe(gone));
     }

@@ -32,9 +32,16 @@ import java.util.stream.Stream;
  * @param strayNode one whose records have outlived its journal and go further, or zero
  * @param leg the number of the leg in which it will go on
  * @param timeS that of its leap
+ * @param transactions see {@link TransactionLosses#describe}
  */
 record LostPartition(
-    Survey.Item item, Copy best, int strayNode, List<Integer> holders, long leg, long timeS) {
+    Survey.Item item,
+    Copy best,
+    int strayNode,
+    List<Integer> holders,
+    long leg,
+    long timeS,
+    String transactions) {
   static Optional<LostPartition> of(
       Survey.Item item, Inventory inventory, NodeDirectory directory, CatalogContent catalog) {
     Route route = item.route();
@@ -71,7 +78,9 @@ record LostPartition(
                 .distinct()
                 .toList(),
             Math.max(floor, RecoveryJumps.highestLeg(route, catalog)) + RecoveryJumps.LEG,
-            RecoveryJumps.timeS(route, catalog, inventory.agreedClockMs().orElse(0))));
+            RecoveryJumps.timeS(route, catalog, inventory.agreedClockMs().orElse(0)),
+            TransactionLosses.describe(
+                item.id(), best.getLast().getIndex() > 0 ? best : null, inventory)));
   }
 
   PartitionId id() {
@@ -79,7 +88,7 @@ record LostPartition(
   }
 
   LostPartition into(long fencedLeg) {
-    return new LostPartition(item, best, strayNode, holders, fencedLeg, timeS);
+    return new LostPartition(item, best, strayNode, holders, fencedLeg, timeS, transactions);
   }
 
   /**
@@ -138,7 +147,7 @@ record LostPartition(
         hasCopy ? best.getNode() : 0,
         id().isData() ? end : -1,
         id().isData() ? RecoveryJumps.resumeOffset(end, leg, timeS) : -1,
-        atRisk,
+        atRisk + transactions,
         recovered);
   }
 }

@@ -95,6 +95,10 @@ final class UncleanRecovery {
   private OperatorsWord word;
   private List<String> diskless = List.of();
   private List<IncompleteHistory> incomplete = List.of();
+
+  /** The group shards that have a quorum, once the realm can have transactions. */
+  private List<PartitionId> coordinators = List.of();
+
   private Optional<CatalogChange.Builder> unrecordedLeaps = Optional.empty();
 
   UncleanRecovery(
@@ -170,6 +174,9 @@ final class UncleanRecovery {
                           item -> LostPartition.of(item, inventory, directory, latest).stream())
                       .sorted(Comparator.comparing(LostPartition::id))
                       .toList();
+              coordinators =
+                  TransactionLosses.coordinators(
+                      catalog, items, lost.stream().map(LostPartition::id).toList());
               word = OperatorsWord.about(formerProcesses(lost), word.stopped());
               if (!lost.isEmpty() && inventory.agreedClockMs().isEmpty()) {
                 failed.accept(HoldingsPoll.noAgreedClock());
@@ -249,7 +256,9 @@ final class UncleanRecovery {
     } else if (first != PartitionId.CATALOG_TOPIC && needsLevel(lost)) {
       raiseLevel(lost);
     } else if (lost.isEmpty()) {
-      writeOff();
+      List<PartitionId> shortened =
+          incomplete.stream().filter(IncompleteHistory::certain).map(it -> it.item().id()).toList();
+      afterAborts(shortened, lost, this::writeOff);
     } else {
       fence(due);
     }
@@ -330,7 +339,22 @@ final class UncleanRecovery {
           if (fenced.size() < due.size() && checksLeft > 0) {
             host.scheduler().after(FENCE_CHECK_MS, () -> awaitFences(legs, checksLeft - 1));
           } else {
-            goOn(fenced, lost);
+            afterAborts(
+                fenced.stream().map(LostPartition::id).toList(), lost, () -> goOn(fenced, lost));
+          }
+        });
+  }
+
+  private void afterAborts(List<PartitionId> due, List<LostPartition> lost, Runnable next) {
+    TransactionLosses.abortUndecided(
+        calls,
+        coordinators,
+        due,
+        aborted -> {
+          if (aborted) {
+            next.run();
+          } else {
+            answer(lost, Set.of());
           }
         });
   }

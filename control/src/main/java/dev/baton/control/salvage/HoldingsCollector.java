@@ -11,13 +11,18 @@ import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
+import dev.baton.core.proto.Transaction;
 import dev.baton.core.state.ControlContent;
+import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Lists what this node holds, so that the best copy of each partition can be chosen. */
 record HoldingsCollector(Host host, Replicas replicas) {
+  /** For each partition. More than an operator's list names. */
+  private static final int MAX_OPEN_TRANSACTIONS = 32;
+
   Holdings.Builder take() {
     Holdings.Builder holdings =
         Holdings.newBuilder().setWallClockMs(host.scheduler().wallClockMs());
@@ -45,9 +50,27 @@ record HoldingsCollector(Host host, Replicas replicas) {
           .content()
           .histories()
           .forEach(history -> copy.addSpans(span(replica, history)));
+      if (replica.id().isData()) {
+        addTransactions(replica, copy);
+      }
     }
     addFloors(holdings);
     return holdings.addAllDeparted(replicas.departed());
+  }
+
+  private static void addTransactions(Replica replica, Holdings.Copy.Builder copy) {
+    DataContent data = replica.state().data();
+    Stream<String> inTail =
+        replica.tail().stream().map(entry -> entry.getRecords().getTransactional().getId());
+    List<String> open =
+        Stream.concat(data.transactions().open().stream().map(Transaction::getId), inTail)
+            .filter(id -> !id.isEmpty())
+            .distinct()
+            .limit(MAX_OPEN_TRANSACTIONS)
+            .toList();
+    if (data.transactions().isUsed() || !open.isEmpty()) {
+      copy.getTransactionsBuilder().setStableOffset(data.stableOffset()).addAllOpen(open);
+    }
   }
 
   private void addFloors(Holdings.Builder holdings) {

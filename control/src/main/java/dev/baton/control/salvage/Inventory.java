@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 
 /** All that the nodes hold, as they said in one poll. */
@@ -33,6 +35,8 @@ public final class Inventory {
   private final RouteTable routes;
   private final Map<PartitionId, List<Copy>> copies = new HashMap<>();
   private final Map<PartitionId, Long> departures = new HashMap<>();
+  private final Map<PartitionId, Set<String>> openByShard = new HashMap<>();
+  private boolean hasTransactions;
 
   /**
    * A partition with no leader has nobody to announce its route, so the poll finds it. The node's
@@ -53,6 +57,10 @@ public final class Inventory {
       for (Copy copy : held.getCopiesList()) {
         routes.offer(copy.getRoute());
         copies.computeIfAbsent(Routes.partition(copy.getRoute()), _ -> new ArrayList<>()).add(copy);
+        hasTransactions |= copy.hasTransactions();
+        for (String id : copy.getTransactions().getOpenList()) {
+          openByShard.computeIfAbsent(PartitionId.shardOf(id), _ -> new TreeSet<>()).add(id);
+        }
       }
     }
   }
@@ -99,6 +107,16 @@ public final class Inventory {
   /** Whether some node has heard this one serve, and has kept running since. */
   public boolean wasHeardServing(int node) {
     return holdings.values().stream().anyMatch(it -> it.getHeardServingList().contains(node));
+  }
+
+  /** Whether a transaction has touched any partition. */
+  public boolean hasTransactions() {
+    return hasTransactions;
+  }
+
+  /** Those of a shard's transactional ids that some copy of a data partition has open. */
+  public Set<String> openTransactionsOf(PartitionId shard) {
+    return openByShard.getOrDefault(shard, Set.of());
   }
 
   public List<Copy> copies(PartitionId partition) {

@@ -78,7 +78,8 @@ public final class RecoveredState {
    */
   static Snapshot of(
       SurvivingLog log, StoreSurvey.Beyond stored, Inquiry.Recover order, BatchSink store) {
-    PartitionState folded = log.fold(store);
+    PartitionState logged = log.fold(store);
+    PartitionState folded = stored.transactions().map(PartitionState::new).orElse(logged);
     stored.sequences().forEach((offset, sent) -> folded.data().noteStored(sent, offset));
     if (!stored.chunks().isEmpty()) {
       stored.deliveries().applyTo(folded.data());
@@ -113,7 +114,7 @@ public final class RecoveredState {
     } else if (next.hasCatalog()) {
       RecoveryJumps.leap(next.getCatalogBuilder(), leaps, timeS);
     } else if (next.hasKeyed()) {
-      markRebuilt(next.getKeyedBuilder());
+      markRebuilt(next.getKeyedBuilder(), route().getLeaderEpoch());
     } else if (next.hasControl()) {
       ControlState.Builder control = next.getControlBuilder();
       control.setNextProducerBlock(
@@ -148,8 +149,11 @@ public final class RecoveredState {
   }
 
   /** The data partitions may have commits of groups that this copy of their shard lacks. */
-  static void markRebuilt(KeyedWrite.Builder shard) {
-    shard.addPairsBuilder().setKey(GroupShard.REBUILT_KEY).setValue(ByteString.EMPTY);
+  static void markRebuilt(KeyedWrite.Builder shard, int epoch) {
+    shard
+        .addPairsBuilder()
+        .setKey(GroupShard.REBUILT_KEY)
+        .setValue(ByteString.copyFromUtf8(Integer.toString(epoch)));
   }
 
   /** The lost disks may have used lanes that the survivor never did, so every lane gets a gap. */
@@ -158,6 +162,9 @@ public final class RecoveredState {
     var blank =
         Gap.newBuilder().setLeg(leg).setLeaderEpoch(committed.getRoute().getLeaderEpoch()).build();
     data.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true));
+    if (data.hasTransactions()) {
+      data.getTransactionsBuilder().getOpenBuilderList().forEach(it -> it.setBeforeLoss(true));
+    }
     data.addGaps(gap(blank, timeS, data.getEndOffset(), before.getEndOffset()));
     for (int number = 0; number < PartitionId.LANES; number++) {
       ScheduleLane.Builder lane = laneOf(data, number);

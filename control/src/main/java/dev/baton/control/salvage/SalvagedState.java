@@ -86,7 +86,7 @@ public final class SalvagedState {
         RecoveredState.leaveGaps(data, copy, leg, timeS);
       }
     } else if (next.hasKeyed()) {
-      RecoveredState.markRebuilt(next.getKeyedBuilder());
+      RecoveredState.markRebuilt(next.getKeyedBuilder(), route.getLeaderEpoch());
     } else if (next.hasCatalog()) {
       RecoveryJumps.leap(next.getCatalogBuilder(), leaps, timeS);
     }

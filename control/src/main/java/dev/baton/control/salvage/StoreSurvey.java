@@ -11,9 +11,11 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
+import dev.baton.core.state.StoredTransactions;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,11 +24,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what a survivor's store holds beyond its committed state.
@@ -57,14 +61,17 @@ final class StoreSurvey {
    *
    * @param sequences by offset, who sent the latest batches. They have no payloads
    * @param notedFrom {@code sequences} has every rest from this offset on
+   * @param transactions the log's last state, with these records' transactions
    */
   record Beyond(
       List<Chunk> chunks,
       SortedMap<Long, Records> sequences,
       long notedFrom,
-      StoredDeliveries deliveries) {
+      StoredDeliveries deliveries,
+      Optional<Snapshot> transactions) {
     static final Beyond NOTHING =
-        new Beyond(List.of(), Collections.emptySortedMap(), 0, new StoredDeliveries());
+        new Beyond(
+            List.of(), Collections.emptySortedMap(), 0, new StoredDeliveries(), Optional.empty());
   }
 
   /** More committed records, from elsewhere. It gives none at their end. */
@@ -74,6 +81,9 @@ final class StoreSurvey {
 
   /** A batch that the tail would store, and the number of entries before the one that does. */
   private record Pending(long endOffset, long digest, int entriesBefore) {}
+
+  /** The state that the sound part of the log ends in, as the later records change it. */
+  private record Sound(PartitionState state, StoredTransactions transactions) {}
 
   private final Host host;
   private final RecordStore store;
@@ -92,6 +102,11 @@ final class StoreSurvey {
   private final NavigableMap<Long, Records> sequences = new TreeMap<>();
   private final Queue<Long> rests = new ArrayDeque<>();
   private final StoredDeliveries deliveries = new StoredDeliveries();
+
+  /** They wait until the store has passed the tail, and so can overrule no more of it. */
+  private final Queue<StoredTransactions.Header> headers = new ArrayDeque<>();
+
+  private @Nullable Sound sound;
   private Sequel sequel = (_, done) -> done.accept(List.of());
   private boolean goesBeyond;
   private long tailEnd;
@@ -148,8 +163,7 @@ final class StoreSurvey {
     if (key != null) {
       read(key, readFrom.getOrDefault(key, 0L));
     } else {
-      SurvivingLog sound = log.first(soundEntries);
-      done.accept(sound, stored.isEmpty() ? Beyond.NOTHING : beyond(sound));
+      done.accept(log.first(soundEntries), stored.isEmpty() ? Beyond.NOTHING : beyond());
     }
   }
 
@@ -215,8 +229,25 @@ final class StoreSurvey {
       } else {
         stored.add(chunk);
       }
-      noteSequence(batch, nowMs);
+      var header = StoredTransactions.Header.of(batch);
+      if (!header.kind().isMarker()) {
+        noteSequence(batch, nowMs);
+      }
+      headers.add(header);
+      if (end(batch) >= tailEnd) {
+        noteTransactions();
+      }
     }
+  }
+
+  private PartitionState noteTransactions() {
+    if (sound == null) {
+      PartitionState state = log.first(soundEntries).fold(BatchSink.NONE);
+      sound = new Sound(state, new StoredTransactions(state.data()));
+    }
+    headers.forEach(sound.transactions()::add);
+    headers.clear();
+    return sound.state();
   }
 
   private void noteSequence(Batch batch, long nowMs) {
@@ -251,11 +282,13 @@ final class StoreSurvey {
     }
   }
 
-  private Beyond beyond(SurvivingLog sound) {
-    long logEnd = sound.fold(BatchSink.NONE).data().records().nextOffset();
+  private Beyond beyond() {
+    PartitionState state = noteTransactions();
+    long logEnd = state.data().records().nextOffset();
     var chunks = new ArrayList<Chunk>();
     stored.stream().filter(it -> it.getFirstOffset() >= logEnd).forEach(it -> add(it, chunks));
-    return new Beyond(chunks, sequences.tailMap(logEnd), notedFrom, deliveries);
+    return new Beyond(
+        chunks, sequences.tailMap(logEnd), notedFrom, deliveries, Optional.of(state.snapshot()));
   }
 
   private static void add(Chunk next, List<Chunk> chunks) {

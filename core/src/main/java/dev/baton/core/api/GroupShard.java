@@ -14,7 +14,8 @@ import java.util.random.RandomGenerator;
 public interface GroupShard {
   /**
    * In the state of a shard that has gone on after the loss of its disks, until its coordinator has
-   * collected its groups from the data partitions.
+   * collected its groups from the data partitions. The value is the shard's epoch at that time, as
+   * a decimal number. Below feature level 8 it may be empty.
    */
   ByteString REBUILT_KEY = ByteString.fromHex("ff0d");
 
@@ -34,6 +35,14 @@ public interface GroupShard {
      */
     default void resolve(Request.Resolve question, Consumer<Reply> done) {
       done.accept(Replies.refused("this shard coordinates no transactions"));
+    }
+
+    /**
+     * Aborts every undecided transaction that has one of these participants. {@code OK} says that
+     * no later term can commit one.
+     */
+    default void abortUndecided(Request.Loss loss, Consumer<Reply> done) {
+      done.accept(Replies.OK);
     }
 
     /** About how much heap it takes beside the shard's state. */

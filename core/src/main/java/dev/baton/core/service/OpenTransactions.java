@@ -88,7 +88,11 @@ final class OpenTransactions {
     host.observer().on(Observer.Event.COORDINATOR_ASKED, replica.id());
     askAtMs.put(open, AWAITS_ANSWER);
     var question =
-        Request.Resolve.newBuilder().setTransaction(open).setPartition(replica.id().packed());
+        Request.Resolve.newBuilder()
+            .setTransaction(open)
+            .setPartition(replica.id().packed())
+            .setBeforeLoss(
+                replica.state().data().transactions().isFromBeforeLoss(open.getProducerId()));
     calls.call(
         PartitionId.shardOf(open.getId()),
         Request.newBuilder().setResolve(question).build(),

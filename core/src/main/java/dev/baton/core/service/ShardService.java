@@ -96,10 +96,12 @@ public final class ShardService implements Service, GroupShard {
 
   @Override
   public void handle(Request request, Consumer<Reply> done) {
-    if (!request.hasGroup() && !request.hasResolve()) {
+    if (!request.hasGroup() && !request.hasResolve() && !request.hasLoss()) {
       log.handle(request, done);
     } else if (coordinator == null) {
       done.accept(NO_ROOM);
+    } else if (request.hasLoss()) {
+      coordinator.abortUndecided(request.getLoss(), done);
     } else if (request.hasResolve()) {
       coordinator.resolve(request.getResolve(), done);
     } else {

@@ -36,10 +36,14 @@ public record TransactionFold(DataContent data) {
           .join(TransactionTable.nameOf("", producerId, BatchHeaders.producerEpoch(batch)));
       addBatch(producerId, offset);
     } else if (open != null) {
-      boolean commit = kind == BatchHeaders.Kind.COMMIT;
-      Ongoing ended = data.transactions().end(Marker.newBuilder().setTransaction(open).build());
-      settle(requireNonNull(ended), commit, offset);
+      endStored(open, kind == BatchHeaders.Kind.COMMIT, offset, chunkFrom(offset));
     }
+  }
+
+  /** See {@link Aborts#add} for {@code chunkFrom}. */
+  void endStored(Transaction open, boolean commit, long markerOffset, long chunkFrom) {
+    Ongoing ended = data.transactions().end(Marker.newBuilder().setTransaction(open).build());
+    settle(requireNonNull(ended), commit, markerOffset, chunkFrom);
   }
 
   /**
@@ -80,7 +84,7 @@ public record TransactionFold(DataContent data) {
     return TransactionTable.nameOf(transactional.getId(), sent.producerId, sent.producerEpoch);
   }
 
-  private void addBatch(long producerId, long offset) {
+  void addBatch(long producerId, long offset) {
     if (data.transactions().addBatch(producerId, offset)) {
       data.updateStability();
     }
@@ -91,7 +95,7 @@ public record TransactionFold(DataContent data) {
     if (ended != null) {
       long offset =
           ended.hasFirstOffset() ? append(marker, leaderEpoch, store) : DataContent.NO_OFFSET;
-      settle(ended, marker.getCommit(), offset);
+      settle(ended, marker.getCommit(), offset, marker.getCommit() ? offset : chunkFrom(offset));
     }
     return Replies.OK;
   }
@@ -107,20 +111,22 @@ public record TransactionFold(DataContent data) {
         .append(1, leaderEpoch, nowMs, checksum, batch, 0, batch.length, nowMs, store);
   }
 
-  private void settle(Ongoing ended, boolean commit, long markerOffset) {
+  private void settle(Ongoing ended, boolean commit, long markerOffset, long chunkFrom) {
     if (ended.getWithheldCount() > 0) {
       data.schedule().settle(ended.getWithheldList(), commit);
     }
     if (!commit && ended.hasFirstOffset()) {
-      Chunk last = data.records().open();
-      long chunkFrom =
-          last != null
-                  && last.getFirstOffset() <= markerOffset
-                  && markerOffset < last.getEndOffset()
-              ? last.getFirstOffset()
-              : markerOffset;
       data.transactions().addAborted(ended, markerOffset, chunkFrom);
     }
     data.updateStability();
+  }
+
+  private long chunkFrom(long markerOffset) {
+    Chunk last = data.records().open();
+    return last != null
+            && last.getFirstOffset() <= markerOffset
+            && markerOffset < last.getEndOffset()
+        ? last.getFirstOffset()
+        : markerOffset;
   }
 }

@@ -73,7 +73,7 @@ public final class TransactionTable {
   }
 
   /** Whether any transaction has touched the partition. */
-  boolean isUsed() {
+  public boolean isUsed() {
     return hasOpen() || !ended.isEmpty();
   }
 
@@ -84,6 +84,16 @@ public final class TransactionTable {
   public @Nullable Transaction openOf(long producerId) {
     Ongoing.Builder ongoing = open.get(producerId);
     return ongoing == null ? null : ongoing.getTransaction();
+  }
+
+  /** Whether the producer's open transaction was so when the partition went on after a loss. */
+  public boolean isFromBeforeLoss(long producerId) {
+    Ongoing.Builder ongoing = open.get(producerId);
+    return ongoing != null && ongoing.getBeforeLoss();
+  }
+
+  boolean hasRecords(long producerId) {
+    return requireNonNull(open.get(producerId)).hasFirstOffset();
   }
 
   /** Whether an earlier transaction of its producer keeps this one from opening. */
@@ -133,7 +143,9 @@ public final class TransactionTable {
     boolean joins =
         current != null
             && current.getProducerEpoch() == name.getProducerEpoch()
-            && current.getId().equals(name.getId());
+            && current.getId().equals(name.getId())
+            // An old client's batch may belong to a later one, whose Begin has been lost.
+            && !isFromBeforeLoss(name.getProducerId());
     return joins ? null : refusalToOpen(name, opens);
   }
 

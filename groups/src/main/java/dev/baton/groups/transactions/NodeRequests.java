@@ -80,7 +80,8 @@ final class NodeRequests {
 
   /**
    * Whatever is owed no marker has had it, or holds only writes that were never acknowledged. So it
-   * is aborted, even if the transaction has committed elsewhere.
+   * is aborted, even if the transaction has committed elsewhere. Only a recovered partition can
+   * have lost a marker, and gets it again if the row still has it.
    */
   private Marker markerOf(@Nullable TransactionRow row, Request.Resolve question) {
     for (Owed owed : row == null ? List.<Owed>of() : row.getOwedList()) {
@@ -89,10 +90,27 @@ final class NodeRequests {
         return owed.getMarker();
       }
     }
+    if (row != null
+        && question.getBeforeLoss()
+        && row.getLast().getTransaction().equals(question.getTransaction())) {
+      return row.getLast();
+    }
     return Marker.newBuilder()
         .setTransaction(question.getTransaction())
         .setCoordinatorEpoch(shard.epoch())
         .build();
+  }
+
+  void abortUndecided(Request.Loss loss, Consumer<Reply> done) {
+    Set<Long> lost = Set.copyOf(loss.getPartitionsList());
+    for (var busy : rows.busyRows().entrySet()) {
+      if (busy.getValue().getPartitionsList().stream().anyMatch(lost::contains)
+          && !transactions.abort(busy.getKey(), busy.getValue())) {
+        done.accept(BUSY);
+        return;
+      }
+    }
+    answerProven(Replies.OK, done);
   }
 
   /** For an operator, who cannot name a serial. */

@@ -62,4 +62,9 @@ public final class TransactionCoordinator {
   public void resolve(Request.Resolve question, Consumer<Reply> done) {
     nodes.resolve(question, done);
   }
+
+  /** See {@link GroupShard.Coordinator#abortUndecided}. */
+  public void abortUndecided(Request.Loss loss, Consumer<Reply> done) {
+    nodes.abortUndecided(loss, done);
+  }
 }

@@ -2,6 +2,7 @@ package dev.baton.groups.transactions;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
@@ -78,6 +79,26 @@ final class Transactions {
     for (TransactionRow row : rows.busyRows().values()) {
       row.getOwedList().forEach(this::sendMarkers);
       row.getOwedList().forEach(_ -> shard.count(Event.MARKERS_INHERITED));
+    }
+    ByteString rebuiltAt = shard.state().getOrDefault(GroupShard.REBUILT_KEY, ByteString.EMPTY);
+    if (!rebuiltAt.isEmpty()) {
+      fenceAllBefore(Integer.parseInt(rebuiltAt.toStringUtf8()));
+    }
+  }
+
+  /**
+   * A shard that has gone on from an old copy may have forgotten later transactions, epochs and
+   * instances of each producer. An EndTxn could then commit another transaction than it means, and
+   * a new epoch could take over records that were aborted. So each row uses up its epochs, and its
+   * next producer gets a new id.
+   */
+  private void fenceAllBefore(int shardEpoch) {
+    for (String id : rows.ids()) {
+      TransactionRow row = requireNonNull(rows.get(id));
+      Producer nobody = producer(row.getProducer().getId(), MAX_EPOCH + 1);
+      if (row.getInitialized().getShardEpoch() < shardEpoch && !row.getProducer().equals(nobody)) {
+        initialize(id, row.toBuilder().clearRequest(), nobody, /* resumes= */ false);
+      }
     }
   }
 

@@ -95,9 +95,15 @@ final class KafkaScenario {
 
   /** As kafkajs, which every node serves instead of sending it on to the leader. */
   List<SentRecord> readAll(TopicPartition partition, int node) {
+    List<SentRecord> got = readUpTo(checks.end(partition), partition, node);
+    checks.readAll(partition, got);
+    return got;
+  }
+
+  List<SentRecord> readUpTo(long end, TopicPartition partition, int node) {
     var reader = new CommittedReader(clients, Library.KAFKAJS, partition);
     long deadlineMs = realm.timeline().nowMs() + SETTLING_LIMIT_MS;
-    while (reader.position() < checks.end(partition)) {
+    while (reader.position() < end) {
       if (realm.timeline().nowMs() > deadlineMs) {
         throw new Violation(
             "Progress (read back)",
@@ -107,7 +113,6 @@ final class KafkaScenario {
       this.<Boolean>await("a fetch ends", done -> reader.fetch(() -> done.accept(true)));
     }
     reader.close();
-    checks.readAll(partition, reader.records());
     return reader.records();
   }
 }

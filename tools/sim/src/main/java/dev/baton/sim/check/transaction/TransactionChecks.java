@@ -34,6 +34,7 @@ public final class TransactionChecks implements Witness {
   private final InputsCountOnce inputs = new InputsCountOnce();
   private final ReadersSeeOnlyCommits readers = new ReadersSeeOnlyCommits();
   private final NothingEndsUnasked causes;
+  private @Nullable LossesRevealNothing losses;
 
   public TransactionChecks(Realm realm) {
     this.realm = realm;
@@ -45,6 +46,13 @@ public final class TransactionChecks implements Witness {
     logsById.put(id, log);
     logs.put(partition, log);
     configs.put(partition.topic(), topicConfigs);
+  }
+
+  /** From now on only the result is checked. The others rest on logs that lose nothing. */
+  public LossesRevealNothing allowLosses() {
+    realm.removeWitness(this);
+    losses = new LossesRevealNothing(transactions);
+    return losses;
   }
 
   @Override
@@ -81,7 +89,9 @@ public final class TransactionChecks implements Witness {
   }
 
   public void acknowledged(SentRecord record, long offset) {
-    log(record.partition()).placed(record, offset);
+    if (losses == null) {
+      log(record.partition()).placed(record, offset);
+    }
   }
 
   /** Its client got this answer. */
@@ -94,11 +104,16 @@ public final class TransactionChecks implements Witness {
 
   /** Its client got an error that is not to be retried. */
   public void failed(SentTransaction transaction, String error) {
-    causes.failed(transaction, error);
+    if (losses == null) {
+      causes.failed(transaction, error);
+    }
   }
 
   /** For an OffsetFetch that is about to be sent. Give the result its offset and metadata. */
   public BiConsumer<Long, String> offsetAsked(String group, TopicPartition partition) {
+    if (losses != null) {
+      return (_, _) -> {};
+    }
     long told = inputs.highestTold(group, partition);
     return (offset, tag) -> {
       if (offset > 0) {
@@ -115,11 +130,17 @@ public final class TransactionChecks implements Witness {
 
   /** A {@code read_committed} reader went from one offset to another, and got these records. */
   public void read(TopicPartition partition, long from, long to, Map<Long, SentRecord> got) {
-    readers.read(log(partition), from, to, got, sets(partition, "cleanup.policy"));
+    if (losses == null) {
+      readers.read(log(partition), from, to, got, sets(partition, "cleanup.policy"));
+    } else {
+      losses.read(got.values());
+    }
   }
 
   public void stableAt(TopicPartition partition, long offset) {
-    readers.stableAt(log(partition), offset);
+    if (losses == null) {
+      readers.stableAt(log(partition), offset);
+    }
   }
 
   public void startsAt(TopicPartition partition, long offset) {
@@ -154,7 +175,7 @@ public final class TransactionChecks implements Witness {
   }
 
   private void ended(SentTransaction transaction, Outcome outcome, String evidence) {
-    if (!atomicity.ended(transaction, outcome, evidence)) {
+    if (!atomicity.ended(transaction, outcome, evidence) || losses != null) {
       return;
     }
     causes.ended(transaction, outcome);
