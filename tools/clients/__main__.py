@@ -15,7 +15,7 @@ from pathlib import Path
 from clients.checker.pipelines import pipeline_flaws
 from clients.checker.promises import violations
 from clients.checker.record import load
-from clients.checker.report import outcomes_table, waits_table
+from clients.checker.report import outcomes_table, output_waits_table, waits_table
 from clients.checker.tables import flaws, load_updates
 from clients.harness.pipelines import run_pipelines
 from clients.harness.roster import ROOT, everyone, pipelines
@@ -130,7 +130,7 @@ def judge(folders: list[Path], *, judge_waits: bool, publish: bool) -> bool:
 
 def judge_pipelines(folders: list[Path]) -> bool:
     records = [load(folder) for folder in folders]
-    print(f"\nWorst wait in ms, for the input's commit / for output:\n\n{waits_table(records)}\n")
+    print(f"\nWorst wait in ms, from input to output:\n\n{output_waits_table(records)}\n")
     kept = True
     for record in records:
         found = list(pipeline_flaws(record))

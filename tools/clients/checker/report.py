@@ -32,6 +32,12 @@ def waits_table(records: list[Record]) -> str:
     return _table(["Client", *names], rows)
 
 
+def output_waits_table(records: list[Record]) -> str:
+    names = list(dict.fromkeys(step.name for step in records[0].steps))
+    rows = [[r.name, *(f"{worst_waits_ms(r, name)[1]:,.0f}" for name in names)] for r in records]
+    return _table(["Pipeline", *names], rows)
+
+
 def outcomes_table(judged: list[tuple[Record, list[Violation]]]) -> str:
     heads = ["Client", "Acknowledged", "Lost", "Stored twice", "Errors", "Notices", "Rejoins"]
     rows = [[*_outcomes(record), _verdict(record, found)] for record, found in judged]

@@ -134,8 +134,12 @@ async function relay() {
     return transaction;
   };
   let commits = 0;
+  // After a rejoin, kafkajs fetches again the records that it was handling just then.
+  const handledTo = Array(PARTITIONS).fill(0);
   /** @type {(batch: import("kafkajs").Batch) => Promise<void>} */
-  const handle = async ({ partition, messages }) => {
+  const handle = async ({ partition, messages: fetched }) => {
+    const messages = fetched.filter((each) => +each.offset >= handledTo[partition]);
+    if (messages.length === 0) return;
     if (commits++ % COMMITS_PER_ABORT === 0) await (await copy(partition, ["aborted"])).abort();
     const values = messages.map((each) => `${each.value}`);
     const transaction = await copy(partition, values);
@@ -143,6 +147,7 @@ async function relay() {
     const topics = [{ topic: name, partitions: [{ partition, offset }] }];
     await transaction.sendOffsets({ consumerGroupId: name, topics });
     await transaction.commit();
+    if (options.includes("careful")) handledTo[partition] = +offset;
   };
   const consumer = kafka.consumer({ groupId: name });
   consumer.on(consumer.events.CRASH, ({ payload }) => giveUp(payload.error));

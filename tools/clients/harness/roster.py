@@ -114,11 +114,20 @@ def everyone(kafkajs_refresh_ms: int) -> list[Client]:
 
 
 def pipelines(clients: list[Client]) -> list[Client]:
-    """Those whose drivers have transactions, set to use them."""
-    return [
-        replace(client, options=[*client.options, "transactional"])
-        for client in clients
-        if client.idempotent
-        and client.library != "kafka-python"
-        and client.name.endswith(("-idempotent", "java-4.4", "java-4.4-kip-848"))
-    ]
+    """Those whose drivers have transactions, set to use them.
+
+    kafkajs and Sarama meet nodes that stop only with the precautions of docs/clients.md.
+    """
+    found = []
+    for client in clients:
+        wanted = client.name.endswith(("-idempotent", "java-4.4", "java-4.4-kip-848"))
+        if not wanted or client.library == "kafka-python":
+            continue
+        plain = replace(client, options=[*client.options, "transactional"])
+        if client.library not in ("kafkajs", "sarama") or client.holds_drains:
+            found.append(plain)
+        else:
+            careful = replace(plain, options=[*plain.options, "careful"], harmed_by_stops=True)
+            name = client.name.replace("idempotent", "careful")
+            found += [replace(plain, holds_drains=True), replace(careful, name=name)]
+    return found

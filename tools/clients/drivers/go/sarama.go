@@ -162,7 +162,12 @@ func (member *pipeline) copy(records []*sarama.ConsumerMessage) {
 			copies = append(copies, &sarama.ProducerMessage{Topic: name + "-out", Partition: partition, Value: sarama.ByteEncoder(got.Value)})
 		}
 	}
-	if failures, failed := member.producer.SendMessages(copies).(sarama.ProducerErrors); failed {
+	if slices.Contains(options, "careful") {
+		for _, each := range copies {
+			_, _, failure := member.producer.SendMessage(each)
+			orGiveUp(failure)
+		}
+	} else if failures, failed := member.producer.SendMessages(copies).(sarama.ProducerErrors); failed {
 		giveUp(failures[0])
 	}
 }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.proto.Status;
 import dev.baton.kafka.rejoin.FetchPauses;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -147,6 +148,21 @@ class RejoinTest extends OnFakeRealm {
     realm.run(() -> realm.old.aboutToStop = true);
     assertThat(errorIn(consumer.call(fetch(1), 11, FetchResponseData.class)))
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  /** A slow handler leaves such gaps between fetches that the node must ask for the end anew. */
+  @Test
+  void kafkajsIsNotRefusedWhileItsLeaderHasYetToGiveTheEnd() throws IOException {
+    realm.move(TOPIC, 0);
+    realm.run(
+        () -> {
+          realm.old.hasReplicas = false;
+          realm.old.heldReplies = new ArrayList<>();
+        });
+
+    var response = consumer.call(fetch(1).setMaxWaitMs(50), 11, FetchResponseData.class);
+
+    assertThat(Samples.partitions(response)).isEmpty();
   }
 
   /** It may have turned to the leader meanwhile, which would send the record too. */

@@ -16,12 +16,15 @@ import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -100,6 +103,26 @@ class TransactionsTest extends OnFakeRealm {
     assertThat(records(client.receive(FetchResponseData.class))).containsExactly("0@1", "0@2");
   }
 
+  /** This replica has yet to hear whether the transaction was aborted. */
+  @Test
+  void aForwardedReadTakesNoOpenBatchFromItsOwnReplica() throws IOException {
+    try (var kafkajs = new RawClient(realm.old, "kafkajs")) {
+      kafkajs.call(fetch(0).setMaxWaitMs(0), 11, FetchResponseData.class);
+      realm.run(() -> realm.log(TOPIC, 0).stability = new Stability(1, 0));
+      Samples.write(client, 0, Samples.batch(1));
+      write(7, 0, 0, 11);
+      realm.move(TOPIC, 0);
+      realm.skipMs(60_000);
+
+      FetchResponseData response;
+      do {
+        response = kafkajs.call(committed(0), 11, FetchResponseData.class);
+      } while (partitions(response).getFirst().lastStableOffset() < 2);
+
+      assertThat(records(response)).containsExactly("0@0");
+    }
+  }
+
   @Test
   void listsAbortedTransactionsInTheOrderThatKafkajsNeeds() throws IOException {
     client.call(fetch(0).setMaxWaitMs(0), 12, FetchResponseData.class);
@@ -139,6 +162,27 @@ class TransactionsTest extends OnFakeRealm {
 
       assertThat(Errors.forCode(response.errorCode())).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void saramaIsForwardedUntilItsNodeStops() throws IOException {
+    client.call(Samples.hello("sarama"), 3, ApiVersionsResponseData.class);
+    realm.move(TOPIC, 0);
+    realm.skipMs(60_000);
+    assertThat(write(7, 0, 0, 6)).isEqualTo(Errors.NONE);
+
+    realm.run(() -> realm.old.aboutToStop = true);
+    assertThat(write(7, 0, 1, 6)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void wakesALibrdkafkaThatWaitsForAGroupCoordinatorWhichHasGone() throws IOException {
+    client.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    realm.answerGroupsWith(new AddOffsetsToTxnResponseData(), 0);
+
+    client.call(new AddOffsetsToTxnRequestData().setTransactionalId(ID), 0, ApiMessage.class);
+
+    assertThat(client.isClosedByBroker()).isTrue();
   }
 
   private ApiVersionsResponseData.FinalizedFeatureKeyCollection features() throws IOException {

@@ -19,7 +19,8 @@ final class Risks {
       Set.of(REORDERS_AT_STOP, FAILS_AT_STOP, LOSES_AT_STOP, SKIPS_AT_REJOIN);
 
   /** A node from which the client fetches stops, wherever its group is. */
-  static final Set<ClientRisk> OF_LEADERS_STOP = Set.of(SKIPS_AT_REJOIN, SKIPS_AT_NEW_LEADER);
+  static final Set<ClientRisk> OF_LEADERS_STOP =
+      Set.of(SKIPS_AT_REJOIN, ClientRisk.REPEATS_AT_REJOIN, SKIPS_AT_NEW_LEADER);
 
   /** The cluster that has the connection is released or retired. These can pass by themselves. */
   static final Set<ClientRisk> OF_LEAVING = Set.of(ClientRisk.NOT_ARRIVED, ClientRisk.STRANDED);
@@ -43,14 +44,17 @@ final class Risks {
           "reorders when its node stops: Sarama before 1.50 cannot be sent on safely, so upgrade"
               + " it, or stop it meanwhile";
       case FAILS_AT_STOP ->
-          "fails when its node stops: one retry can fail all later sends of an idempotent Sarama"
-              + " before 1.50, so upgrade it, or stop it meanwhile";
+          "fails when its node stops: one retry can hang a transactional Sarama, or fail all later"
+              + " sends of an idempotent one before 1.50, so stop it meanwhile";
       case LOSES_AT_STOP ->
           "loses writes when its node stops: nothing can send it on, so have it ask for"
               + " acknowledgements, or stop it meanwhile";
       case SKIPS_AT_REJOIN ->
           "skips when its node stops: it must rejoin its group, and forgets its position where it"
               + " has no commit, so have it commit on every partition";
+      case REPEATS_AT_REJOIN ->
+          "repeats a transaction when its node stops: kafkajs rejoins its group while it handles"
+              + " records, and gets them again, so have it skip those, or stop it meanwhile";
       case SKIPS_AT_NEW_LEADER ->
           "skips at a new leader: a KIP-848 consumer of Java before 4.0 can throw from poll(), so"
               + " upgrade it, or use the classic protocol";

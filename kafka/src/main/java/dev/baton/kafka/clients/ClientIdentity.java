@@ -163,6 +163,8 @@ final class ClientIdentity {
     }
     if (library == SARAMA && isOldSarama()) {
       library = withoutIdempotence ? OLD_SARAMA : OLD_IDEMPOTENT_SARAMA;
+    } else if (library == SARAMA && ClientLibrary.isTransactional(batch)) {
+      library = ClientLibrary.TRANSACTIONAL_SARAMA;
     }
     revise();
   }

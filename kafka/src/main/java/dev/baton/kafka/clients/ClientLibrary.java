@@ -2,6 +2,7 @@ package dev.baton.kafka.clients;
 
 import static dev.baton.kafka.clients.ClientLibrary.Trait.ADMIN_CREATES_NO_TOPICS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.ASKS_ONLY_BOOTSTRAP;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.AWAITS_FORMER_COORDINATOR;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.AWAITS_VERSIONS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.BREAKS_AT_RETRY;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.COMMITS_LIKE_ADMIN;
@@ -44,6 +45,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.UNRECOGNIZED;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.UNTESTED;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.VALIDATES_POSITIONS;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.model.Invariants;
 import dev.baton.groups.routing.GroupClient;
 import java.nio.ByteBuffer;
@@ -87,7 +89,8 @@ public enum ClientLibrary {
       LEAVES_GAPS,
       PIPELINES_COMMITS,
       FETCHES_PAST_SILENT_BROKER,
-      DROPS_UNLISTED_BROKERS),
+      DROPS_UNLISTED_BROKERS,
+      AWAITS_FORMER_COORDINATOR),
   KAFKA_PYTHON(
       Redirection.LONG_THROTTLE,
       OVERTAKES_ITSELF,
@@ -119,6 +122,20 @@ public enum ClientLibrary {
   SARAMA(
       Redirection.REFUSE,
       SHOWS_AGE_BY_PRODUCE,
+      RETRIES_LOOKUPS,
+      FOLLOWS_BY_COMMITS,
+      REJOINS_TO_FOLLOW,
+      OVERLOOKS_CLOSE,
+      SKIPS_SEQUENCES),
+
+  /**
+   * Messages that queue behind a retried batch are sent only once a further one comes. A
+   * transaction awaits them first, and so hangs for good.
+   */
+  TRANSACTIONAL_SARAMA(
+      Redirection.REFUSE_IN_LULL,
+      FRAGILE_PRODUCER,
+      BREAKS_AT_RETRY,
       RETRIES_LOOKUPS,
       FOLLOWS_BY_COMMITS,
       REJOINS_TO_FOLLOW,
@@ -280,6 +297,11 @@ public enum ClientLibrary {
 
     /** Its producer sends again what it had in flight to a broker that has left Metadata. */
     DROPS_UNLISTED_BROKERS,
+    /**
+     * If the node that its producer takes for a group's coordinator has left Metadata, it waits in
+     * {@code send_offsets_to_transaction} until one of its connections opens or closes.
+     */
+    AWAITS_FORMER_COORDINATOR,
     /** Its producer turns to a new leader with batches in flight to the old one. */
     OVERTAKES_ITSELF,
     /**
@@ -298,7 +320,7 @@ public enum ClientLibrary {
     SURVIVES_CLOSE_IN_PAUSE,
     /** Whatever else it does, a connection that has not produced has nothing to lose but a read. */
     SURVIVES_CLOSE_OF_READS,
-    /** Any retry can leave its sequence numbers wrong for good. */
+    /** Any retry can stop it for good. */
     BREAKS_AT_RETRY,
     /**
      * Its producer turns to a new leader at its own metadata refresh, within 5 minutes by default.
@@ -358,6 +380,8 @@ public enum ClientLibrary {
    */
   public static final short PRODUCE_OFFERED_TO_SARAMA = 6;
 
+  private static final int LOW_ATTRIBUTES_POSITION = 22;
+  private static final int TRANSACTIONAL_BIT = 0x10;
   private static final int PRODUCER_ID_POSITION = 43;
   private static final int PRODUCER_EPOCH_POSITION = 51;
   private static final int SEQUENCE_POSITION = 53;
@@ -374,7 +398,8 @@ public enum ClientLibrary {
     return switch (this) {
       case JAVA -> GroupClient.Kind.JAVA;
       // Not kafkajs, which retries each commit by itself, after any newer ones.
-      case SARAMA, OLD_SARAMA, OLD_IDEMPOTENT_SARAMA, KAFKA_GO -> GroupClient.Kind.KEEPS_ORDER;
+      case SARAMA, TRANSACTIONAL_SARAMA, OLD_SARAMA, OLD_IDEMPOTENT_SARAMA, KAFKA_GO ->
+          GroupClient.Kind.KEEPS_ORDER;
       default ->
           (traits & PIPELINES_COMMITS.bit()) != 0
               ? GroupClient.Kind.PIPELINES
@@ -396,7 +421,7 @@ public enum ClientLibrary {
       case KAFKA_PYTHON -> "kafka-python";
       case AIOKAFKA -> "aiokafka";
       case KAFKAJS -> "kafkajs";
-      case SARAMA, OLD_SARAMA, OLD_IDEMPOTENT_SARAMA -> "sarama";
+      case SARAMA, TRANSACTIONAL_SARAMA, OLD_SARAMA, OLD_IDEMPOTENT_SARAMA -> "sarama";
       case KAFKA_GO -> "kafka-go";
       default -> "";
     };
@@ -411,6 +436,9 @@ public enum ClientLibrary {
       case OLD_IDEMPOTENT_SARAMA ->
           "is an idempotent producer of an old Sarama, which never follows, and whose sends can"
               + " fail for good after a close: restart it, as the node waits only 6 minutes";
+      case TRANSACTIONAL_SARAMA ->
+          "is a transactional producer of Sarama, which can hang when it is sent on: restart it, or it"
+              + " is sent on at a drain or retire";
       case OLD_SARAMA ->
           "is a producer of an old Sarama, which follows only in a lull, and whose sends a close"
               + " can reorder: pause or restart it, as the node waits only 6 minutes";
@@ -464,6 +492,11 @@ public enum ClientLibrary {
       case HEARTBEAT -> version == 2;
       default -> false;
     };
+  }
+
+  static boolean isTransactional(ByteString batch) {
+    return batch.size() > LOW_ATTRIBUTES_POSITION
+        && (batch.byteAt(LOW_ATTRIBUTES_POSITION) & TRANSACTIONAL_BIT) != 0;
   }
 
   static boolean isTransactionVersionOfKafkajs(ApiKeys key, short version) {

@@ -76,6 +76,9 @@ public final class ClientProfile {
   private boolean awaitsMemberId;
   private boolean rejoined;
 
+  private boolean commitsInTransactions;
+  private long endedTransactionAtMs = NEVER;
+
   /** It has sent ApiVersions. */
   public void introduced(
       String name, String version, @Nullable String id, short requestVersion, int correlationId) {
@@ -251,8 +254,20 @@ public final class ClientProfile {
   }
 
   /** It has looked up a transaction's coordinator, or sent it a request. */
-  public void sentTransactionRequest(ApiKeys key, short version) {
+  public void sentTransactionRequest(ApiKeys key, short version, long nowMs) {
     identity.sentTransactionRequest(key, version);
+    commitsInTransactions |= key == ApiKeys.TXN_OFFSET_COMMIT;
+    if (key == ApiKeys.END_TXN) {
+      endedTransactionAtMs = nowMs;
+    }
+  }
+
+  public boolean commitsInTransactions() {
+    return commitsInTransactions;
+  }
+
+  public long endedTransactionAtMs() {
+    return endedTransactionAtMs;
   }
 
   /** From version 4 a newcomer joins twice, the second time with the id that it was given. */

@@ -17,6 +17,9 @@ public final class ConnectionRisks {
     if (profile.produceVersion() >= 0) {
       describeProducer(profile, record);
     }
+    if (profile.commitsInTransactions() && profile.has(Trait.RETRIES_PARTLY)) {
+      record.addRisks(ClientRisk.REPEATS_AT_REJOIN);
+    }
     if (profile.has(Trait.ASKS_ONLY_BOOTSTRAP)) {
       record.addRisks(ClientRisk.NEEDS_BOOTSTRAP);
     }

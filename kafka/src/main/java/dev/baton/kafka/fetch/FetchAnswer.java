@@ -65,6 +65,11 @@ final class FetchAnswer {
     return share;
   }
 
+  void leaveOut(Share share) {
+    shares.remove(share);
+    share.cursor.share = null;
+  }
+
   List<Share> shares() {
     return shares;
   }

@@ -198,6 +198,20 @@ final class FetchRouting {
     }
   }
 
+  /**
+   * Whether an answer leaves out a partition of which this node knows nothing yet. A refusal would
+   * make kafkajs rejoin its group, and fetch again the records that it is handling.
+   */
+  boolean mayLeaveOut(Cursor cursor) {
+    Tail tail = cursor.tail;
+    Route route = tail == null ? null : tail.route();
+    return tail != null
+        && route != null
+        && !redirects.isLedHere(route)
+        && exchange.client().profile().rejoinsIfFetchIsRefused()
+        && isForwarded(cursor, tail, route);
+  }
+
   /** kafkajs has no session and no leader epoch. Gaps that a recovery left need a replica. */
   private boolean isForwarded(Cursor cursor, Tail tail, Route route) {
     if (cursor.failedAtLeader || route.getRecovered() || !tail.reachesLeader()) {

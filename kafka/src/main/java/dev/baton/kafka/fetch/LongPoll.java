@@ -511,7 +511,11 @@ final class LongPoll {
       if (share.error == Errors.NONE
           && (share.behind || (share.cursor.endOffset < 0 && !share.cursor.removed))) {
         // This node knows no end that it could tell as the partition's.
-        refuse(share.cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
+        if (!routing.mayLeaveOut(share.cursor)) {
+          refuse(share.cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
+        } else if (share.batches.isEmpty()) {
+          answer.leaveOut(share);
+        }
       }
       if (share.complete && share.batches.isEmpty()) {
         session.queueFirst(share.cursor);

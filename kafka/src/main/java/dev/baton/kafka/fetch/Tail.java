@@ -73,7 +73,7 @@ final class Tail implements Broker.Watcher {
 
   /** Kafka's last stable offset, or likewise -1. */
   long stableOffset() {
-    long here = stability.stableOffset(startOffset, endOffset);
+    long here = ownReadableEnd(true);
     return leader == null ? here : Math.max(here, leader.stableOffset());
   }
 
@@ -87,7 +87,7 @@ final class Tail implements Broker.Watcher {
     if (leader == null) {
       leader = new LeaderEnd(mirror, partition, this::wakeCursors);
     }
-    leader.follow(FOLLOW_MS, endOffset, stability.stableOffset(startOffset, endOffset));
+    leader.follow(FOLLOW_MS, endOffset, ownReadableEnd(true));
   }
 
   /** False for a while after the leader has failed to give its end. */
@@ -96,27 +96,25 @@ final class Tail implements Broker.Watcher {
   }
 
   boolean isOnlyAtLeader(long offset, boolean readCommitted) {
-    return leader != null
-        && endOffset() > endOffset
-        && offset >= (readCommitted ? stability.stableOffset(startOffset, endOffset) : endOffset);
+    long own = ownReadableEnd(readCommitted);
+    return offset >= own && readableEnd(readCommitted) > own;
   }
 
   /** As {@link Broker#read} or {@link Broker#readCommitted}, or null if that must be asked. */
   Broker.@Nullable Reading readCached(long offset, int maxBytes, boolean readCommitted) {
     boolean atLeader = isOnlyAtLeader(offset, readCommitted);
     long start = atLeader ? requireNonNull(leader).startOffset() : startOffset;
-    long until = readableEnd(readCommitted);
     if (offset < start || offset > endOffset()) {
       return null;
     }
-    if (offset >= until) {
+    if (offset >= readableEnd(readCommitted)) {
       return reading(List.of(), start);
     }
     // Only the core knows which transactions were aborted.
     boolean mayMeetAborted = readCommitted && offset < stability.abortedBefore();
     return atLeader || offset < cachedFrom || mayMeetAborted
         ? null
-        : reading(cached(offset, until, maxBytes), start);
+        : reading(cached(offset, ownReadableEnd(readCommitted), maxBytes), start);
   }
 
   void add(Cursor cursor) {
@@ -195,6 +193,11 @@ final class Tail implements Broker.Watcher {
       watch.cancel();
     }
     return unused;
+  }
+
+  /** The leader may have ended a transaction of whose abort this replica has yet to hear. */
+  private long ownReadableEnd(boolean readCommitted) {
+    return readCommitted ? stability.stableOffset(startOffset, endOffset) : endOffset;
   }
 
   private Broker.Reading reading(List<Batch> found, long start) {

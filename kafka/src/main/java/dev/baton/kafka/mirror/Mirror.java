@@ -54,6 +54,7 @@ public final class Mirror implements RealmView {
   private volatile CatalogSnapshot catalog;
   private final Map<Integer, Long> brokersSinceMs = new HashMap<>();
   private NodesSnapshot nodes;
+  private long brokersChangedAtMs = Long.MIN_VALUE;
   private long calls;
   private int usualCallMs;
 
@@ -194,10 +195,19 @@ public final class Mirror implements RealmView {
     return Set.copyOf(brokersSinceMs.keySet());
   }
 
+  /** When a node last became a broker, or ceased to be one. */
+  public long brokersChangedAtMs() {
+    return brokersChangedAtMs;
+  }
+
   private void noteNewBrokers(NodesSnapshot next) {
+    if (next.brokers().size() != brokersById.size()) {
+      brokersChangedAtMs = scheduler().nowMs();
+    }
     for (NodeInfo node : next.brokers()) {
       if (!brokersById.containsKey(node.getId())) {
-        brokersSinceMs.put(node.getId(), scheduler().nowMs());
+        brokersChangedAtMs = scheduler().nowMs();
+        brokersSinceMs.put(node.getId(), brokersChangedAtMs);
       }
     }
   }

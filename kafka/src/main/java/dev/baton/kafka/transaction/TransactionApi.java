@@ -3,11 +3,15 @@ package dev.baton.kafka.transaction;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
 import dev.baton.groups.routing.CoordinatorLocator;
+import dev.baton.kafka.clients.ClientLibrary.Redirection;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
+import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.group.GroupHandler;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.stranding.Detours;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
@@ -23,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  * would cost it a backoff in mid-transaction, so that happens only when this node is to go.
  */
 public final class TransactionApi {
+  /** A producer that has sent its offsets ends its transaction far sooner. */
+  private static final long STUCK_MS = 1_000;
+
+  /** A producer may hear of a change of brokers only at its routine refresh. */
+  private static final long REFRESH_MS = 300_000;
+
   private final Mirror mirror;
   private final GroupHandler coordinators;
   private final Detours detours;
@@ -49,13 +59,47 @@ public final class TransactionApi {
       return;
     }
     Client client = exchange.client();
-    client.profile().sentTransactionRequest(exchange.header().apiKey(), exchange.version());
+    client
+        .profile()
+        .sentTransactionRequest(
+            exchange.header().apiKey(), exchange.version(), mirror.scheduler().nowMs());
+    if (request instanceof AddOffsetsToTxnRequestData
+        && mayAwaitFormerCoordinator(client.profile())) {
+      wakeIfStuck(client, client.profile().endedTransactionAtMs());
+    }
     Route successor = routeToSuccessor(request);
-    if (successor == null || client.isHarmedByRetry() || detours.keeps(client, successor)) {
+    if (successor == null || isSpared(client) || detours.keeps(client, successor)) {
       coordinators.serve(exchange, request);
     } else {
       detours.refused(client, successor);
       exchange.answer(TransactionGate.failure(exchange, request, Errors.NOT_COORDINATOR));
+    }
+  }
+
+  /** A Sarama whose batches are refused now, as the node stops, has nothing more to lose. */
+  private boolean isSpared(Client client) {
+    return client.isHarmedByRetry()
+        && !(client.profile().redirection() == Redirection.REFUSE_IN_LULL
+            && mirror.isAboutToStop());
+  }
+
+  private boolean mayAwaitFormerCoordinator(ClientProfile profile) {
+    long endedAtMs = profile.endedTransactionAtMs();
+    return profile.has(Trait.AWAITS_FORMER_COORDINATOR)
+        && (endedAtMs == ClientProfile.NEVER
+            || endedAtMs - REFRESH_MS < mirror.brokersChangedAtMs());
+  }
+
+  /** A producer that is only slow loses nothing by the close. */
+  private void wakeIfStuck(Client client, long lastEndedAtMs) {
+    if (client.isClosed() || client.profile().endedTransactionAtMs() != lastEndedAtMs) {
+      return;
+    }
+    long leftMs = STUCK_MS - client.quietMs();
+    if (leftMs > 0) {
+      mirror.scheduler().after(leftMs, () -> wakeIfStuck(client, lastEndedAtMs));
+    } else {
+      client.closeIfQuiet();
     }
   }
 

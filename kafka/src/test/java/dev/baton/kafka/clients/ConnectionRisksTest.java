@@ -74,6 +74,15 @@ class ConnectionRisksTest {
     assertThat(risksAt(0)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"kafkajs, 1, REPEATS_AT_REJOIN", "app, 1, REPEATS_AT_REJOIN", "sarama, 2, ''"})
+  void ofAProducerThatCommitsOffsets(String clientId, short version, String risks) {
+    profile.sent(ApiKeys.TXN_OFFSET_COMMIT, version, clientId);
+    profile.sentTransactionRequest(ApiKeys.TXN_OFFSET_COMMIT, version, 0);
+
+    assertThat(risksAt(0)).isEqualTo(risks);
+  }
+
   private String risksAt(long nowMs) {
     ClientRecord.Builder record = ClientRecord.newBuilder().setOpen(true);
     ConnectionRisks.describe(profile, record, nowMs);
