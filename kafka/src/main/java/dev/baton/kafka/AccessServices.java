@@ -1,8 +1,6 @@
 package dev.baton.kafka;
 
 import dev.baton.kafka.access.AccessGate;
-import dev.baton.kafka.admin.AclsApi;
-import dev.baton.kafka.admin.UsersApi;
 import dev.baton.kafka.login.SaslApi;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.mirror.Mirror;
@@ -13,18 +11,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
-import org.apache.kafka.common.message.CreateAclsRequestData;
-import org.apache.kafka.common.message.DeleteAclsRequestData;
-import org.apache.kafka.common.message.DescribeAclsRequestData;
-import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
-import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 
-/** Completes the table of APIs with those for logins, users and ACLs, and guards all of it. */
+/** Completes the table of APIs with those for logins, and guards all of it. */
 final class AccessServices {
   private final Mirror mirror;
   private final Map<ApiKeys, Api> apis;
@@ -43,7 +35,6 @@ final class AccessServices {
     this.mirror = mirror;
     this.apis = apis;
     this.clients = clients;
-    addAdminApis(sasl.isPresent());
     if (sasl.isPresent()) {
       protect(
           new AccessGate(mirror, clients, metadataCache, sasl.get().leaseMs()), sasl.get(), loop);
@@ -81,22 +72,5 @@ final class AccessServices {
           gate.close();
           logins.close();
         };
-  }
-
-  private void addAdminApis(boolean enforced) {
-    var acls = new AclsApi(mirror, enforced);
-    var users = new UsersApi(mirror, enforced);
-    apis.put(ApiKeys.DESCRIBE_ACLS, Api.of(1, 3, DescribeAclsRequestData.class, acls::describe));
-    apis.put(ApiKeys.CREATE_ACLS, Api.of(1, 3, CreateAclsRequestData.class, acls::create));
-    apis.put(ApiKeys.DELETE_ACLS, Api.of(1, 3, DeleteAclsRequestData.class, acls::delete));
-    apis.put(
-        ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS,
-        Api.of(0, 0, DescribeUserScramCredentialsRequestData.class, users::describe));
-    apis.put(
-        ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
-        Api.of(0, 0, AlterUserScramCredentialsRequestData.class, users::alter));
-    apis.put(
-        ApiKeys.DESCRIBE_CLIENT_QUOTAS,
-        Api.of(0, 1, DescribeClientQuotasRequestData.class, UsersApi::describeQuotas));
   }
 }

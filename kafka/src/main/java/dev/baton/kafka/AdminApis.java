@@ -1,5 +1,6 @@
 package dev.baton.kafka;
 
+import dev.baton.kafka.admin.AclsApi;
 import dev.baton.kafka.admin.ConfigResourcesApi;
 import dev.baton.kafka.admin.ConfigsApi;
 import dev.baton.kafka.admin.DeleteRecordsApi;
@@ -9,6 +10,7 @@ import dev.baton.kafka.admin.ProducersApi;
 import dev.baton.kafka.admin.QuorumApi;
 import dev.baton.kafka.admin.ReassignmentsApi;
 import dev.baton.kafka.admin.TopicsApi;
+import dev.baton.kafka.admin.UsersApi;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
@@ -16,14 +18,20 @@ import dev.baton.kafka.wire.Api;
 import java.util.Map;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeAclsRequestData;
+import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeQuorumRequestData;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.ListConfigResourcesRequestData;
@@ -78,5 +86,23 @@ final class AdminApis {
     apis.put(
         ApiKeys.LIST_CONFIG_RESOURCES,
         Api.of(0, 1, ListConfigResourcesRequestData.class, new ConfigResourcesApi(mirror)::serve));
+  }
+
+  /** {@code enforced} is whether the port checks logins and ACLs. */
+  static void addUsersAndAcls(Map<ApiKeys, Api> apis, Mirror mirror, boolean enforced) {
+    var acls = new AclsApi(mirror, enforced);
+    var users = new UsersApi(mirror, enforced);
+    apis.put(ApiKeys.DESCRIBE_ACLS, Api.of(1, 3, DescribeAclsRequestData.class, acls::describe));
+    apis.put(ApiKeys.CREATE_ACLS, Api.of(1, 3, CreateAclsRequestData.class, acls::create));
+    apis.put(ApiKeys.DELETE_ACLS, Api.of(1, 3, DeleteAclsRequestData.class, acls::delete));
+    apis.put(
+        ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS,
+        Api.of(0, 0, DescribeUserScramCredentialsRequestData.class, users::describe));
+    apis.put(
+        ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
+        Api.of(0, 0, AlterUserScramCredentialsRequestData.class, users::alter));
+    apis.put(
+        ApiKeys.DESCRIBE_CLIENT_QUOTAS,
+        Api.of(0, 1, DescribeClientQuotasRequestData.class, UsersApi::describeQuotas));
   }
 }

@@ -124,6 +124,7 @@ final class ClientServices implements AutoCloseable {
     addMetadataApis();
     addDataApis();
     AdminApis.addTo(apis, mirror, metadataCache, redirects);
+    AdminApis.addUsersAndAcls(apis, mirror, shared.sasl().isPresent());
     addCoordinatorApis();
     shared.adopted().ifPresent(kafka -> new AdoptedApis(mirror, kafka).wrap(apis));
     // This comes last, because it guards the APIs that the table has by now.

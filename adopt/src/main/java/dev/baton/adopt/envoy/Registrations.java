@@ -6,6 +6,7 @@ import dev.baton.adopt.survey.OwnPort;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.kafka.routing.Endpoint;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -89,6 +90,7 @@ final class Registrations {
   private static boolean isCurrent(BrokerRegistration known, NodeInfo node, Set<String> listeners) {
     Endpoint address = Endpoint.of(node);
     return known.listeners().keySet().equals(listeners)
+        && known.rack().equals(Optional.ofNullable(address.rack()))
         && known.nodes().stream()
             .allMatch(it -> it.host().equals(address.host()) && it.port() == address.port());
   }
@@ -101,7 +103,10 @@ final class Registrations {
             .setBrokerId(node.getId())
             .setClusterId(kafka.clusterId())
             .setIncarnationId(KafkaView.incarnationOf(realmId, node.getId()))
-            .setRack(null)
+
+            // Java takes a broker with two racks for two brokers, and mixes up their fetch
+            // sessions.
+            .setRack(address.rack())
             .setLogDirs(List.of(new Uuid(DIRECTORY, node.getId())));
     for (String name : listeners) {
       request

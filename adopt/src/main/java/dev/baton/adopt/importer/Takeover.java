@@ -126,7 +126,8 @@ final class Takeover {
     } else if (upstream.getPhase() == Upstream.Phase.PROVED) {
       lock(route, seen);
     } else if (seen.leaderEpoch() > route.getLeaderEpoch()) {
-      write(change().setEpoch(UpstreamChange.Epoch.newBuilder().setEpoch(seen.leaderEpoch())));
+      var epoch = UpstreamChange.Epoch.newBuilder().setEpoch(seen.leaderEpoch());
+      write(change().setEpoch(epoch.setBatonLeader(seen.leader())));
     } else if (seen.leader() == context.self) {
       giveBack(upstream, seen);
     }
@@ -292,6 +293,7 @@ final class Takeover {
             .setAdopt(
                 UpstreamChange.Adopt.newBuilder()
                     .setProvedEpoch(provedEpoch)
+                    .setBatonLeader(seen.leader())
                     .setEpoch(seen.leaderEpoch()));
     List<Integer> isr = rules.lockedIsr(seen);
     if (rules.isLocked(seen, route)) {

@@ -58,7 +58,11 @@ public final class KafkaCluster implements AutoCloseable {
 
   /** A link to Kafka's brokers, which is closed with this. */
   public KafkaLink newLink(String name) {
-    var link = new KafkaLink(name, settings.forBrokers());
+    return newLink(name, KafkaLink.TIMEOUT_MS);
+  }
+
+  public KafkaLink newLink(String name, int timeoutMs) {
+    var link = new KafkaLink(name, settings.forBrokers(), timeoutMs);
     links.add(link);
     return link;
   }

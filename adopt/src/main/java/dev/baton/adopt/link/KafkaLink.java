@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class KafkaLink implements AutoCloseable {
   /** For a connection, and then again for the answer. */
-  private static final int TIMEOUT_MS = 5_000;
+  static final int TIMEOUT_MS = 5_000;
 
   private static final int MAX_UNANSWERED = 10_000;
   private static final int MAX_IN_FLIGHT_TO_A_NODE = 100;
@@ -143,10 +143,7 @@ public final class KafkaLink implements AutoCloseable {
     while (!calls.isEmpty()) {
       Call call = calls.element();
       if (client.ready(node, nowMs)) {
-        client.send(
-            client.newClientRequest(
-                node.idString(), call.request(), nowMs, true, timeoutMs, it -> finish(call, it)),
-            nowMs);
+        transmit(call, nowMs);
       } else if (client.connectionFailed(node) || Time.SYSTEM.hiResClockMs() > call.deadlineMs()) {
         RuntimeException refusal = client.authenticationException(node);
         call.answer().completeExceptionally(refusal != null ? refusal : noAnswer(node));
@@ -154,6 +151,23 @@ public final class KafkaLink implements AutoCloseable {
         return;
       }
       calls.remove();
+    }
+  }
+
+  /** A client's request that Kafka's classes refuse to build must fail alone. */
+  private void transmit(Call call, long nowMs) {
+    try {
+      client.send(
+          client.newClientRequest(
+              call.node().idString(),
+              call.request(),
+              nowMs,
+              true,
+              timeoutMs,
+              it -> finish(call, it)),
+          nowMs);
+    } catch (RuntimeException e) {
+      call.answer().completeExceptionally(e);
     }
   }
 

@@ -1,52 +1,57 @@
 package dev.baton.adopt.link;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.BrokerNotAvailableException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 
-/** Passes clients' requests to any of Kafka's own brokers, in their own versions. */
+/** Passes clients' requests to any of Kafka's own brokers. */
 public final class KafkaRelay {
+  /** An admin client's default. */
+  private static final int CHANGE_TIMEOUT_MS = 30_000;
+
   private final KafkaCluster cluster;
-  private final KafkaLink link;
+  private final KafkaLink lookUps;
+
+  /** What a broker forwards to its controller may take long, and must not hold up Metadata. */
+  private final KafkaLink changes;
 
   public KafkaRelay(KafkaCluster cluster) {
     this.cluster = cluster;
-    link = cluster.newLink("relay");
+    lookUps = cluster.newLink("relay");
+    changes = cluster.newLink("relay-changes", CHANGE_TIMEOUT_MS);
   }
 
-  /** Any thread may call it. */
+  /**
+   * Any thread may call it. The client's version is used, or the latest that an older Kafka has.
+   */
   public CompletableFuture<ApiMessage> send(ApiMessage request, short version) {
-    KafkaView view = cluster.view();
-    List<KafkaView.Broker> live =
-        view.image().cluster().brokers().keySet().stream()
-            .map(view::broker)
-            .filter(Objects::nonNull)
-            .filter(broker -> !broker.isBaton() && !broker.fenced())
-            .toList();
+    List<Node> live = cluster.view().liveBrokers();
     if (live.isEmpty()) {
       return CompletableFuture.failedFuture(
           new BrokerNotAvailableException("no broker of Kafka is known to be up"));
     }
     ApiKeys key = ApiKeys.forId(request.apiKey());
-    AbstractRequest copy =
-        AbstractRequest.parseRequest(
-                key, version, MessageUtil.toByteBufferAccessor(request, version))
-            .request;
-    var asItIs =
-        new AbstractRequest.Builder<AbstractRequest>(key, version) {
+    Message copy = request.duplicate();
+    var builder =
+        new AbstractRequest.Builder<AbstractRequest>(key, key.oldestVersion(), version) {
           @Override
           public AbstractRequest build(short agreed) {
-            return copy;
+            return AbstractRequest.parseRequest(
+                    key, agreed, MessageUtil.toByteBufferAccessor(copy, agreed))
+                .request;
           }
         };
-    KafkaView.Broker any = live.get(ThreadLocalRandom.current().nextInt(live.size()));
-    return link.send(any.node(), asItIs).thenApply(AbstractResponse::data);
+    Node any = live.get(ThreadLocalRandom.current().nextInt(live.size()));
+    return (key.forwardable ? changes : lookUps)
+        .send(any, builder)
+        .thenApply(AbstractResponse::data);
   }
 }

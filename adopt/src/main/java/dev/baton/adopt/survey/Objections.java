@@ -23,7 +23,7 @@ import org.apache.kafka.server.common.MetadataVersion;
 public record Objections(
     KafkaView view, ServerConfigs configs, OwnPort port, Catalog catalog, List<Integer> nodes) {
   /** The cut relies on Kafka's internal protocols, which any release may change. */
-  private static final List<String> TESTED_VERSIONS = List.of("4.4");
+  private static final List<String> TESTED_VERSIONS = List.of("3.9", "4.4");
 
   /**
    * With fewer, Kafka would end the reassignment before the cut, which then cannot be cancelled.

@@ -34,8 +34,6 @@ import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -180,13 +178,13 @@ class AdoptionIT {
     try (var writer = new CountingWriter(kafka.bootstrap(), ORDERS)) {
       realm.baton("move", "start", "--from", "kafka", "--to", "new", "--hold");
       for (int topic = 0; topic < 10; topic++) {
-        createAtBroker("early" + topic);
+        create(new NewTopic("early" + topic, 3, (short) 3));
       }
       awaitMove();
       report("move start", writer);
       for (int node : List.of(1001, 1002)) {
         realm.kill(node);
-        createAtBroker("without" + node);
+        create(new NewTopic("without" + node, 3, (short) 3));
         Program.await(
             "Kafka names only live leaders",
             () -> allPartitions().allMatch(it -> it.leaderId() >= 0 && it.leaderId() != node));
@@ -372,26 +370,6 @@ class AdoptionIT {
   private Stream<MetadataResponseData.MetadataResponsePartition> allPartitions()
       throws IOException {
     return kafka.metadata(0).topics().stream().flatMap(it -> it.partitions().stream());
-  }
-
-  /** An admin client may choose one of Baton's nodes, which do not pass this on to Kafka. */
-  private void createAtBroker(String name) throws IOException {
-    var request = new CreateTopicsRequestData();
-    request
-        .topics()
-        .add(
-            new CreateTopicsRequestData.CreatableTopic()
-                .setName(name)
-                .setNumPartitions(3)
-                .setReplicationFactor((short) 3));
-    try (var client = new RawClient(kafka.address(0))) {
-      assertThat(
-              ((CreateTopicsResponseData) client.call(RawClient.Request.of(request, 7)))
-                  .topics()
-                  .find(name)
-                  .errorCode())
-          .isZero();
-    }
   }
 
   private void create(NewTopic topic) throws Exception {

@@ -260,7 +260,7 @@ public final class Inspections {
     private void conclude(Route route, Inspection.Partition judged) {
       if (judged.verdict() == Inspection.Verdict.UNANSWERED && attempts < ATTEMPTS && isWanted()) {
         host.scheduler().after(RETRY_MS, this::examine);
-      } else if (request.depth() == Inspection.Depth.MOVED && Adoptions.isHeld(route)) {
+      } else if (request.depth() == Inspection.Depth.MOVED && Adoptions.isOnBothSides(route)) {
         Consumer<Compared> done = compared -> finish(Verdicts.with(judged, compared));
         kafka
             .get()

@@ -50,9 +50,17 @@ public final class Adoptions {
     return move.getHandoffsPerSecond() > 0 ? move.getHandoffsPerSecond() : DEFAULT_CUTS_PER_SECOND;
   }
 
-  /** Whether Baton takes the partition's writes, and Kafka's brokers keep a copy. */
-  public static boolean isHeld(Route route) {
+  /** Whether it has been adopted, and may have gone back, and Kafka has not let its copy go. */
+  public static boolean isOnBothSides(Route route) {
     Upstream upstream = route.getUpstream();
-    return upstream.getPhase() == Upstream.Phase.ADOPTED && !upstream.getWish().getReleased();
+    return upstream.getAdoptedEpoch() > 0 && !upstream.getWish().getReleased();
+  }
+
+  /** Clients believe Kafka's metadata, so until it names the leader they cannot be sent there. */
+  public static boolean isLeaderUnknownToKafka(Route route) {
+    Upstream upstream = route.getUpstream();
+    return route.hasUpstream()
+        && (upstream.getPhase() != Upstream.Phase.ADOPTED
+            || upstream.getBatonLeader() != route.getLeader());
   }
 }

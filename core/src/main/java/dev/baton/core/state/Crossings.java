@@ -6,6 +6,7 @@ import dev.baton.core.proto.Contents;
 import dev.baton.core.proto.Crossing;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seats;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,7 +42,18 @@ public final class Crossings {
     return crossings.isEmpty() ? 0 : crossings.getLast().getSealOffset();
   }
 
+  /**
+   * A partition that goes back to Kafka leaves Baton only a copy, for which it need not account.
+   */
+  void clear() {
+    crossings.clear();
+  }
+
   void add(Route sealed, Leg next, DataContent data) {
+    add(sealed.getLeg().getNumber(), Routes.seats(sealed.getLeg()), Routes.seats(next), data);
+  }
+
+  void add(long leg, Seats from, Seats to, DataContent data) {
     Contents contents = Contents.getDefaultInstance();
     for (Chunk chunk : data.chunks()) {
       contents = plus(contents, chunk);
@@ -49,9 +61,9 @@ public final class Crossings {
     crossings.replaceAll(earlier -> earlier.toBuilder().clearGroupOffsets().build());
     crossings.add(
         Crossing.newBuilder()
-            .setLeg(sealed.getLeg().getNumber())
-            .setFrom(Routes.seats(sealed.getLeg()))
-            .setTo(Routes.seats(next))
+            .setLeg(leg)
+            .setFrom(from)
+            .setTo(to)
             .setSealOffset(data.endOffset())
             .setSealed(contents)
             .setScheduled(data.schedule().pending())

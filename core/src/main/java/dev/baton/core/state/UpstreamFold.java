@@ -1,10 +1,13 @@
 package dev.baton.core.state;
 
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Import;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seats;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.Upstream.Phase;
 import dev.baton.core.proto.UpstreamChange;
@@ -94,6 +97,7 @@ final class UpstreamFold {
         return OVERTAKEN;
       }
       beginEpoch(seen.getEpoch());
+      upstream().setBatonLeader(seen.getBatonLeader());
       return Replies.OK;
     }
     route.setLeaderEpoch(seen.getEpoch());
@@ -154,10 +158,19 @@ final class UpstreamFold {
       return OVERTAKEN;
     }
     imports.appendTail();
+    new CompactionFold(data).endPass();
+    data.records().closeChunk();
+    data.crossings()
+        .add(
+            route.getLeg().getNumber(),
+            Seats.newBuilder().setCluster(Adoptions.KAFKA).build(),
+            Routes.seats(route.getLeg()),
+            data);
     beginEpoch(adopt.getEpoch());
     upstream()
         .setPhase(Phase.ADOPTED)
         .clearFollowers()
+        .setBatonLeader(adopt.getBatonLeader())
         .setAdoptedEpoch(adopt.getEpoch())
         .setAdoptedOffset(data.records().nextOffset());
     return Replies.OK;
@@ -170,6 +183,7 @@ final class UpstreamFold {
       return OVERTAKEN;
     }
     upstream().setPhase(Phase.RETURNED).clearCaughtUp();
+    data.crossings().clear();
     return Replies.OK;
   }
 

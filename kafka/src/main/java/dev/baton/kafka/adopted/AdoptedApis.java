@@ -23,7 +23,23 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
  */
 public final class AdoptedApis {
   private static final List<ApiKeys> RELAYED =
-      List.of(ApiKeys.METADATA, ApiKeys.DESCRIBE_CLUSTER, ApiKeys.FIND_COORDINATOR);
+      List.of(
+          ApiKeys.METADATA,
+          ApiKeys.DESCRIBE_CLUSTER,
+          ApiKeys.FIND_COORDINATOR,
+          ApiKeys.CREATE_TOPICS,
+          ApiKeys.CREATE_PARTITIONS,
+          ApiKeys.DELETE_TOPICS,
+          ApiKeys.ALTER_CONFIGS,
+          ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+          ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
+          ApiKeys.LIST_PARTITION_REASSIGNMENTS,
+          ApiKeys.ELECT_LEADERS,
+          ApiKeys.CREATE_ACLS,
+          ApiKeys.DELETE_ACLS,
+          ApiKeys.DESCRIBE_ACLS,
+          ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
+          ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS);
 
   private static final short FIRST_FETCH_WITH_BROKER_EPOCH = 15;
 

@@ -1,5 +1,6 @@
 package dev.baton.kafka.shedding;
 
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
@@ -53,7 +54,11 @@ public final class Redirects {
 
   /** Null unless the client would be better off at once with the route's leader. */
   public @Nullable Redirect of(@Nullable Route route) {
-    if (route == null || isLedHere(route) || !route.getOpen() || isComingHere(route)) {
+    if (route == null
+        || isLedHere(route)
+        || !route.getOpen()
+        || isComingHere(route)
+        || Adoptions.isLeaderUnknownToKafka(route)) {
       return null;
     }
     Endpoint leader = metadataCache.serving().get(route.getLeader());
@@ -144,7 +149,8 @@ public final class Redirects {
    */
   public boolean isWorthServing(PartitionId partition, Route route) {
     return isWorthHolding(partition)
-        || (isComingHere(route) && metadataCache.serving().containsKey(route.getLeader()));
+        || ((isComingHere(route) || Adoptions.isLeaderUnknownToKafka(route))
+            && metadataCache.serving().containsKey(route.getLeader()));
   }
 
   /** Whether a producer that writes here may still have batches on their way from another node. */
