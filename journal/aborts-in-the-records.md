@@ -33,6 +33,9 @@ Then one Java 4.4 consumer read all of it from `packs`, in turns. Six nodes and 
 The first run has the scan, but also a cold JVM, and the two were not measured apart. Java 2.8 and 4.4, librdkafka 1.9 and 2.14 and kafkajs each got exactly the committed records,
 and the right table from a compacted copy of the topic.
 
+Simulated runs have too few aborts to search. So a build that lists no recent ones, and reads 300 bytes at a time, ran 120 seeds of `--kind transactions`.
+It made 129,824 such reads and 409 swaps, and no reader got a wrong record.
+
 ## What went wrong
 
 - The story that checks the search passed with a scan that stopped too early. Every node began at the same offsets, and later reads used the finished scan. Each now begins elsewhere.

@@ -24,7 +24,9 @@ A partition that has had no transaction has no table. One thread folded 200-byte
 
 That is 10 to 30 ns on each replica in the quieter runs, and 140 in the worst, of about 90 µs for a message in all. It includes the other changes that the fold had by then. No whole realm was measured.
 
-## A wrong guess
+## What went wrong
+
+A forgotten old client in epoch zero was still refused with `UNKNOWN_PRODUCER_ID`, by a check that had been copied and not moved. The unit test used epoch 900. One seed in 180 found it.
 
 A follower holds back acknowledgements of records while its store is behind. A marker is no record, and acknowledgements are cumulative, so markers seemed to defeat that.
 A story that was written to show it passed: whatever follows a held acknowledgement in its term is held too.

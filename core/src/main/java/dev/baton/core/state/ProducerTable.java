@@ -197,9 +197,6 @@ public final class ProducerTable {
       long nowMs) {
     byte[] row = rows.get(id);
     Sequences known = row == null ? null : Sequences.of(row);
-    if (known == null && ProducerRanges.cover(forgotten, id, epoch)) {
-      return FORGOTTEN;
-    }
     if (known != null && epoch < known.epoch()) {
       return Replies.of(Status.STALE_PRODUCER_EPOCH, "the producer is at epoch " + known.epoch())
           .toBuilder()

@@ -27,6 +27,8 @@ import dev.baton.core.testing.Samples;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionFoldTest {
   private final List<Batch> stored = new ArrayList<>();
@@ -174,19 +176,20 @@ class TransactionFoldTest {
     assertThat(state.data().endOffset()).isZero();
   }
 
-  @Test
-  void aProducerIsForgottenOnlyBetweenTransactionsAndItsEpochBarsNoOther() {
-    begin(name(1, 900, 1));
-    write(batch(name(1, 900, 1), 0));
+  @ParameterizedTest
+  @ValueSource(ints = {0, 900})
+  void aProducerIsForgottenOnlyBetweenTransactionsAndItsEpochBarsNoOther(int epoch) {
+    begin(name(1, epoch, 1));
+    write(batch(name(1, epoch, 1), 0));
     assertThat(forgetAll()).isEqualTo(Status.NOT_YET);
-    end(name(1, 900, 1), true);
+    end(name(1, epoch, 1), true);
     assertThat(forgetAll()).isEqualTo(Status.OK);
 
     assertThat(state.snapshot().getData().getForgottenList())
         .map(ProducerRange::getEpoch)
         .containsExactly(0);
-    begin(name(1, 900, 2));
-    assertThat(write(batch(name(1, 900, 2), 1))).isEqualTo(Status.OK);
+    begin(name(1, epoch, 2));
+    assertThat(write(batch(name(1, epoch, 2), 1))).isEqualTo(Status.OK);
   }
 
   @Test
