@@ -34,7 +34,12 @@ import java.util.function.ToLongFunction;
 /** Reports on the latest move, from this node's routes and the bytes that all nodes count. */
 final class MoveWatch {
   /** However many ask for the status, the nodes are asked to count only this often. */
-  private static final long RECOUNT_MS = 1_000;
+  private static final long MIN_RECOUNT_MS = 1_000;
+
+  /** A count visits every replica on each node's protocol loop, so a large realm has fewer. */
+  private static final int PARTITIONS_PER_RECOUNT_MS = 2;
+
+  private static final long MAX_RECOUNT_MS = 5_000;
 
   private static final long COUNT_PATIENCE_MS = 300;
 
@@ -75,7 +80,7 @@ final class MoveWatch {
           long nowMs = host.scheduler().nowMs();
           if (move.getId() == 0) {
             done.accept(Optional.empty());
-          } else if (countedMoveId == move.getId() && nowMs - countedAtMs < RECOUNT_MS) {
+          } else if (countedMoveId == move.getId() && nowMs - countedAtMs < recountMs()) {
             answer.run();
           } else {
             countedMoveId = move.getId();
@@ -90,6 +95,11 @@ final class MoveWatch {
                 });
           }
         });
+  }
+
+  private long recountMs() {
+    return Math.clamp(
+        host.routes().all().size() / PARTITIONS_PER_RECOUNT_MS, MIN_RECOUNT_MS, MAX_RECOUNT_MS);
   }
 
   private long termsAgeMs() {
