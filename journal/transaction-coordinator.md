@@ -48,3 +48,25 @@ which also made the flag in the row needless.
 
 Nineteen one-line changes each removed a rule from the coordinator. The unit tests missed two. Writing the test for one of those showed the wrong guess above.
 All nineteen now fail a test.
+
+## Speed
+
+[The comparison](../docs/performance.md#transactions) with Kafka gave 10 to 60 times its rate, where the goal was twice. Counting syncs in a row predicts about
+2.5: two for a KIP-890 transaction, against five. The rest is mostly Kafka's sleeps while the last transaction completes, and a warm-up of 8 s leaves it colder
+than a trained Baton. A producer that pauses between transactions would see little of that.
+
+So Java 4.4 ran again with `retry.backoff.ms=1`, and Kafka with `add.partitions.to.txn.retry.backoff.ms=1`, on 3 cores of a busy machine with Baton untrained.
+In the first run the host stole up to a fifth of the CPU.
+
+| Transactions a second | Baton | Kafka with fsync and short sleeps |
+|---|---|---|
+| 1 partition | 19, 66, 84 | 3, 18, 17 |
+| 3 partitions | 15, 54, 48 | 2, 10, 14 |
+| 1 partition and an offset | 14, 51, 66 | 2, 14, 14 |
+| 3 partitions and an offset | 10, 46, 51 | 2, 11, 11 |
+
+**A wrong guess.** *Markers keep a lone producer's nodes busy enough for `PacedLoop` to keep its beat, which then sets the pace.* With the beat off, Java 4.4's four
+shapes gave 237, 249, 201 and 150 a second, then 239, 198, 164 and 171, and 113, 87, 74 and 57 in a run that waited for the host's CPUs. With it they gave
+277 to 326, 192 to 220, 163 to 246 and 123 to 145. At most the last shape gains, by a fifth, so the beat stays.
+
+**Not tried.** An old client's offset waits for a write, a proof and another write. AddOffsetsToTxn could be answered after a proof alone.
