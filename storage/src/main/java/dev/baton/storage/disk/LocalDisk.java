@@ -143,7 +143,10 @@ public final class LocalDisk implements Disk {
 
   @Override
   public DiskSpace space() throws IOException {
-    return new DiskSpace(store.getUsableSpace(), store.getTotalSpace());
+    // Reserved blocks are left out, as df does. Or a half-empty disk could count as filling up.
+    long used = store.getTotalSpace() - store.getUnallocatedSpace();
+    long free = store.getUsableSpace();
+    return new DiskSpace(free, used + free);
   }
 
   @Override
