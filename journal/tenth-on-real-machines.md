@@ -49,6 +49,21 @@ so not all of the gain is Baton's. A message took 0.24 fetches. A source had 41,
 **Question.** Do equally loaded nodes now keep their leaders? A move back, a slow node and a whole upgrade have not run at this rate: does any of them fail in a way that would waste a run of 250 machines?
 The cluster is the same, with one more host for stock clients.
 
+One run of 105daf87 acknowledged 185 million messages in 1,170 s, with no violation, failed send or rebalance. That build lacked the change to the leaders, by our mistake, so the first question stayed open.
+
+| Step, at 150,000 a second | Worst write | Worst delivery |
+|---|--:|--:|
+| The first 35 s, with a storm | 1.8 s | 2.8 s |
+| A held move, with a storm | 2.2 s | **3.5 s** |
+| Half of the way back | 1.4 s | 1.4 s |
+| Forward again, with one disk at 20 operations a second; the release; `retire` | 1.1 s | 1.2 s |
+| An upgrade by zones, which was in its third zone after 400 s | **4.3 s** | **5.0 s** |
+
+- A server that does nothing had a p99 of 69 ms on the same six machines, at the same rate.
+- **A hold is no relief for the source.** As a mere standby, its protocol loop stayed 60 to 69% busy. With both clusters nearly full, handoffs fell to 5 a second of the 40 allowed.
+- An upgrade by zones leaves six nodes of 4 cores with all the load, and they reached 55,000 packets a second. Its worst waits came at the end of each drain.
+- The release was refused, as disks that were 60% full counted as filling up. Their file system reserves most of its blocks, which a disk's size now leaves out.
+
 ## Before 0.4.0
 
 The source nodes had 8 cores, and none was trained. Six nodes move to nine, with 2,400 partitions, 4,000 producers and 810 groups on eight more hosts. Baton is commit
