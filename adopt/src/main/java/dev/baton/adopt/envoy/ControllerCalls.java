@@ -43,19 +43,19 @@ final class ControllerCalls {
           Errors.NEW_LEADER_ELECTED);
 
   private final KafkaCluster kafka;
-  private final AtomicInteger unanswered = new AtomicInteger();
+  private final Runnable onAnswer;
+private final Map<String, Integer> unanswered = new ConcurrentHashMap<>();
   private final Map<String, Long> loggedAtNanos = new ConcurrentHashMap<>();
 
-  ControllerCalls(KafkaCluster kafka) {
-    this.kafka = kafka;
+  /** {@code onAnswer} runs on another thread. */
+ControllerCalls(KafkaCluster kafka, Runnable onAnswer) { this.kafka = kafka; this.onAnswer = onAnswer;
   }
 
-  boolean isIdle() {
-    return unanswered.get() == 0;
+  boolean isIdle(String lane) { return !unanswered.containsKey(lane);
   }
 
-  /** No replicas cancel a partition's reassignment. */
-  void reassign(Map<TopicPartition, List<Integer>> targets) {
+  /** No replicas cancel a partition's reassignment. The request waits for {@code first}. */
+void reassign(String lane, CompletableFuture<?> first, Map<TopicPartition, List<Integer>> targets) {
     var topics = new TreeMap<String, AlterPartitionReassignmentsRequestData.ReassignableTopic>();
     targets.forEach(
         (partition, replicas) ->
@@ -70,43 +70,33 @@ final class ControllerCalls {
                     new AlterPartitionReassignmentsRequestData.ReassignablePartition()
                         .setPartitionIndex(partition.partition())
                         .setReplicas(replicas.isEmpty() ? null : replicas)));
-    send(
-        new AlterPartitionReassignmentsRequest.Builder(
+    var request = new AlterPartitionReassignmentsRequest.Builder(
             new AlterPartitionReassignmentsRequestData()
                 .setTimeoutMs(TIMEOUT_MS)
-                .setTopics(List.copyOf(topics.values()))));
+                .setTopics(List.copyOf(topics.values())));
+var _ = watch(lane, request.apiKey(), first.thenCompose(_ -> errorsOf(lane, request)));
   }
 
-  void elect(List<TopicPartition> partitions) {
-    send(new ElectLeadersRequest.Builder(ElectionType.PREFERRED, partitions, TIMEOUT_MS));
+  void elect(String lane, List<TopicPartition> partitions) { var _ = send(lane, new ElectLeadersRequest.Builder(ElectionType.PREFERRED, partitions, TIMEOUT_MS));
   }
 
   void setIsr(KafkaPartition seen, List<Integer> isr) {
-    watch(ApiKeys.ALTER_PARTITION, kafka.setIsr(seen, isr).thenApply(_ -> Set.of()));
+    var _ = watch("", ApiKeys.ALTER_PARTITION, kafka.setIsr(seen, isr).thenApply(_ -> Set.of()));
   }
 
-  void send(AbstractRequest.Builder<?> request) {
-    watch(request.apiKey(), kafka.toController(request).thenApply(it -> it.errorCounts().keySet()));
-  }
+/** The result completes with the answer or the failure alike. */
+CompletableFuture<Void> send(String lane, AbstractRequest.Builder<?> request) { return watch(lane, request.apiKey(), errorsOf(lane, request)); }
 
-  private void watch(ApiKeys api, CompletableFuture<Set<Errors>> answer) {
-    unanswered.incrementAndGet();
-    var _ =
-        answer
-            .exceptionally(
-                failure ->
-                    Set.of(
-                        Errors.maybeUnwrapException(failure) instanceof DisconnectException
-                            ? Errors.NETWORK_EXCEPTION
-                            : Errors.forException(failure)))
-            .thenAccept(
-                errors -> {
-                  unanswered.decrementAndGet();
-                  errors.stream()
-                      .filter(it -> !HARMLESS.contains(it))
-                      .forEach(it -> log(api.name + " with " + it));
-                });
-  }
+private CompletableFuture<Set<Errors>> errorsOf(String lane, AbstractRequest.Builder<?> request) { return kafka.toController(lane, request).thenApply(it -> it.errorCounts().keySet()); }
+
+private CompletableFuture<Void> watch(String lane, ApiKeys api, CompletableFuture<Set<Errors>> answer) {
+unanswered.merge(lane, 1, Integer::sum);
+return answer.exceptionally(failure -> Set.of(errorOf(failure))).thenAccept(errors -> {
+unanswered.computeIfPresent(lane, (_, count) -> count == 1 ? null : count - 1);
+errors.stream().filter(it -> !HARMLESS.contains(it)).forEach(it -> log(api.name + " with " + it));
+onAnswer.run(); }); }
+
+private static Errors errorOf(Throwable failure) { return Errors.maybeUnwrapException(failure) instanceof DisconnectException ? Errors.NETWORK_EXCEPTION : Errors.forException(failure); }
 
   private void log(String failure) {
     long nowNanos = System.nanoTime();

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * that its successor would miss. {@link Comparison} has its rules.
  */
 public final class Envoy {
-  private static final Logger LOG = LoggerFactory.getLogger(Envoy.class);
+  
   private static final long TICK_MS = 100;
   private static final long HEARTBEAT_MS = 1_000;
 
@@ -70,8 +70,8 @@ public final class Envoy {
     this.kafka = kafka;
     this.outlook = outlook;
     this.loop = loop;
-    calls = new ControllerCalls(kafka);
-    registrations = new Registrations(kafka, calls, port, broker.catalog().realmId());
+    calls = new ControllerCalls(kafka, this::wake);
+    registrations = new Registrations(kafka, calls, port, broker.catalog().realmId(), broker.scheduler());
     copier = new CatalogCopier(broker, adopter);
     heartbeatDueMs = broker.scheduler().nowMs();
     cuts = new Cuts(heartbeatDueMs);
@@ -170,7 +170,7 @@ public final class Envoy {
     long nowMs = broker.scheduler().nowMs();
     boolean outdated =
         registered.stream().anyMatch(id -> isUp(id) != look.brokers.unfenced().contains(id));
-    if ((nowMs < heartbeatDueMs && !(outdated && calls.isIdle())) || hasRival(look.view)) {
+    if ((nowMs < heartbeatDueMs && !outdated) || hasRival(look.view)) {
       return;
     }
     Move move = adopter.move();
@@ -208,7 +208,7 @@ public final class Envoy {
     changed.addAll(cuts.watched());
     cuts.advance(broker.scheduler().nowMs(), Adoptions.cutsPerSecond(adopter.move()));
     Outlook.Look look = outlook.new Look(cuts);
-    var orders = new Orders();
+    var orders = new Orders(calls, cuts, look.brokers);
     if (!hasRival(look.view)) {
       for (TopicIdPartition partition : changed) {
         Comparison seen = look.compare(partition);
@@ -223,51 +223,7 @@ public final class Envoy {
       }
     }
     changed.clear();
-    orders.send(look);
-  }
-
-  /** One turn's steps, which share their requests. */
-  private final class Orders {
-    private final Map<TopicPartition, List<Integer>> targets = new LinkedHashMap<>();
-    private final List<TopicPartition> elections = new ArrayList<>();
-    private final Map<String, List<TopicPartition>> cancelled = new TreeMap<>();
-
-    void add(TopicIdPartition partition, KafkaPartition seen, Step step) {
-      if (step instanceof Step.Rest
-          || step instanceof Step.Wait
-          || !cuts.admit(partition, seen.partitionEpoch(), step)) {
-        return;
-      }
-      switch (step) {
-        case Step.Begin(List<Integer> replicas) -> targets.put(seen.name(), replicas);
-        case Step.Reassign(List<Integer> replicas) -> targets.put(seen.name(), replicas);
-        case Step.Cancel(String cause) -> {
-          targets.put(seen.name(), List.of());
-          cancelled.computeIfAbsent(cause, _ -> new ArrayList<>()).add(seen.name());
-        }
-        case Step.Elect _ -> elections.add(seen.name());
-        case Step.SetIsr(List<Integer> isr) -> calls.setIsr(seen, isr);
-        case Step.Rest _, Step.Wait _ -> {}
-      }
-    }
-
-    void send(Outlook.Look look) {
-      cancelled.forEach(
-          (cause, names) ->
-              LOG.info(
-                  "Cancelling the reassignment of {} partitions, such as {}: {}",
-                  names.size(),
-                  names.getFirst(),
-                  cause));
-      if (!elections.isEmpty()) {
-        calls.elect(elections);
-      }
-      if (!targets.isEmpty()) {
-        var named = new TreeSet<Integer>();
-        targets.values().forEach(named::addAll);
-        registrations.withoutCordon(
-            named, Envoy.this::isUp, look.view, () -> calls.reassign(targets));
-      }
-    }
+    changed.addAll(orders.postponed());
+orders.send(nodes -> registrations.liftCordons(nodes, this::isUp, look.view));
   }
 }

@@ -44,6 +44,7 @@ public final class Outlook implements Adopter.KafkaSide {
   private static final long CONFIGS_INTERVAL_MS = 5_000;
 
   private static final long CONFIGS_RETRY_MS = 250;
+private static final long CHECKS_INTERVAL_MS = 250;
 
   private final Broker broker;
   private final KafkaCluster kafka;
@@ -53,6 +54,8 @@ public final class Outlook implements Adopter.KafkaSide {
   private final Executor loop;
   private ServerConfigs configs = ServerConfigs.UNKNOWN;
   private long configsDueMs;
+private List<MovePlan.Check> ofCluster = List.of();
+private long checksDueMs = Long.MIN_VALUE;
   private List<Object> copiedFrom = List.of();
   private long copiedVersion;
 
@@ -220,14 +223,14 @@ public final class Outlook implements Adopter.KafkaSide {
     final Brokers brokers = Brokers.of(view);
     private final Objections objections = objections(view);
     private final Cuts cuts;
-    private @Nullable List<MovePlan.Check> ofCluster;
+    
 
     Look(Cuts cuts) {
       this.cuts = cuts;
     }
 
     Optional<String> objectionToCluster() {
-      ofCluster = ofCluster == null ? objections.toCluster() : ofCluster;
+      if (broker.scheduler().nowMs() >= checksDueMs) { ofCluster = objections.toCluster(); checksDueMs = broker.scheduler().nowMs() + CHECKS_INTERVAL_MS; }
       return ofCluster.stream()
           .filter(it -> it.result() == MovePlan.Result.BLOCKED)
           .map(MovePlan.Check::detail)

@@ -1,5 +1,10 @@
 package dev.baton.adopt.envoy;
 
+import dev.baton.core.port.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.survey.OwnPort;
@@ -29,16 +34,20 @@ final class Registrations {
   /** "BatonDir". Kafka wants each broker to name a log directory. */
   private static final long DIRECTORY = 0x4261746f6e446972L;
 
-  private final KafkaCluster kafka;
+  private static final long LIFTED_MS = 1_000;
+
+private final KafkaCluster kafka;
   private final ControllerCalls calls;
   private final OwnPort port;
   private final long realmId;
+private final Scheduler scheduler;
+private final Map<Integer, Long> liftedAtMs = new HashMap<>();
 
-  Registrations(KafkaCluster kafka, ControllerCalls calls, OwnPort port, long realmId) {
+  Registrations(KafkaCluster kafka, ControllerCalls calls, OwnPort port, long realmId, Scheduler scheduler) {
     this.kafka = kafka;
     this.calls = calls;
     this.port = port;
-    this.realmId = realmId;
+    this.realmId = realmId; this.scheduler = scheduler;
   }
 
   /** A node that is down is fenced at once, so that Kafka's brokers cease to send clients there. */
@@ -48,34 +57,35 @@ final class Registrations {
         || (known != null && !isOurs(known))) {
       return; // Kafka would give Baton's node the partitions of its own broker, if that is down.
     }
-    Set<String> listeners = listenerNames(view);
+    if (!calls.isIdle(laneOf(node.getId()))) { return; }
+Set<String> listeners = listenerNames(view);
     if (known == null ? isUp : !isCurrent(known, node, listeners)) {
       register(node, listeners, view);
     }
     if (known != null) {
-      heartbeat(known, isUp, /* cordoned= */ true, view);
+      var _ = heartbeat(known, isUp, view);
     }
   }
 
-  /**
-   * A cordon keeps Kafka from creating partitions on a node, but also refuses any reassignment that
-   * names it. The controller takes a connection's requests in order, so the gap is short.
-   */
-  void withoutCordon(Set<Integer> nodes, IntPredicate isUp, KafkaView view, Runnable reassign) {
-    List<BrokerRegistration> known =
-        nodes.stream()
-            .filter(id -> hasCordons(view) && view.isBaton(id))
-            .map(view.image().cluster()::broker)
-            .toList();
-    known.forEach(it -> heartbeat(it, isUp.test(it.id()), /* cordoned= */ false, view));
-    reassign.run();
-    known.forEach(it -> heartbeat(it, isUp.test(it.id()), /* cordoned= */ true, view));
-  }
+/**
+ * A cordon keeps Kafka from creating partitions on a node, but also refuses any reassignment that names it. So it is lifted for a moment. The result completes once Kafka has been told.
+ */
+CompletableFuture<?> liftCordons(List<Integer> nodes, IntPredicate isUp, KafkaView view) {
+var told = new ArrayList<CompletableFuture<?>>();
+for (int node : nodes) {
+BrokerRegistration known = view.image().cluster().broker(node);
+boolean isLifted = !isCordoned(node) && known.hasUncordonedDirs();
+liftedAtMs.put(node, scheduler.nowMs());
+if (hasCordons(view) && !isLifted) { told.add(heartbeat(known, isUp.test(node), view)); } }
+return CompletableFuture.allOf(told.toArray(CompletableFuture<?>[]::new)); }
 
-  void remove(int node) {
-    calls.send(
-        new UnregisterBrokerRequest.Builder(new UnregisterBrokerRequestData().setBrokerId(node)));
-  }
+void remove(int node) {
+if (calls.isIdle(laneOf(node))) {
+var _ = calls.send(laneOf(node), new UnregisterBrokerRequest.Builder(new UnregisterBrokerRequestData().setBrokerId(node))); } }
+
+private static String laneOf(int node) { return "node " + node; }
+
+private boolean isCordoned(int node) { Long sinceMs = liftedAtMs.get(node); return sinceMs == null || scheduler.nowMs() - sinceMs > LIFTED_MS; }
 
   private boolean isOurs(BrokerRegistration broker) {
     return broker.incarnationId().equals(KafkaView.incarnationOf(realmId, broker.id()));
@@ -131,11 +141,10 @@ final class Registrations {
                         .setName(name)
                         .setMinSupportedVersion(level)
                         .setMaxSupportedVersion(level)));
-    calls.send(new BrokerRegistrationRequest.Builder(request));
+    var _ = calls.send(laneOf(node.getId()), new BrokerRegistrationRequest.Builder(request));
   }
 
-  private void heartbeat(
-      BrokerRegistration broker, boolean isUp, boolean cordoned, KafkaView view) {
+  private CompletableFuture<Void> heartbeat(BrokerRegistration broker, boolean isUp, KafkaView view) {
     var request =
         new BrokerHeartbeatRequestData()
             .setBrokerId(broker.id())
@@ -143,9 +152,9 @@ final class Registrations {
             .setCurrentMetadataOffset(view.offset())
             .setWantFence(!isUp);
     if (hasCordons(view)) {
-      request.setCordonedLogDirs(cordoned ? broker.directories() : List.of());
+      request.setCordonedLogDirs(isCordoned(broker.id()) ? broker.directories() : List.of());
     }
-    calls.send(new BrokerHeartbeatRequest.Builder(request));
+    return calls.send(laneOf(broker.id()), new BrokerHeartbeatRequest.Builder(request));
   }
 
   private static boolean hasCordons(KafkaView view) {

@@ -1,5 +1,6 @@
 package dev.baton.control.controller;
 
+import dev.baton.control.move.KafkaMover;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.control.move.KafkaMove;
@@ -66,6 +67,7 @@ public final class Controller {
   private final CatalogCopy catalog;
   private final PlacementClient placementClient;
   private final Mover mover;
+private final KafkaMover kafkaMover;
   private final Repairer repairer;
   private final LeaderOffload offload;
   private final Balancer balancer;
@@ -98,7 +100,8 @@ public final class Controller {
     this.catalog = catalog;
     this.placementClient = new PlacementClient(calls, this::lookAgain);
     this.mover = new Mover(host, placementClient, counter);
-    this.repairer = new Repairer(host, placementClient);
+    this.kafkaMover = new KafkaMover(host, catalog, placementClient, this::lookAgain);
+this.repairer = new Repairer(host, placementClient);
     this.offload = new LeaderOffload(host);
     this.balancer = new Balancer(host, placementClient, offload);
     this.reassigner = new Reassigner(host, placementClient);
@@ -322,19 +325,18 @@ public final class Controller {
         scope.isOnSource(item)
             ? move.getState() != Move.State.RUNNING && route.getMoveId() < move.getId()
             : !scope.isKnownTo(route);
-    Optional<UpstreamChange> ofKafka = KafkaMove.nextChange(item, scope, catalog.adoptedKafka());
+    
     if (item.topic().getDeleting()) {
       placementClient.delete(item);
     } else if (placementClient.isFull()) {
       lookAgain();
-    } else if (ofKafka.isPresent()) {
-      placementClient.changeUpstream(item, ofKafka.get());
+    
     } else if (outdatedPlan || (unaware && !move.getWithKafka() && scope.selects(item))) {
       // Once a partition has this entry, no earlier move can take it away.
       placementClient.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
     } else if (plannedHere && host.directory().slowNodes().wouldLead(route.getPlanned())) {
       placementClient.plan(item, route.getMoveId(), placer.seat(route.getPlanned().getNodesList()));
-    } else if (!loans.consider(item, placer)
+    } else if (!kafkaMover.consider(item, scope) && !loans.consider(item, placer)
         && !temporaryMembers.consider(item, placer)
         && !assignments.consider(item, placer)) {
       repairer.repair(item, placer);

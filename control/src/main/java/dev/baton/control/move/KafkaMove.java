@@ -52,23 +52,6 @@ public record KafkaMove(Move move) {
     return isToBaton() ? Phase.DRAINING : Phase.RELEASED;
   }
 
-  /** What the controller must tell a partition that has come from Kafka, if anything. */
-  public static Optional<UpstreamChange> nextChange(
-      Survey.Item item, MoveScope scope, AdoptedKafka kafka) {
-    Route route = item.route();
-    if (!route.hasUpstream()) {
-      return Optional.empty();
-    }
-    if (kafka.getRetired() && isReleased(route)) {
-      var detach = UpstreamChange.Detach.newBuilder().setEpoch(route.getLeaderEpoch());
-      return Optional.of(UpstreamChange.newBuilder().setDetach(detach).build());
-    }
-    return Optional.of(scope.move())
-        .filter(Move::getWithKafka)
-        .flatMap(move -> new KafkaMove(move).nextWish(route, scope.selects(item)))
-        .map(wish -> UpstreamChange.newBuilder().setWish(wish).build());
-  }
-
   /** A partition that is not to move stays on its side. */
   Optional<Upstream.Wish> nextWish(Route route, boolean selected) {
     Upstream.Wish last = route.getUpstream().getWish();
