@@ -6,6 +6,7 @@ import dev.baton.adopt.importer.Importer;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaRelay;
 import dev.baton.adopt.link.KafkaSettings;
+import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.standby.StandbyPort;
 import dev.baton.adopt.standby.Standbys;
 import dev.baton.adopt.survey.FirstContact;
@@ -18,7 +19,9 @@ import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.Reply;
 import dev.baton.kafka.adopted.KafkaSide;
+import dev.baton.kafka.routing.Endpoint;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -109,6 +112,16 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   public CompletableFuture<ApiMessage> relay(ApiMessage request, short version) {
     Parts running = parts;
     return running == null ? notConnected() : running.relay.send(request, version);
+  }
+
+  @Override
+  public @Nullable Endpoint broker(int id) {
+    return Optional.ofNullable(parts)
+        .map(it -> it.kafka.view().broker(id))
+        .map(KafkaView.Broker::node)
+        .filter(it -> !it.isEmpty())
+        .map(it -> new Endpoint(id, it.host(), it.port(), it.rack()))
+        .orElse(null);
   }
 
   private static CompletableFuture<ApiMessage> notConnected() {

@@ -106,7 +106,13 @@ final class ClientServices implements AutoCloseable {
 
     this.shedder = new Shedder(mirror, clients, leaders, shared.shedding());
     this.detours = new Detours(mirror, shared.sent());
-    this.redirects = new Redirects(mirror, metadataCache, leaders, detours);
+    this.redirects =
+        new Redirects(
+            mirror,
+            metadataCache,
+            leaders,
+            detours,
+            id -> shared.adopted().map(kafka -> kafka.broker(id)).orElse(null));
     this.traffic = new ProducerTraffic(mirror, clients, redirects, shared.shedding());
     this.unreadWrites = new UnreadWrites(mirror, clients, traffic);
     this.refresh = new ForcedRefresh(mirror, clients, metadataCache, leaders, shared.shedding());

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.DisconnectException;
@@ -44,18 +43,22 @@ final class ControllerCalls {
 
   private final KafkaCluster kafka;
   private final Runnable onAnswer;
-private final Map<String, Integer> unanswered = new ConcurrentHashMap<>();
+  private final Map<String, Integer> unanswered = new ConcurrentHashMap<>();
   private final Map<String, Long> loggedAtNanos = new ConcurrentHashMap<>();
 
   /** {@code onAnswer} runs on another thread. */
-ControllerCalls(KafkaCluster kafka, Runnable onAnswer) { this.kafka = kafka; this.onAnswer = onAnswer;
+  ControllerCalls(KafkaCluster kafka, Runnable onAnswer) {
+    this.kafka = kafka;
+    this.onAnswer = onAnswer;
   }
 
-  boolean isIdle(String lane) { return !unanswered.containsKey(lane);
+  boolean isIdle(String lane) {
+    return !unanswered.containsKey(lane);
   }
 
   /** No replicas cancel a partition's reassignment. The request waits for {@code first}. */
-void reassign(String lane, CompletableFuture<?> first, Map<TopicPartition, List<Integer>> targets) {
+  void reassign(
+      String lane, CompletableFuture<?> first, Map<TopicPartition, List<Integer>> targets) {
     var topics = new TreeMap<String, AlterPartitionReassignmentsRequestData.ReassignableTopic>();
     targets.forEach(
         (partition, replicas) ->
@@ -70,33 +73,52 @@ void reassign(String lane, CompletableFuture<?> first, Map<TopicPartition, List<
                     new AlterPartitionReassignmentsRequestData.ReassignablePartition()
                         .setPartitionIndex(partition.partition())
                         .setReplicas(replicas.isEmpty() ? null : replicas)));
-    var request = new AlterPartitionReassignmentsRequest.Builder(
+    var request =
+        new AlterPartitionReassignmentsRequest.Builder(
             new AlterPartitionReassignmentsRequestData()
                 .setTimeoutMs(TIMEOUT_MS)
                 .setTopics(List.copyOf(topics.values())));
-var _ = watch(lane, request.apiKey(), first.thenCompose(_ -> errorsOf(lane, request)));
+    var _ = watch(lane, request.apiKey(), first.thenCompose(_ -> errorsOf(lane, request)));
   }
 
-  void elect(String lane, List<TopicPartition> partitions) { var _ = send(lane, new ElectLeadersRequest.Builder(ElectionType.PREFERRED, partitions, TIMEOUT_MS));
+  void elect(String lane, List<TopicPartition> partitions) {
+    var _ =
+        send(lane, new ElectLeadersRequest.Builder(ElectionType.PREFERRED, partitions, TIMEOUT_MS));
   }
 
   void setIsr(KafkaPartition seen, List<Integer> isr) {
     var _ = watch("", ApiKeys.ALTER_PARTITION, kafka.setIsr(seen, isr).thenApply(_ -> Set.of()));
   }
 
-/** The result completes with the answer or the failure alike. */
-CompletableFuture<Void> send(String lane, AbstractRequest.Builder<?> request) { return watch(lane, request.apiKey(), errorsOf(lane, request)); }
+  /** The result completes with the answer or the failure alike. */
+  CompletableFuture<Void> send(String lane, AbstractRequest.Builder<?> request) {
+    return watch(lane, request.apiKey(), errorsOf(lane, request));
+  }
 
-private CompletableFuture<Set<Errors>> errorsOf(String lane, AbstractRequest.Builder<?> request) { return kafka.toController(lane, request).thenApply(it -> it.errorCounts().keySet()); }
+  private CompletableFuture<Set<Errors>> errorsOf(String lane, AbstractRequest.Builder<?> request) {
+    return kafka.toController(lane, request).thenApply(it -> it.errorCounts().keySet());
+  }
 
-private CompletableFuture<Void> watch(String lane, ApiKeys api, CompletableFuture<Set<Errors>> answer) {
-unanswered.merge(lane, 1, Integer::sum);
-return answer.exceptionally(failure -> Set.of(errorOf(failure))).thenAccept(errors -> {
-unanswered.computeIfPresent(lane, (_, count) -> count == 1 ? null : count - 1);
-errors.stream().filter(it -> !HARMLESS.contains(it)).forEach(it -> log(api.name + " with " + it));
-onAnswer.run(); }); }
+  private CompletableFuture<Void> watch(
+      String lane, ApiKeys api, CompletableFuture<Set<Errors>> answer) {
+    unanswered.merge(lane, 1, Integer::sum);
+    return answer
+        .exceptionally(failure -> Set.of(errorOf(failure)))
+        .thenAccept(
+            errors -> {
+              unanswered.computeIfPresent(lane, (_, count) -> count == 1 ? null : count - 1);
+              errors.stream()
+                  .filter(it -> !HARMLESS.contains(it))
+                  .forEach(it -> log(api.name + " with " + it));
+              onAnswer.run();
+            });
+  }
 
-private static Errors errorOf(Throwable failure) { return Errors.maybeUnwrapException(failure) instanceof DisconnectException ? Errors.NETWORK_EXCEPTION : Errors.forException(failure); }
+  private static Errors errorOf(Throwable failure) {
+    return Errors.maybeUnwrapException(failure) instanceof DisconnectException
+        ? Errors.NETWORK_EXCEPTION
+        : Errors.forException(failure);
+  }
 
   private void log(String failure) {
     long nowNanos = System.nanoTime();

@@ -14,10 +14,12 @@ import org.apache.kafka.common.TopicIdPartition;
  */
 final class Cuts {
   static final int MIN_AT_ONCE = 4;
-static final int MAX_AT_ONCE = 100;
+  static final int MAX_AT_ONCE = 100;
 
-/** Beyond this, the cuts are waiting for each other at Kafka's controller, its brokers or Baton. */
-static final long SLOW_MS = 500;
+  /**
+   * Beyond this, the cuts are waiting for each other at Kafka's controller, its brokers or Baton.
+   */
+  static final long SLOW_MS = 500;
 
   /** Time for the metadata log to show what a request has done. */
   static final long RESEND_MS = 500;
@@ -36,8 +38,8 @@ static final long SLOW_MS = 500;
   private final Map<TopicIdPartition, Backoff> backoffs = new HashMap<>();
   private double allowance;
   private int atOnce = MIN_AT_ONCE;
-private long shrunkAtMs = Long.MIN_VALUE;
-private int room;
+  private long shrunkAtMs = Long.MIN_VALUE;
+  private int room;
   private long nowMs;
 
   Cuts(long nowMs) {
@@ -50,7 +52,10 @@ private int room;
     sent.values().removeIf(it -> nowMs - it.atMs() >= RESEND_MS);
     backoffs.values().removeIf(it -> nowMs - it.untilMs() > MAX_BACKOFF_MS);
     // A partition that is stuck must not hold up the others.
-room = atOnce - (int) watched().stream().filter(it -> joinedMs(it) < Comparison.MAX_JOINED_MS).count();
+    room =
+        atOnce
+            - (int)
+                watched().stream().filter(it -> joinedMs(it) < Comparison.MAX_JOINED_MS).count();
   }
 
   /** Those whose next change in Kafka must be seen at once. */
@@ -71,17 +76,23 @@ room = atOnce - (int) watched().stream().filter(it -> joinedMs(it) < Comparison.
   }
 
   /** A slow cut halves the number at once. Those that began with it do not halve it again. */
-void noteChangingSides(TopicIdPartition partition, boolean batonLeads) {
+  void noteChangingSides(TopicIdPartition partition, boolean batonLeads) {
     OptionalLong electedAtMs =
         batonLeads ? OptionalLong.of(nowMs - electedMs(partition)) : OptionalLong.empty();
     var clock = new Clock(nowMs - joinedMs(partition), electedAtMs);
-underWay.put(partition, clock);
-if (electedMs(partition) > SLOW_MS && clock.joinedAtMs() >= shrunkAtMs) { atOnce = Math.max(atOnce / 2, MIN_AT_ONCE); shrunkAtMs = nowMs; }
+    underWay.put(partition, clock);
+    if (electedMs(partition) > SLOW_MS && clock.joinedAtMs() >= shrunkAtMs) {
+      atOnce = Math.max(atOnce / 2, MIN_AT_ONCE);
+      shrunkAtMs = nowMs;
+    }
   }
 
   /** Each quick cut makes room for one more at once. */
-void noteAtRest(TopicIdPartition partition) { Clock clock = underWay.remove(partition);
-if (clock != null && clock.electedAtMs().stream().anyMatch(it -> nowMs - it <= SLOW_MS / 2)) { atOnce = Math.min(atOnce + 1, MAX_AT_ONCE); }
+  void noteAtRest(TopicIdPartition partition) {
+    Clock clock = underWay.remove(partition);
+    if (clock != null && clock.electedAtMs().stream().anyMatch(it -> nowMs - it <= SLOW_MS / 2)) {
+      atOnce = Math.min(atOnce + 1, MAX_AT_ONCE);
+    }
   }
 
   /**

@@ -1,7 +1,6 @@
 package dev.baton.adopt.envoy;
 
 import dev.baton.adopt.link.KafkaCluster;
-import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.survey.OwnPort;
 import dev.baton.core.api.Adopter;
@@ -12,22 +11,13 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.TopicIdPartition;
-import org.apache.kafka.common.TopicPartition;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Brings Kafka's metadata into line with Baton's routes, and the catalog into line with Kafka's
@@ -35,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * that its successor would miss. {@link Comparison} has its rules.
  */
 public final class Envoy {
-  
+
   private static final long TICK_MS = 100;
   private static final long HEARTBEAT_MS = 1_000;
 
@@ -71,7 +61,8 @@ public final class Envoy {
     this.outlook = outlook;
     this.loop = loop;
     calls = new ControllerCalls(kafka, this::wake);
-    registrations = new Registrations(kafka, calls, port, broker.catalog().realmId(), broker.scheduler());
+    registrations =
+        new Registrations(kafka, calls, port, broker.catalog().realmId(), broker.scheduler());
     copier = new CatalogCopier(broker, adopter);
     heartbeatDueMs = broker.scheduler().nowMs();
     cuts = new Cuts(heartbeatDueMs);
@@ -224,6 +215,6 @@ public final class Envoy {
     }
     changed.clear();
     changed.addAll(orders.postponed());
-orders.send(nodes -> registrations.liftCordons(nodes, this::isUp, look.view));
+    orders.send(nodes -> registrations.liftCordons(nodes, this::isUp, look.view));
   }
 }

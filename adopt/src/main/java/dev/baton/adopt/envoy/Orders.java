@@ -1,8 +1,8 @@
 package dev.baton.adopt.envoy;
 
-import java.util.LinkedHashMap;
 import dev.baton.adopt.link.KafkaPartition;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,10 +10,10 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.apache.kafka.common.TopicIdPartition;
 
 /**
  * One turn's steps, which share their requests. Each kind has a lane, and one request in flight. So
@@ -76,7 +76,13 @@ final class Orders {
   }
 
   void send(Function<List<Integer>, CompletableFuture<?>> liftCordons) {
-    cancelledByCause.forEach((cause, names) -> LOG.info("Cancelling the reassignment of {} partitions, such as {}: {}", names.size(), names.getFirst(), cause));
+    cancelledByCause.forEach(
+        (cause, names) ->
+            LOG.info(
+                "Cancelling the reassignment of {} partitions, such as {}: {}",
+                names.size(),
+                names.getFirst(),
+                cause));
     if (!elections.isEmpty()) {
       calls.elect(ELECTIONS, elections);
     }
@@ -88,9 +94,12 @@ final class Orders {
         });
   }
 
-private boolean reassign(KafkaPartition seen, List<Integer> replicas, Predicate<String> fits) {
-String lane = brokers.ofBaton(replicas).isEmpty() ? TO_KAFKA : TO_BATON;
-if (!fits.test(lane)) { return false; }
-targetsByLane.computeIfAbsent(lane, _ -> new LinkedHashMap<>()).put(seen.name(), replicas);
-return true; }
+  private boolean reassign(KafkaPartition seen, List<Integer> replicas, Predicate<String> fits) {
+    String lane = brokers.ofBaton(replicas).isEmpty() ? TO_KAFKA : TO_BATON;
+    if (!fits.test(lane)) {
+      return false;
+    }
+    targetsByLane.computeIfAbsent(lane, _ -> new LinkedHashMap<>()).put(seen.name(), replicas);
+    return true;
+  }
 }

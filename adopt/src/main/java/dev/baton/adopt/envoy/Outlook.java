@@ -44,7 +44,7 @@ public final class Outlook implements Adopter.KafkaSide {
   private static final long CONFIGS_INTERVAL_MS = 5_000;
 
   private static final long CONFIGS_RETRY_MS = 250;
-private static final long CHECKS_INTERVAL_MS = 250;
+  private static final long CHECKS_INTERVAL_MS = 250;
 
   private final Broker broker;
   private final KafkaCluster kafka;
@@ -54,8 +54,8 @@ private static final long CHECKS_INTERVAL_MS = 250;
   private final Executor loop;
   private ServerConfigs configs = ServerConfigs.UNKNOWN;
   private long configsDueMs;
-private List<MovePlan.Check> ofCluster = List.of();
-private long checksDueMs = Long.MIN_VALUE;
+  private List<MovePlan.Check> ofCluster = List.of();
+  private long checksDueMs = Long.MIN_VALUE;
   private List<Object> copiedFrom = List.of();
   private long copiedVersion;
 
@@ -223,14 +223,16 @@ private long checksDueMs = Long.MIN_VALUE;
     final Brokers brokers = Brokers.of(view);
     private final Objections objections = objections(view);
     private final Cuts cuts;
-    
 
     Look(Cuts cuts) {
       this.cuts = cuts;
     }
 
     Optional<String> objectionToCluster() {
-      if (broker.scheduler().nowMs() >= checksDueMs) { ofCluster = objections.toCluster(); checksDueMs = broker.scheduler().nowMs() + CHECKS_INTERVAL_MS; }
+      if (broker.scheduler().nowMs() >= checksDueMs) {
+        ofCluster = objections.toCluster();
+        checksDueMs = broker.scheduler().nowMs() + CHECKS_INTERVAL_MS;
+      }
       return ofCluster.stream()
           .filter(it -> it.result() == MovePlan.Result.BLOCKED)
           .map(MovePlan.Check::detail)

@@ -1,20 +1,20 @@
 package dev.baton.adopt.envoy;
 
-import dev.baton.core.port.Scheduler;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.survey.OwnPort;
+import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.kafka.routing.Endpoint;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
@@ -36,18 +36,20 @@ final class Registrations {
 
   private static final long LIFTED_MS = 1_000;
 
-private final KafkaCluster kafka;
+  private final KafkaCluster kafka;
   private final ControllerCalls calls;
   private final OwnPort port;
   private final long realmId;
-private final Scheduler scheduler;
-private final Map<Integer, Long> liftedAtMs = new HashMap<>();
+  private final Scheduler scheduler;
+  private final Map<Integer, Long> liftedAtMs = new HashMap<>();
 
-  Registrations(KafkaCluster kafka, ControllerCalls calls, OwnPort port, long realmId, Scheduler scheduler) {
+  Registrations(
+      KafkaCluster kafka, ControllerCalls calls, OwnPort port, long realmId, Scheduler scheduler) {
     this.kafka = kafka;
     this.calls = calls;
     this.port = port;
-    this.realmId = realmId; this.scheduler = scheduler;
+    this.realmId = realmId;
+    this.scheduler = scheduler;
   }
 
   /** A node that is down is fenced at once, so that Kafka's brokers cease to send clients there. */
@@ -57,8 +59,10 @@ private final Map<Integer, Long> liftedAtMs = new HashMap<>();
         || (known != null && !isOurs(known))) {
       return; // Kafka would give Baton's node the partitions of its own broker, if that is down.
     }
-    if (!calls.isIdle(laneOf(node.getId()))) { return; }
-Set<String> listeners = listenerNames(view);
+    if (!calls.isIdle(laneOf(node.getId()))) {
+      return;
+    }
+    Set<String> listeners = listenerNames(view);
     if (known == null ? isUp : !isCurrent(known, node, listeners)) {
       register(node, listeners, view);
     }
@@ -67,25 +71,41 @@ Set<String> listeners = listenerNames(view);
     }
   }
 
-/**
- * A cordon keeps Kafka from creating partitions on a node, but also refuses any reassignment that names it. So it is lifted for a moment. The result completes once Kafka has been told.
- */
-CompletableFuture<?> liftCordons(List<Integer> nodes, IntPredicate isUp, KafkaView view) {
-var told = new ArrayList<CompletableFuture<?>>();
-for (int node : nodes) {
-BrokerRegistration known = view.image().cluster().broker(node);
-boolean isLifted = !isCordoned(node) && known.hasUncordonedDirs();
-liftedAtMs.put(node, scheduler.nowMs());
-if (hasCordons(view) && !isLifted) { told.add(heartbeat(known, isUp.test(node), view)); } }
-return CompletableFuture.allOf(told.toArray(CompletableFuture<?>[]::new)); }
+  /**
+   * A cordon keeps Kafka from creating partitions on a node, but also refuses any reassignment that
+   * names it. So it is lifted for a moment. The result completes once Kafka has been told.
+   */
+  CompletableFuture<?> liftCordons(List<Integer> nodes, IntPredicate isUp, KafkaView view) {
+    var told = new ArrayList<CompletableFuture<?>>();
+    for (int node : nodes) {
+      BrokerRegistration known = view.image().cluster().broker(node);
+      boolean isLifted = !isCordoned(node) && known.hasUncordonedDirs();
+      liftedAtMs.put(node, scheduler.nowMs());
+      if (hasCordons(view) && !isLifted) {
+        told.add(heartbeat(known, isUp.test(node), view));
+      }
+    }
+    return CompletableFuture.allOf(told.toArray(CompletableFuture<?>[]::new));
+  }
 
-void remove(int node) {
-if (calls.isIdle(laneOf(node))) {
-var _ = calls.send(laneOf(node), new UnregisterBrokerRequest.Builder(new UnregisterBrokerRequestData().setBrokerId(node))); } }
+  void remove(int node) {
+    if (calls.isIdle(laneOf(node))) {
+      var _ =
+          calls.send(
+              laneOf(node),
+              new UnregisterBrokerRequest.Builder(
+                  new UnregisterBrokerRequestData().setBrokerId(node)));
+    }
+  }
 
-private static String laneOf(int node) { return "node " + node; }
+  private static String laneOf(int node) {
+    return "node " + node;
+  }
 
-private boolean isCordoned(int node) { Long sinceMs = liftedAtMs.get(node); return sinceMs == null || scheduler.nowMs() - sinceMs > LIFTED_MS; }
+  private boolean isCordoned(int node) {
+    Long sinceMs = liftedAtMs.get(node);
+    return sinceMs == null || scheduler.nowMs() - sinceMs > LIFTED_MS;
+  }
 
   private boolean isOurs(BrokerRegistration broker) {
     return broker.incarnationId().equals(KafkaView.incarnationOf(realmId, broker.id()));
@@ -144,7 +164,8 @@ private boolean isCordoned(int node) { Long sinceMs = liftedAtMs.get(node); retu
     var _ = calls.send(laneOf(node.getId()), new BrokerRegistrationRequest.Builder(request));
   }
 
-  private CompletableFuture<Void> heartbeat(BrokerRegistration broker, boolean isUp, KafkaView view) {
+  private CompletableFuture<Void> heartbeat(
+      BrokerRegistration broker, boolean isUp, KafkaView view) {
     var request =
         new BrokerHeartbeatRequestData()
             .setBrokerId(broker.id())

@@ -1,13 +1,13 @@
 package dev.baton.adopt.link;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.common.Node;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -19,7 +19,7 @@ public final class KafkaCluster implements AutoCloseable {
 
   private record Lane(String name, Node controller) {}
 
-private final KafkaSettings settings;
+  private final KafkaSettings settings;
   private final String clusterId;
   private final MetadataFeed feed;
   private final KafkaLink toController;
@@ -27,8 +27,8 @@ private final KafkaSettings settings;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final IsrChanges isrChanges = new IsrChanges(this::toController);
   private final Map<Lane, Node> aliases = new ConcurrentHashMap<>();
-private final AtomicInteger lastAlias = new AtomicInteger();
-private volatile KafkaView view;
+  private final AtomicInteger lastAlias = new AtomicInteger();
+  private volatile KafkaView view;
 
   /** {@code listener} names the one at which Kafka's brokers are dialled. */
   public KafkaCluster(KafkaSettings settings, String clusterId, String listener) {
@@ -77,15 +77,22 @@ private volatile KafkaView view;
 
   /** Requests reach the active controller in the order of these calls. */
   public CompletableFuture<AbstractResponse> toController(AbstractRequest.Builder<?> request) {
-    return toController("", request); }
+    return toController("", request);
+  }
 
-/**
- * Each lane is a connection of its own. The controller reads a connection's next request only once it has committed and answered the last, which takes tens of milliseconds.
- */
-public CompletableFuture<AbstractResponse> toController(String lane, AbstractRequest.Builder<?> request) {
-Node active = feed.controller();
-Node alias = aliases.computeIfAbsent(new Lane(lane, active), _ -> new Node(lastAlias.incrementAndGet(), active.host(), active.port()));
-return toController.send(alias, request); }
+  /**
+   * Each lane is a connection of its own. The controller reads a connection's next request only
+   * once it has committed and answered the last, which takes tens of milliseconds.
+   */
+  public CompletableFuture<AbstractResponse> toController(
+      String lane, AbstractRequest.Builder<?> request) {
+    Node active = feed.controller();
+    Node alias =
+        aliases.computeIfAbsent(
+            new Lane(lane, active),
+            _ -> new Node(lastAlias.incrementAndGet(), active.host(), active.port()));
+    return toController.send(alias, request);
+  }
 
   /**
    * Sets the ISR in the name of the Baton node that leads. Kafka refuses if anything about the

@@ -14,27 +14,37 @@ class CutsTest {
 
   private final Cuts cuts = new Cuts(0);
 
-@Test void cutsBeginAtTheMovesPace() { cuts.advance(500, 4); assertThat(begin(0, 50)).isEqualTo(2); }
+  @Test
+  void cutsBeginAtTheMovesPace() {
+    cuts.advance(500, 4);
+    assertThat(begin(0, 50)).isEqualTo(2);
+  }
 
-@Test void moreBeginAtOnceOnlyWhileWritesAreClosedBriefly() {
-var waves = new ArrayList<Long>();
-for (long closedMs : List.of(100, 100, 100, 100, 100, 100, 900, 900, 400, 100)) {
-long startMs = 2_000L * (waves.size() + 1);
-cuts.advance(startMs, 1_000);
-waves.add(begin(0, 500));
-List<TopicIdPartition> wave = IntStream.range(0, waves.getLast().intValue()).mapToObj(CutsTest::partition).toList();
-wave.forEach(it -> cuts.noteChangingSides(it, true));
-cuts.advance(startMs + closedMs, 1_000);
-wave.forEach(it -> cuts.noteChangingSides(it, true));
-wave.forEach(cuts::noteAtRest); }
-assertThat(waves).containsExactly(4L, 8L, 16L, 32L, 64L, 100L, 100L, 50L, 25L, 25L); }
+  @Test
+  void moreBeginAtOnceOnlyWhileWritesAreClosedBriefly() {
+    var waves = new ArrayList<Long>();
+    for (long closedMs : List.of(100, 100, 100, 100, 100, 100, 900, 900, 400, 100)) {
+      long startMs = 2_000L * (waves.size() + 1);
+      cuts.advance(startMs, 1_000);
+      waves.add(begin(0, 500));
+      List<TopicIdPartition> wave =
+          IntStream.range(0, waves.getLast().intValue()).mapToObj(CutsTest::partition).toList();
+      wave.forEach(it -> cuts.noteChangingSides(it, true));
+      cuts.advance(startMs + closedMs, 1_000);
+      wave.forEach(it -> cuts.noteChangingSides(it, true));
+      wave.forEach(cuts::noteAtRest);
+    }
+    assertThat(waves).containsExactly(4L, 8L, 16L, 32L, 64L, 100L, 100L, 50L, 25L, 25L);
+  }
 
-@Test void stuckPartitionsLeaveRoomForOthers() {
-IntStream.range(0, Cuts.MIN_AT_ONCE).forEach(it -> cuts.noteChangingSides(partition(it), true));
-cuts.advance(1_000, 100);
-assertThat(begin(10, 20)).isZero();
-cuts.advance(Comparison.MAX_JOINED_MS, 100);
-assertThat(begin(10, 20)).isEqualTo(Cuts.MIN_AT_ONCE); }
+  @Test
+  void stuckPartitionsLeaveRoomForOthers() {
+    IntStream.range(0, Cuts.MIN_AT_ONCE).forEach(it -> cuts.noteChangingSides(partition(it), true));
+    cuts.advance(1_000, 100);
+    assertThat(begin(10, 20)).isZero();
+    cuts.advance(Comparison.MAX_JOINED_MS, 100);
+    assertThat(begin(10, 20)).isEqualTo(Cuts.MIN_AT_ONCE);
+  }
 
   @Test
   void aStepIsRepeatedOnlyOnceKafkaHasHadTimeToShowIt() {

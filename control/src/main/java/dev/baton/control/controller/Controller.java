@@ -1,9 +1,8 @@
 package dev.baton.control.controller;
 
-import dev.baton.control.move.KafkaMover;
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.control.move.KafkaMove;
+import dev.baton.control.move.KafkaMover;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.move.Mover;
 import dev.baton.control.move.Standbys;
@@ -33,12 +32,10 @@ import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.UpstreamChange;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +64,7 @@ public final class Controller {
   private final CatalogCopy catalog;
   private final PlacementClient placementClient;
   private final Mover mover;
-private final KafkaMover kafkaMover;
+  private final KafkaMover kafkaMover;
   private final Repairer repairer;
   private final LeaderOffload offload;
   private final Balancer balancer;
@@ -101,7 +98,7 @@ private final KafkaMover kafkaMover;
     this.placementClient = new PlacementClient(calls, this::lookAgain);
     this.mover = new Mover(host, placementClient, counter);
     this.kafkaMover = new KafkaMover(host, catalog, placementClient, this::lookAgain);
-this.repairer = new Repairer(host, placementClient);
+    this.repairer = new Repairer(host, placementClient);
     this.offload = new LeaderOffload(host);
     this.balancer = new Balancer(host, placementClient, offload);
     this.reassigner = new Reassigner(host, placementClient);
@@ -325,18 +322,19 @@ this.repairer = new Repairer(host, placementClient);
         scope.isOnSource(item)
             ? move.getState() != Move.State.RUNNING && route.getMoveId() < move.getId()
             : !scope.isKnownTo(route);
-    
+
     if (item.topic().getDeleting()) {
       placementClient.delete(item);
     } else if (placementClient.isFull()) {
       lookAgain();
-    
+
     } else if (outdatedPlan || (unaware && !move.getWithKafka() && scope.selects(item))) {
       // Once a partition has this entry, no earlier move can take it away.
       placementClient.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
     } else if (plannedHere && host.directory().slowNodes().wouldLead(route.getPlanned())) {
       placementClient.plan(item, route.getMoveId(), placer.seat(route.getPlanned().getNodesList()));
-    } else if (!kafkaMover.consider(item, scope) && !loans.consider(item, placer)
+    } else if (!kafkaMover.consider(item, scope)
+        && !loans.consider(item, placer)
         && !temporaryMembers.consider(item, placer)
         && !assignments.consider(item, placer)) {
       repairer.repair(item, placer);

@@ -3,11 +3,9 @@ package dev.baton.control.move;
 import dev.baton.control.move.MoveScope.Phase;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.model.Adoptions;
-import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Upstream;
-import dev.baton.core.proto.UpstreamChange;
 import java.util.Optional;
 
 /**

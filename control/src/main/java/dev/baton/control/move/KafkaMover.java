@@ -9,6 +9,7 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.UpstreamChange;
+
 /**
  * Tells the partitions of an adopted Kafka which side they are meant for. The importer and the
  * envoy then take them there.
@@ -22,7 +23,8 @@ public final class KafkaMover {
   private final Runnable lookAgain;
   private double nextReturnMs = Double.NEGATIVE_INFINITY;
 
-  public KafkaMover(Host host, CatalogCopy catalog, PlacementClient placementClient, Runnable lookAgain) {
+  public KafkaMover(
+      Host host, CatalogCopy catalog, PlacementClient placementClient, Runnable lookAgain) {
     this.host = host;
     this.catalog = catalog;
     this.placementClient = placementClient;
@@ -39,7 +41,10 @@ public final class KafkaMover {
     if (catalog.adoptedKafka().getRetired() && KafkaMove.isReleased(route)) {
       change.getDetachBuilder().setEpoch(route.getLeaderEpoch());
     } else if (scope.move().getWithKafka()) {
-      new KafkaMove(scope.move()).nextWish(route, scope.selects(item)).filter(wish -> !closesWrites(route, wish) || takeTurn(scope.move())).ifPresent(change::setWish);
+      new KafkaMove(scope.move())
+          .nextWish(route, scope.selects(item))
+          .filter(wish -> !closesWrites(route, wish) || takeTurn(scope.move()))
+          .ifPresent(change::setWish);
     }
     boolean hasNews = change.hasDetach() || change.hasWish();
     if (hasNews) {
@@ -59,7 +64,8 @@ public final class KafkaMover {
       lookAgain.run();
       return false;
     }
-    nextReturnMs = Math.max(nextReturnMs, (double) nowMs - BURST_MS) + 1000.0 / Adoptions.cutsPerSecond(move);
+    nextReturnMs =
+        Math.max(nextReturnMs, (double) nowMs - BURST_MS) + 1000.0 / Adoptions.cutsPerSecond(move);
     return true;
   }
 }

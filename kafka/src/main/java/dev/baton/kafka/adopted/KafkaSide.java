@@ -1,8 +1,10 @@
 package dev.baton.kafka.adopted;
 
+import dev.baton.kafka.routing.Endpoint;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
 
 /** The Kafka cluster that is being adopted. Any thread may call it, and any may answer. */
 public interface KafkaSide {
@@ -11,4 +13,7 @@ public interface KafkaSide {
 
   /** Has one of its brokers answer a client's request, under Baton's own login. */
   CompletableFuture<ApiMessage> relay(ApiMessage request, short version);
+
+  /** Null unless that broker is registered. It answers at once. */
+  @Nullable Endpoint broker(int id);
 }

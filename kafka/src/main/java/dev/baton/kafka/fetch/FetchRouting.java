@@ -113,7 +113,7 @@ final class FetchRouting {
       return true;
     }
     if (phase == Upstream.Phase.SHADOWING || phase == Upstream.Phase.BROKEN) {
-      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
+      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirects.toKafka(route));
       return true;
     }
     return false;

@@ -13,6 +13,7 @@ import dev.baton.kafka.wire.Client;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether, when and where to send on the client of a partition led by another node. */
@@ -38,9 +39,16 @@ public final class Redirects {
   private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final Detours detours;
+  private final IntFunction<@Nullable Endpoint> kafkasBrokers;
   private final int self;
 
-  public Redirects(Mirror mirror, MetadataCache metadataCache, Leaders leaders, Detours detours) {
+  public Redirects(
+      Mirror mirror,
+      MetadataCache metadataCache,
+      Leaders leaders,
+      Detours detours,
+      IntFunction<@Nullable Endpoint> kafkasBrokers) {
+    this.kafkasBrokers = kafkasBrokers;
     this.detours = detours;
     this.mirror = mirror;
     this.metadataCache = metadataCache;
@@ -70,6 +78,18 @@ public final class Redirects {
    */
   public boolean keepsStranded(Client client, @Nullable Route route) {
     return route != null && detours.keeps(client, route);
+  }
+
+  /**
+   * The adopted Kafka's broker that leads, if one does. Only for a request that is refused anyway:
+   * a client may hear of a cut before this node does.
+   */
+  public @Nullable Redirect toKafka(@Nullable Route route) {
+    if (route == null || !route.getUpstream().hasKafkaLeader()) {
+      return null;
+    }
+    Endpoint leader = kafkasBrokers.apply(route.getUpstream().getKafkaLeader());
+    return leader == null ? null : new Redirect(leader, route.getLeaderEpoch());
   }
 
   /** The producer is about to be closed, so that it turns to the partition's leader. */
