@@ -143,12 +143,13 @@ final class ImportFold {
     }
     // A transaction's records must never look stable, and its marker must be there when it ends.
     boolean isMarker = BatchHeaders.kindOf(batch.getPayload()).isMarker();
+    long offset = records.nextOffset();
     if (!isMarker) {
-      noteTransaction(batch);
+      new TransactionFold(data).noteStored(batch.getPayload(), offset);
     }
     records.append(
         Batch.newBuilder()
-            .setCount((int) (endOf(batch) - records.nextOffset()))
+            .setCount((int) (endOf(batch) - offset))
             .setLeaderEpoch(batch.getLeaderEpoch())
             .setMaxTimestamp(batch.getMaxTimestamp())
             .setChecksum(batch.getChecksum())
@@ -156,12 +157,8 @@ final class ImportFold {
         appendMs,
         store);
     if (isMarker) {
-      noteTransaction(batch);
+      new TransactionFold(data).noteStored(batch.getPayload(), offset);
     }
-  }
-
-  private void noteTransaction(KafkaBatch batch) {
-    new TransactionFold(data).noteStored(batch.getPayload(), batch.getBaseOffset());
   }
 
   private void trim(long beforeOffset) {

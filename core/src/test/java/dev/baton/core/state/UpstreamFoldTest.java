@@ -1,5 +1,7 @@
 package dev.baton.core.state;
 
+import dev.baton.core.testing.SampleTransactions;
+import dev.baton.core.model.BatchHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -228,6 +230,39 @@ class UpstreamFoldTest {
     giveBack();
 
     assertThat(phase()).isEqualTo(Phase.ADOPTED);
+  }
+
+  @Test
+  void aTransactionThatIsOpenAtTheEndOfTheTailStopsTheCut() {
+    copy(from(0, batch(0, 2), inTransaction(2)));
+    assertThat(state.data().stability().openFrom()).isEqualTo(2);
+    prove(EPOCH + 1, from(3));
+    prove(EPOCH + 1, from(3, abortMarker(3), inTransaction(4)));
+    assertThat(phase()).isEqualTo(Phase.SHADOWING);
+
+    adopt(from(3, abortMarker(3)));
+
+    assertThat(phase()).isEqualTo(Phase.ADOPTED);
+    assertThat(state.data().stability().openFrom()).isEqualTo(Long.MAX_VALUE);
+    assertThat(state.data().stability().abortedBefore()).isGreaterThan(2);
+  }
+
+  @Test
+  void aTransactionWhoseMarkerHasExpiredUnreadIsNotOpen() {
+    copy(from(0, inTransaction(0)));
+    adopt(from(50).setLogStartOffset(50));
+
+    assertThat(phase()).isEqualTo(Phase.ADOPTED);
+  }
+
+  private static KafkaBatch.Builder inTransaction(long offset) {
+    var sent = SampleTransactions.batch(SampleTransactions.name(PRODUCER, 0, 0), 0);
+    return sequenced(offset, 1, 0).setPayload(sent.getPayload());
+  }
+
+  private static KafkaBatch.Builder abortMarker(long offset) {
+    var marker = SampleTransactions.marker(SampleTransactions.name(PRODUCER, 0, 0), false);
+    return sequenced(offset, 1, -1).setPayload(ByteString.copyFrom(BatchHeaders.controlBatch(marker)));
   }
 
   private static Snapshot kafkasPartition() {

@@ -1,0 +1,65 @@
+package dev.baton.cli.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/** Moves partitions between a test's Kafka and the realm that adopts it, and reads both logs. */
+record AdoptedKafka(TestKafka kafka, TestRealm realm) {
+  /** Runs {@code baton move ...}, and waits until it is done. */
+  void move(Object... words) throws Exception {
+    realm.baton(Stream.concat(Stream.of("move"), Stream.of(words)).toArray());
+    awaitMove();
+  }
+
+  void awaitMove() throws Exception {
+    realm.baton("move", "wait", "--phase", "done", "--timeout", "90s");
+  }
+
+  long ledByBaton() throws IOException {
+    return kafka.metadata(0).topics().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .filter(it -> it.leaderId() >= 0 && !TestKafka.BROKERS.contains(it.leaderId()))
+        .count();
+  }
+
+  String leaderAddress(TopicPartition partition) throws IOException {
+    var leader = kafka.metadata(0).brokers().find(kafka.partition(0, partition).leaderId());
+    return leader.host() + ":" + leader.port();
+  }
+
+  /** Byte for byte, with offsets and leader epochs, on every broker. */
+  void assertEqualLogs(List<TopicPartition> partitions, long end) throws Exception {
+    for (TopicPartition partition : partitions) {
+      List<RecordBatch> ours = fetchFromLeader(partition, 0, end);
+      for (int broker : TestKafka.BROKERS) {
+        Program.await("broker " + broker + " has all of " + partition, () -> kafka.log(broker, partition).getLast().nextOffset() >= end);
+        assertThat(kafka.log(broker, partition)).as("%s on broker %d", partition, broker).isEqualTo(ours);
+      }
+    }
+  }
+
+  List<RecordBatch> fetchFromLeader(TopicPartition partition, long start, long end) throws Exception {
+    var batches = new ArrayList<RecordBatch>();
+    try (var client = new RawClient(leaderAddress(partition))) {
+      Program.await(
+          "all of " + partition + " is read",
+          () -> {
+            var wanted = new FetchRequestData.FetchPartition().setPartition(partition.partition()).setFetchOffset(batches.isEmpty() ? start : batches.getLast().nextOffset()).setPartitionMaxBytes(1 << 20);
+            var topic = new FetchRequestData.FetchTopic().setTopic(partition.topic()).setPartitions(List.of(wanted));
+            var answer = (FetchResponseData) client.call(RawClient.Request.of(new FetchRequestData().setMinBytes(1).setMaxWaitMs(500).setTopics(List.of(topic)), 12));
+            FetchResponse.recordsOrFail(answer.responses().getFirst().partitions().getFirst()).batches().forEach(batches::add);
+            return !batches.isEmpty() && batches.getLast().nextOffset() >= end;
+          });
+    }
+    return batches;
+  }
+}

@@ -1,0 +1,192 @@
+package dev.baton.cli.endtoend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** What a real Apache Kafka has made of its logs over time comes through an adoption. */
+@EnabledIfSystemProperty(named = "baton.adoption", matches = "true")
+@Execution(ExecutionMode.SAME_THREAD)
+class AdoptedLogsIT {
+  private static final TopicPartition COMPACTED = new TopicPartition("compacted", 0);
+  private static final TopicPartition TRIMMED = new TopicPartition("trimmed", 0);
+  private static final TopicPartition EMPTIED = new TopicPartition("emptied", 0);
+  private static final TopicPartition LEDGER = new TopicPartition("ledger", 0);
+  private static final long PRODUCER = 900_000;
+
+  @RegisterExtension final TestRealm realm = new TestRealm();
+  @RegisterExtension final TestKafka kafka = new TestKafka();
+  private final AdoptedKafka both = new AdoptedKafka(kafka, realm);
+
+  @Test
+  void compactedTrimmedAndTransactionalLogsReadAsTheyDidOnKafka() throws Exception {
+    kafka.up("log.cleaner.backoff.ms=200", "transactional.id.expiration.ms=3000", "transaction.remove.expired.transaction.cleanup.interval.ms=500", "transaction.state.log.num.partitions=1");
+    create(COMPACTED, Map.of("cleanup.policy", "compact", "segment.ms", "200", "min.cleanable.dirty.ratio", "0"));
+    create(TRIMMED, Map.of());
+    create(LEDGER, Map.of());
+    writeTransactions();
+    writeUntilCompacted();
+    for (int batch = 0; batch < 10; batch++) {
+      send(TRIMMED, 3 * batch);
+    }
+    kafka.admin().deleteRecords(Map.of(TRIMMED, RecordsToDelete.beforeOffset(13))).all().get();
+    List<TopicPartition> all = List.of(COMPACTED, TRIMMED, LEDGER);
+    var onKafka = new HashMap<TopicPartition, List<String>>();
+    for (TopicPartition partition : all) {
+      onKafka.put(partition, readCommitted(partition));
+    }
+    assertThat(onKafka.get(LEDGER)).hasSize(20).noneMatch(it -> it.contains("aborted"));
+
+    kafka.adoptBy(realm, 3);
+    both.move("start", "--from", "kafka", "--to", "new", "--hold");
+
+    for (TopicPartition partition : all) {
+      assertThat(kafka.partition(0, partition).leaderId()).isNotIn(TestKafka.BROKERS);
+      assertThat(readCommitted(partition)).isEqualTo(onKafka.get(partition));
+      long start = partition.equals(TRIMMED) ? 13 : 0;
+      List<RecordBatch> theirs = kafka.log(0, partition).stream().filter(it -> it.countOrNull() > 0 && it.nextOffset() > start).toList();
+      assertThat(both.fetchFromLeader(partition, start, theirs.getLast().nextOffset())).isEqualTo(theirs);
+    }
+    realm.baton("verify");
+    realm.assertUnharmed();
+  }
+
+  @Test
+  void aBatchThatOneSideHasStoredGetsItsFirstOffsetFromTheOther() throws Exception {
+    kafka.up();
+    create(TRIMMED, Map.of());
+    create(EMPTIED, Map.of());
+    assertThat(List.of(send(TRIMMED, 0), send(TRIMMED, 3), send(EMPTIED, 0))).containsExactly(0L, 3L, 0L);
+    kafka.admin().deleteRecords(Map.of(EMPTIED, RecordsToDelete.beforeOffset(3))).all().get();
+    kafka.adoptBy(realm, 3);
+
+    both.move("start", "--from", "kafka", "--to", "new", "--hold");
+    assertThat(kafka.partition(0, TRIMMED).leaderId()).isNotIn(TestKafka.BROKERS);
+    assertThat(List.of(send(TRIMMED, 3), send(TRIMMED, 0), send(TRIMMED, 6))).containsExactly(3L, 0L, 6L);
+    assertThat(send(EMPTIED, 3)).isEqualTo(3);
+
+    both.move("back");
+    assertThat(kafka.partition(0, TRIMMED).leaderId()).isIn(TestKafka.BROKERS);
+    assertThat(List.of(send(TRIMMED, 6), send(TRIMMED, 9), send(EMPTIED, 3), send(EMPTIED, 6))).containsExactly(6L, 9L, 3L, 6L);
+    realm.assertUnharmed();
+  }
+
+  private void create(TopicPartition only, Map<String, String> configs) throws Exception {
+    kafka.admin().createTopics(List.of(new NewTopic(only.topic(), Map.of(0, TestKafka.BROKERS)).configs(configs))).all().get();
+  }
+
+
+  /** Two producers' transactions overlap, and every second one aborts. */
+  private void writeTransactions() throws Exception {
+    try (var one = producer(Map.of("transactional.id", "one"));
+        var other = producer(Map.of("transactional.id", "other"))) {
+      one.initTransactions();
+      other.initTransactions();
+      for (int i = 0; i < 20; i++) {
+        one.beginTransaction();
+        other.beginTransaction();
+        other.send(new ProducerRecord<>(LEDGER.topic(), "aborted " + i)).get();
+        one.send(new ProducerRecord<>(LEDGER.topic(), "committed " + i)).get();
+        one.commitTransaction();
+        other.abortTransaction();
+      }
+    }
+    Program.await("Kafka forgets them", () -> kafka.admin().listTransactions().all().get().isEmpty());
+  }
+
+  /** Leaves gaps, batches with holes and an empty batch, and then stops both sides' cleaners. */
+  private void writeUntilCompacted() throws Exception {
+    try (var outdated = producer(Map.of())) {
+      outdated.send(new ProducerRecord<>(COMPACTED.topic(), "common", "first")).get();
+    }
+    try (var producer = producer(Map.of("compression.type", "lz4", "linger.ms", "1000"))) {
+      for (int i = 0; i < 50; i++) {
+        for (String key : List.of("common", i % 5 == 0 ? "only " + i : "common", "common")) {
+          var _ = producer.send(new ProducerRecord<>(COMPACTED.topic(), key, "value " + i));
+        }
+        producer.flush();
+      }
+      Thread.sleep(300);
+      var _ = producer.send(new ProducerRecord<>(COMPACTED.topic(), "last", "rolls the segment"));
+    }
+    Program.await("Kafka has compacted", () -> readCommitted(COMPACTED).size() == 12);
+    var lag = new AlterConfigOp(new ConfigEntry("min.compaction.lag.ms", "86400000"), AlterConfigOp.OpType.SET);
+    kafka.admin().incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, COMPACTED.topic()), List.of(lag))).all().get();
+    List<RecordBatch> log = kafka.log(0, COMPACTED);
+    assertThat(log).anyMatch(it -> it.countOrNull() == 0).anyMatch(it -> it.countOrNull() == 1 && it.lastOffset() > it.baseOffset());
+    assertThat(IntStream.range(1, log.size())).anyMatch(i -> log.get(i).baseOffset() > log.get(i - 1).nextOffset());
+  }
+
+  private KafkaProducer<String, String> producer(Map<String, String> more) {
+    var config = new HashMap<String, Object>(more);
+    config.put("bootstrap.servers", kafka.bootstrap());
+    return new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+  }
+
+  private List<String> readCommitted(TopicPartition partition) throws Exception {
+    Map<String, Object> config = Map.of("bootstrap.servers", kafka.bootstrap(), "isolation.level", "read_committed");
+    var seen = new ArrayList<String>();
+    try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      long end = consumer.endOffsets(List.of(partition)).get(partition);
+      Program.await(
+          partition + " is read",
+          () -> {
+            consumer.poll(Duration.ofMillis(200)).forEach(it -> seen.add("%d %d %s %s=%s".formatted(it.offset(), it.timestamp(), it.leaderEpoch(), it.key(), it.value())));
+            return consumer.position(partition) >= end;
+          });
+    }
+    return seen;
+  }
+
+  /** Sends three records from this sequence on to whoever leads, and gives their offset. */
+  private long send(TopicPartition partition, int sequence) throws Exception {
+    SimpleRecord[] three = IntStream.range(sequence, sequence + 3).mapToObj(it -> new SimpleRecord(System.currentTimeMillis(), ("" + it).getBytes(UTF_8))).toArray(SimpleRecord[]::new);
+    var batch = new ProduceRequestData.PartitionProduceData().setRecords(MemoryRecords.withIdempotentRecords(Compression.NONE, PRODUCER, (short) 0, sequence, three));
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+    request.topicData().add(new ProduceRequestData.TopicProduceData().setName(partition.topic()).setPartitionData(List.of(batch)));
+    var offset = new AtomicLong();
+    Program.await(
+        "the leader takes the batch",
+        () -> {
+          try (var client = new RawClient(both.leaderAddress(partition))) {
+            var answer = ((ProduceResponseData) client.call(RawClient.Request.of(request, 9))).responses().iterator().next().partitionResponses().getFirst();
+            assertThat(Errors.forCode(answer.errorCode())).isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
+            offset.set(answer.baseOffset());
+            return answer.errorCode() == Errors.NONE.code();
+          }
+        });
+    return offset.get();
+  }
+}
