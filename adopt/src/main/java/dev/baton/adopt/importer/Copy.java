@@ -37,6 +37,7 @@ final class Copy {
   private long logStart;
   private long highWatermark = -1;
   private long levelAtMs;
+  private long takenAtMs;
 
   /** {@code position} is the fold's reply to the note of this epoch. */
   Copy(Context context, int epoch, Reply position) {
@@ -47,6 +48,7 @@ final class Copy {
     takenStart = position.getStartOffset();
     lastEpoch = position.getEndedEpoch();
     levelAtMs = context.scheduler.nowMs();
+    takenAtMs = levelAtMs;
   }
 
   int epoch() {
@@ -121,13 +123,18 @@ final class Copy {
   }
 
   /** The next entry of what Kafka has committed, or null if there is no news. */
-  Import.@Nullable Builder takeCommitted() {
+  Import.@Nullable Builder takeCommitted(long tombstoneMs) {
     boolean hasBatch = !batches.isEmpty() && endOf(batches.getFirst()) <= highWatermark;
     // Kafka's log can start within a batch, so a new start waits for the batch that holds it.
-    boolean hasStart = Math.min(logStart, takenTo) > takenStart && takenTo == highWatermark;
-    return hasBatch || hasStart || (hasProducersToSeed() && takenTo == highWatermark)
-        ? take(highWatermark, IMPORT_BYTES)
-        : null;
+    boolean hasStart = Math.min(logStart, takenTo) > takenStart;
+    // The fold can tell an idle partition from a copy that was away only by such entries.
+    boolean isDue = levelAtMs - takenAtMs > tombstoneMs / 4;
+    if (!hasBatch && !(takenTo == highWatermark && (hasStart || isDue || hasProducersToSeed()))) {
+      return null;
+    }
+    takenAtMs = context.scheduler.nowMs();
+    Import.Builder entry = take(highWatermark, IMPORT_BYTES);
+    return entry.setReachesEnd(takenTo >= highWatermark).setTombstoneMs(tombstoneMs);
   }
 
   Import.Builder takeTail() {

@@ -1,5 +1,8 @@
 package dev.baton.adopt.importer;
 
+import dev.baton.core.proto.Topic;
+import dev.baton.core.model.CleanupPolicy;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.standby.Standbys;
 import dev.baton.core.api.Broker;
@@ -27,10 +30,14 @@ public final class Importer implements AutoCloseable {
   /** For what no event announces: a time that has passed, or a survey's turn. */
   private static final long TICK_MS = 100;
 
+  private static final int PARTITIONS_PER_MS = 50;
+
   private final Context context;
   private final long maxBufferedBytes;
   private final Map<PartitionId, Takeover> led = new LinkedHashMap<>();
   private final Map<Takeover.Source, Fetcher> fetchers = new HashMap<>();
+  private Broker.Watch routes = () -> {};
+  private boolean reviewDue;
   private boolean closed;
 
   Importer(Context context, long maxBufferedBytes) {
@@ -50,15 +57,16 @@ public final class Importer implements AutoCloseable {
     var importer =
         new Importer(
             context, Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16 << 20, 256 << 20));
-    broker.watchRoutes(id -> broker.scheduler().soon(() -> importer.onRoute(id)));
+    importer.routes = broker.watchRoutes(id -> broker.scheduler().soon(() -> importer.onRoute(id)));
     List.copyOf(broker.routes()).forEach(route -> importer.onRoute(Routes.partition(route)));
-    cluster.onChange(() -> loop.execute(importer::advanceAll));
+    cluster.onChange(() -> loop.execute(importer::onKafkaChanged));
     return importer;
   }
 
   @Override
   public void close() {
     closed = true;
+    routes.cancel();
     led.values().forEach(Takeover::stop);
     led.clear();
   }
@@ -73,7 +81,16 @@ public final class Importer implements AutoCloseable {
     }
   }
 
-  void advanceAll() {
+  /** A review looks at every partition, so with many of them close changes share one. */
+  private void onKafkaChanged() {
+    if (!reviewDue) {
+      reviewDue = true;
+      context.scheduler.after(led.size() / PARTITIONS_PER_MS, this::advanceAll);
+    }
+  }
+
+  private void advanceAll() {
+    reviewDue = false;
     List.copyOf(led.values()).forEach(Takeover::advance);
   }
 
@@ -123,6 +140,12 @@ public final class Importer implements AutoCloseable {
     @Override
     public long endOffset(PartitionId id) {
       return broker.endOffset(id);
+    }
+
+    @Override
+    public long tombstoneMs(PartitionId id) {
+      Topic topic = broker.catalog().topic(id.topic());
+      return topic != null && CleanupPolicy.compacts(topic) ? CleanupPolicy.of(topic).tombstoneMs() : Long.MAX_VALUE;
     }
 
     /** The core replies in the middle of its fold, before it has published the route. */

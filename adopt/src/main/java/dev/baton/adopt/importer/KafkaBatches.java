@@ -35,7 +35,8 @@ final class KafkaBatches {
             .setCount((int) (batch.nextOffset() - batch.baseOffset()))
             .setLeaderEpoch(batch.partitionLeaderEpoch())
             .setMaxTimestamp(batch.maxTimestamp())
-            .setTransactional(batch.isTransactional());
+            .setHasHoles(batch.countOrNull() < batch.nextOffset() - batch.baseOffset())
+.setTransactional(batch.isTransactional());
     if (batch.hasProducerId()) {
       copy.setProducerId(batch.producerId())
           .setProducerEpoch(batch.producerEpoch())

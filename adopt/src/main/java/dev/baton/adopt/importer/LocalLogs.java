@@ -13,6 +13,9 @@ interface LocalLogs {
 
   long endOffset(PartitionId id);
 
+  /** The topic's {@code delete.retention.ms}, or the largest number if it is not compacted. */
+  long tombstoneMs(PartitionId id);
+
   /** The reply comes later, and after an {@code OK} the route shows the change. */
   void write(PartitionId id, UpstreamChange.Builder change, Consumer<Reply> done);
 }

@@ -41,6 +41,13 @@ final class Takeover {
 
   private static final long RETRY_MS = 500;
   private static final long MAX_BEHIND_MS = 5_000;
+
+  /**
+   * With a shorter {@code delete.retention.ms} no history could be copied. Such a topic's own new
+   * replicas in Kafka can miss tombstones too.
+   */
+  private static final long MIN_TOMBSTONE_MS = 600_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
 
   /** The partition's part in the next fetch from its leader. */
@@ -225,7 +232,7 @@ final class Takeover {
   }
 
   private void logCommitted(Copy from, boolean isHistory) {
-    Import.Builder entry = from.takeCommitted();
+    Import.Builder entry = from.takeCommitted(Math.max(context.logs.tombstoneMs(id), MIN_TOMBSTONE_MS));
     if (entry != null) {
       write(change().setImport(entry.setIsHistory(isHistory)));
     }

@@ -84,7 +84,7 @@ final class StandbyRead {
       refuse(Errors.NOT_LEADER_OR_FOLLOWER);
     } else if (wanted.currentLeaderEpoch() < route.getLeaderEpoch()) {
       refuse(Errors.FENCED_LEADER_EPOCH);
-    } else if (wanted.currentLeaderEpoch() == route.getLeaderEpoch() && hasWholeLog(route)) {
+    } else if (wanted.currentLeaderEpoch() == route.getLeaderEpoch() && hasWholeLog(route) && state != State.MATCHES) {
       compareLogs();
     }
   }

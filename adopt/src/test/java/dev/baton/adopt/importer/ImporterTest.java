@@ -288,6 +288,11 @@ class ImporterTest implements LocalLogs {
   }
 
   @Override
+  public long tombstoneMs(PartitionId id) {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public void write(PartitionId id, UpstreamChange.Builder change, Consumer<Reply> done) {
     Reply reply = apply(Entry.newBuilder().setUpstream(change));
     boolean isLost = repliesToLose-- > 0;

@@ -1,5 +1,8 @@
 package dev.baton.cli.endtoend;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Random;
+import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,6 +47,9 @@ class AdoptedLogsIT {
   private static final TopicPartition LEDGER = new TopicPartition("ledger", 0);
   private static final long PRODUCER = 900_000;
 
+  /** Of 10 KB each. */
+  private static final int HISTORY_RECORDS = 30_000;
+
   @RegisterExtension final TestRealm realm = new TestRealm();
   @RegisterExtension final TestKafka kafka = new TestKafka();
   private final AdoptedKafka both = new AdoptedKafka(kafka, realm);
@@ -77,6 +83,7 @@ class AdoptedLogsIT {
       List<RecordBatch> theirs = kafka.log(0, partition).stream().filter(it -> it.countOrNull() > 0 && it.nextOffset() > start).toList();
       assertThat(both.fetchFromLeader(partition, start, theirs.getLast().nextOffset())).isEqualTo(theirs);
     }
+    realm.baton("move", "report");
     realm.baton("verify");
     realm.assertUnharmed();
   }
@@ -94,10 +101,47 @@ class AdoptedLogsIT {
     assertThat(kafka.partition(0, TRIMMED).leaderId()).isNotIn(TestKafka.BROKERS);
     assertThat(List.of(send(TRIMMED, 3), send(TRIMMED, 0), send(TRIMMED, 6))).containsExactly(3L, 0L, 6L);
     assertThat(send(EMPTIED, 3)).isEqualTo(3);
+    try (var producer = producer(Map.of())) {
+      var later = new ProducerRecord<String, String>(EMPTIED.topic(), "Kafka would never get it");
+      later.headers().add("baton-deliver-at", ("" + (System.currentTimeMillis() + 60_000)).getBytes(UTF_8));
+      assertThatThrownBy(producer.send(later)::get).hasMessageContaining("baton move release");
+    }
 
     both.move("back");
     assertThat(kafka.partition(0, TRIMMED).leaderId()).isIn(TestKafka.BROKERS);
     assertThat(List.of(send(TRIMMED, 6), send(TRIMMED, 9), send(EMPTIED, 3), send(EMPTIED, 6))).containsExactly(6L, 9L, 3L, 6L);
+    realm.assertUnharmed();
+  }
+
+  @Test
+  void aLongHistoryAndManyPartitionsMoveUnderLiveWrites() throws Exception {
+    kafka.up();
+    create(TRIMMED, Map.of());
+    byte[] noise = new byte[7_500];
+    var random = new Random(1);
+    try (var producer = producer(Map.of("batch.size", "200000"))) {
+      for (int i = 0; i < HISTORY_RECORDS; i++) {
+        random.nextBytes(noise);
+        var _ = producer.send(new ProducerRecord<>(TRIMMED.topic(), Base64.getEncoder().encodeToString(noise)));
+      }
+    }
+    kafka.admin().createTopics(List.of(new NewTopic("wide", 600, (short) 3))).all().get();
+    List<TopicPartition> written = IntStream.range(0, 12).mapToObj(i -> new TopicPartition("wide", 50 * i)).toList();
+    kafka.adoptBy(realm, 3);
+    try (var writer = new CountingWriter(kafka.bootstrap(), written)) {
+      for (String words : List.of("start --from kafka --to new --hold --topics trimmed", "start --from kafka --to new", "back", "start --from kafka --to new")) {
+        writer.awaitProgress();
+        writer.takeWorstWait();
+        long began = System.nanoTime();
+        both.move((Object[]) words.split(" ", -1));
+        writer.awaitProgress();
+        System.out.printf("Worst wait, move %s: %d ms, in %d s%n", words, writer.takeWorstWait().toMillis(), Duration.ofNanos(System.nanoTime() - began).toSeconds());
+      }
+      assertThat(both.ledByBaton()).isEqualTo(601);
+      both.assertEqualLogs(written, writer.stop());
+    }
+    realm.baton("move", "report");
+    realm.baton("verify");
     realm.assertUnharmed();
   }
 

@@ -81,7 +81,7 @@ final class UpstreamService implements Service {
       admit(request.getWrite().getUpstream(), done);
     } else if (request.hasBarrier()) {
       data.handle(request, bounds -> done.accept(withOpenEnd(bounds)));
-    } else if (!isFromProducer(request)) {
+    } else if (!needsWriter(request)) {
       data.handle(request, done);
     } else if (isClosed() && isBetweenWriters() && heldBytes < MAX_HELD_BYTES) {
       hold(new Held(request, done));
@@ -95,8 +95,9 @@ final class UpstreamService implements Service {
     return !isClosed() && data.takesForked(request);
   }
 
-  private static boolean isFromProducer(Request request) {
-    return Requests.isProduce(request) || request.hasFindRetry() || request.getWrite().hasBegin();
+  private static boolean needsWriter(Request request) {
+    Entry write = request.getWrite();
+    return write.hasRecords() || write.hasBegin() || write.hasTrim() || request.hasFindRetry();
   }
 
   private void serveOrRefuse(Request request, Consumer<Reply> done) {

@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import dev.baton.core.proto.ImportState;
 import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
@@ -58,17 +59,36 @@ final class ImportFold {
     return true;
   }
 
+  /**
+   * Whether Kafka's cleaner may have removed a tombstone unread, for a key whose value was copied
+   * earlier. That key would come back to life in Baton.
+   */
+  boolean mayLackTombstones(Import batches) {
+    long levelAtMs = data.imports().getLevelAtMs();
+    if (levelAtMs == 0
+        || batches.getAppendTimeMs() - levelAtMs <= batches.getTombstoneMs()
+        || batches.getLogStartOffset() >= records.endOffset()) {
+      return false;
+    }
+    long end = batches.getFromOffset();
+    for (KafkaBatch batch : batches.getBatchesList()) {
+      if (batch.getHasHoles() || batch.getBaseOffset() > end) {
+        return true;
+      }
+      end = endOf(batch);
+    }
+    return false;
+  }
+
   void append(Import batches) {
     long copiedTo = batches.getFromOffset();
     long logStart = batches.getLogStartOffset();
-    if (batches.getBatchesCount() > 0) {
-      trim(Math.min(logStart, batches.getBatches(0).getBaseOffset()));
-    }
+    trim(expiredBefore(batches));
     for (KafkaBatch batch : batches.getBatchesList()) {
       if (batch.getLeaderEpoch() > data.epochStarts().before(Long.MAX_VALUE)) {
         data.epochStarts().begin(batch.getLeaderEpoch(), batch.getBaseOffset());
       }
-      noteProducer(batch);
+      noteProducer(batch, batches.getAppendTimeMs());
       if (!batch.getPayload().isEmpty()) {
         store(batch, batches);
       }
@@ -78,13 +98,19 @@ final class ImportFold {
       data.producers().seed(known.getId(), known.getEpoch(), known.getNextSequence());
     }
     trim(Math.min(logStart, copiedTo));
-    data.setImports(data.imports().toBuilder().setCopiedTo(copiedTo).build());
+    ImportState.Builder next = data.imports().toBuilder().setCopiedTo(copiedTo);
+    if (batches.getReachesEnd() || next.getLevelAtMs() == 0) {
+      next.setLevelAtMs(batches.getAppendTimeMs());
+    }
+    data.setImports(next.build());
   }
 
   /** Kafka's coordinator would send such a transaction's marker to Baton, which takes none. */
   boolean leavesTransactionOpen(Import tail) {
     var open = new HashSet<Long>();
-    data.transactions().open().forEach(it -> open.add(it.getProducerId()));
+    if (expiredBefore(tail) <= records.endOffset()) {
+      data.transactions().open().forEach(it -> open.add(it.getProducerId()));
+    }
     for (KafkaBatch batch : tail.getBatchesList()) {
       BatchHeaders.Kind kind = BatchHeaders.kindOf(batch.getPayload());
       if (kind.isMarker()) {
@@ -107,7 +133,7 @@ final class ImportFold {
   /** Baton's first record must get an offset that Kafka has not used, even for an empty batch. */
   void appendTail() {
     append(data.imports().getTail());
-    dropTail();
+    data.setImports(data.imports().toBuilder().clearTail().clearLevelAtMs().build());
     records.skipTo(copiedTo());
   }
 
@@ -115,8 +141,9 @@ final class ImportFold {
     return Math.max(data.imports().getCopiedTo(), records.nextOffset());
   }
 
-  private void noteProducer(KafkaBatch batch) {
+  private void noteProducer(KafkaBatch batch, long nowMs) {
     if (batch.hasProducerId() && batch.getFirstSequence() >= 0) {
+      data.stampedAhead().note(batch.getProducerId(), batch.getMaxTimestamp(), nowMs);
       data.producers()
           .noteImported(
               batch.getProducerId(),
@@ -172,6 +199,12 @@ final class ImportFold {
     if (beforeOffset > data.startOffset()) {
       data.trim(Trim.newBuilder().setBeforeOffset(beforeOffset).build());
     }
+  }
+
+  /** Kafka's log start, but not past the first batch's, as a batch is stored whole. */
+  private static long expiredBefore(Import batches) {
+    long first = batches.getBatchesCount() > 0 ? batches.getBatches(0).getBaseOffset() : batches.getFromOffset();
+    return Math.min(batches.getLogStartOffset(), first);
   }
 
   private static long endOf(KafkaBatch batch) {

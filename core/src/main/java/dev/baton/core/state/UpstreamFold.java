@@ -24,6 +24,7 @@ import java.util.TreeSet;
  * RETURNED  --Epoch-->   SHADOWING   a Kafka broker leads again
  * ADOPTED   --Epoch-->   BROKEN      a Kafka broker leads, by an unclean election
  * SHADOWING --Diverge--> BROKEN      Kafka has lost records that were copied
+ * SHADOWING --Import-->  BROKEN      Kafka may have removed tombstones that were not copied
  * ADOPTED   --Detach-->              once released: the route has no upstream any more
  * </pre>
  *
@@ -121,6 +122,10 @@ final class UpstreamFold {
   private Reply copy(Import batches) {
     if (!shadows(batches.getEpoch()) || !imports.continuesWith(batches)) {
       return OVERTAKEN;
+    }
+    if (imports.mayLackTombstones(batches)) {
+      return fail(
+          "the copy has been behind for longer than delete.retention.ms, so it may keep keys that Kafka has deleted");
     }
     imports.append(batches);
     return imports.position();

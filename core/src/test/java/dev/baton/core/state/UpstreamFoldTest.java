@@ -255,6 +255,19 @@ class UpstreamFoldTest {
     assertThat(phase()).isEqualTo(Phase.ADOPTED);
   }
 
+  @Test
+  void aCopyThatIsBehindForLongerThanTombstonesLastTakesNoCleanedBatch() {
+    copy(from(0, batch(0, 1)).setTombstoneMs(100));
+    copy(from(1, batch(5, 1)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 100).setReachesEnd(true));
+    copy(from(6, batch(8, 1)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 200));
+    copy(from(9, batch(9, 1)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 201));
+    assertThat(stored).hasSize(4);
+
+    copy(from(10, batch(10, 2).setHasHoles(true)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 201));
+
+    assertThat(phase()).isEqualTo(Phase.BROKEN);
+  }
+
   private static KafkaBatch.Builder inTransaction(long offset) {
     var sent = SampleTransactions.batch(SampleTransactions.name(PRODUCER, 0, 0), 0);
     return sequenced(offset, 1, 0).setPayload(sent.getPayload());
