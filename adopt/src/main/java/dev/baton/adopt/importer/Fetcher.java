@@ -13,8 +13,11 @@ final class Fetcher {
   /** A partition that joins waits this long for its first fetch. */
   private static final int MAX_WAIT_MS = 100;
 
-  /** Between a consumer's fetches, so that a trickle of records makes few entries. */
-  private static final long CONSUMER_PAUSE_MS = 20;
+  /** Each fetch costs both sides work for every partition, and nobody waits for a consumer. */
+  private static final long CONSUMER_PAUSE_MS = 200;
+
+  /** How soon a partition that had no room for more is asked again. */
+  private static final int ROOM_CHECK_MS = 10;
 
   /**
    * A broker answers at once if it refuses any partition, and the others' producers wait for us.
@@ -61,13 +64,13 @@ final class Fetcher {
     if (partitions.isEmpty()) {
       running = false;
     } else if (reads.isEmpty()) {
-      context.scheduler.after(CONSUMER_PAUSE_MS, this::fetch);
+      context.scheduler.after(ROOM_CHECK_MS, this::fetch);
     } else {
       context.kafka.fetch(
           source.broker(),
           source.role(),
           reads.stream().map(Takeover.Read::wanted).toList(),
-          reads.size() < partitions.size() ? (int) CONSUMER_PAUSE_MS : MAX_WAIT_MS,
+          reads.size() < partitions.size() ? ROOM_CHECK_MS : MAX_WAIT_MS,
           answers -> deliver(asking, reads, answers));
     }
   }

@@ -1,17 +1,16 @@
 package dev.baton.adopt.importer;
 
-import dev.baton.core.proto.Topic;
-import dev.baton.core.model.CleanupPolicy;
-import dev.baton.core.model.TopicSetting;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.standby.Standbys;
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.UpstreamChange;
 import java.util.HashMap;
@@ -145,7 +144,9 @@ public final class Importer implements AutoCloseable {
     @Override
     public long tombstoneMs(PartitionId id) {
       Topic topic = broker.catalog().topic(id.topic());
-      return topic != null && CleanupPolicy.compacts(topic) ? CleanupPolicy.of(topic).tombstoneMs() : Long.MAX_VALUE;
+      return topic != null && CleanupPolicy.compacts(topic)
+          ? CleanupPolicy.of(topic).tombstoneMs()
+          : Long.MAX_VALUE;
     }
 
     /** The core replies in the middle of its fold, before it has published the route. */

@@ -36,7 +36,7 @@ final class KafkaBatches {
             .setLeaderEpoch(batch.partitionLeaderEpoch())
             .setMaxTimestamp(batch.maxTimestamp())
             .setHasHoles(batch.countOrNull() < batch.nextOffset() - batch.baseOffset())
-.setTransactional(batch.isTransactional());
+            .setTransactional(batch.isTransactional());
     if (batch.hasProducerId()) {
       copy.setProducerId(batch.producerId())
           .setProducerEpoch(batch.producerEpoch())

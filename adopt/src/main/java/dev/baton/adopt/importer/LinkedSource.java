@@ -31,7 +31,6 @@ import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -50,6 +49,18 @@ final class LinkedSource implements KafkaSource {
   private static final int MAX_ANSWER_BYTES = 4 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(LinkedSource.class);
 
+  private record OffsetQuestion(KafkaPartition partition, Bound bound) {
+    ListOffsetsPartition toKafka() {
+      return new ListOffsetsPartition()
+          .setPartitionIndex(partition.index())
+          .setCurrentLeaderEpoch(partition.leaderEpoch())
+          .setTimestamp(
+              bound == Bound.END
+                  ? ListOffsetsRequest.LATEST_TIMESTAMP
+                  : ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    }
+  }
+
   private final RealmView realm;
   private final KafkaCluster cluster;
   private final Executor loop;
@@ -59,6 +70,8 @@ final class LinkedSource implements KafkaSource {
   private final KafkaLink follower;
   private final KafkaLink questions;
 
+  private final SharedRequests<OffsetQuestion, Optional<Long>> offsets;
+  private final SharedRequests<Wanted, Fetched> tails;
   private final Set<TopicPartition> complainedOf = ConcurrentHashMap.newKeySet();
 
   LinkedSource(RealmView realm, KafkaCluster cluster, Executor loop) {
@@ -68,6 +81,13 @@ final class LinkedSource implements KafkaSource {
     consumer = cluster.newLink("consumer");
     follower = cluster.newLink("follower");
     questions = cluster.newLink("cut");
+    offsets =
+        new SharedRequests<>(realm.scheduler(), it -> it.partition().name(), this::listOffsets);
+    tails =
+        new SharedRequests<>(
+            realm.scheduler(),
+            it -> it.partition().name(),
+            (broker, wanted, done) -> sendFetch(broker, Role.LOCAL_COPY, wanted, 0, done));
   }
 
   @Override
@@ -103,6 +123,15 @@ final class LinkedSource implements KafkaSource {
 
   @Override
   public void fetch(
+      int broker, Role role, List<Wanted> wanted, int maxWaitMs, Consumer<List<Fetched>> done) {
+    if (role == Role.LOCAL_COPY && wanted.size() == 1) {
+      tails.ask(broker, wanted.getFirst(), got -> done.accept(List.of(got)));
+    } else {
+      sendFetch(broker, role, wanted, maxWaitMs, done);
+    }
+  }
+
+  private void sendFetch(
       int broker, Role role, List<Wanted> wanted, int maxWaitMs, Consumer<List<Fetched>> done) {
     var request =
         new FetchRequestData().setMaxWaitMs(maxWaitMs).setMinBytes(1).setMaxBytes(MAX_ANSWER_BYTES);
@@ -150,31 +179,43 @@ final class LinkedSource implements KafkaSource {
   @Override
   public void offset(
       int broker, KafkaPartition partition, Bound bound, Consumer<Optional<Long>> done) {
-    var asked =
-        new ListOffsetsPartition()
-            .setPartitionIndex(partition.index())
-            .setCurrentLeaderEpoch(partition.leaderEpoch())
-            .setTimestamp(
-                bound == Bound.END
-                    ? ListOffsetsRequest.LATEST_TIMESTAMP
-                    : ListOffsetsRequest.EARLIEST_TIMESTAMP);
-    var topic = new ListOffsetsTopic().setName(partition.topic()).setPartitions(List.of(asked));
+    offsets.ask(broker, new OffsetQuestion(partition, bound), done);
+  }
+
+  private void listOffsets(
+      int broker, List<OffsetQuestion> asked, Consumer<List<Optional<Long>>> done) {
+    var wanted = new HashMap<TopicPartition, ListOffsetsPartition>();
+    asked.forEach(it -> wanted.put(it.partition().name(), it.toKafka()));
     // Only this replica id is answered by a broker that does not lead.
     var request =
         ListOffsetsRequest.Builder.forReplica(
                 ApiKeys.LIST_OFFSETS.latestVersion(false), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
-            .setTargetTimes(List.of(topic));
+            .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(wanted));
     ask(
         questions,
         broker,
         request,
-        answer -> {
-          var found =
-              ((ListOffsetsResponseData) answer).topics().getFirst().partitions().getFirst();
-          requireNoError(partition, found.errorCode());
-          return found.offset();
-        },
-        done);
+        answer -> offsetsIn((ListOffsetsResponseData) answer),
+        found ->
+            done.accept(
+                asked.stream()
+                    .map(it -> found.map(all -> all.get(it.partition().name())))
+                    .toList()));
+  }
+
+  private Map<TopicPartition, Long> offsetsIn(ListOffsetsResponseData answer) {
+    var found = new HashMap<TopicPartition, Long>();
+    for (var topic : answer.topics()) {
+      for (var part : topic.partitions()) {
+        var name = new TopicPartition(topic.name(), part.partitionIndex());
+        if (part.errorCode() == Errors.NONE.code()) {
+          found.put(name, part.offset());
+        } else {
+          complain(name, Errors.forCode(part.errorCode()).exception());
+        }
+      }
+    }
+    return found;
   }
 
   @Override
@@ -186,13 +227,16 @@ final class LinkedSource implements KafkaSource {
     var request = new DescribeProducersRequestData();
     request.topics().add(topic);
     ask(
-        questions,
+        consumer,
         partition.leader(),
         new DescribeProducersRequest.Builder(request),
         answer -> {
           var found =
               ((DescribeProducersResponseData) answer).topics().getFirst().partitions().getFirst();
-          requireNoError(partition, found.errorCode());
+          if (found.errorCode() != Errors.NONE.code()) {
+            complain(partition.name(), Errors.forCode(found.errorCode()).exception());
+            throw Errors.forCode(found.errorCode()).exception();
+          }
           return found.activeProducers().stream()
               .map(
                   it ->
@@ -239,24 +283,17 @@ final class LinkedSource implements KafkaSource {
           part.logStartOffset(),
           part.highWatermark());
     } catch (KafkaException e) {
-      complain(partition, e);
+      complain(partition.name(), e);
       return Refusal.TRY_AGAIN;
     }
   }
 
-  private void requireNoError(KafkaPartition partition, short code) {
-    if (code != Errors.NONE.code()) {
-      complain(partition, Errors.forCode(code).exception());
-      throw Errors.forCode(code).exception();
-    }
-  }
-
   /** Once for a partition, and not of the errors that every election brings. */
-  private void complain(KafkaPartition partition, KafkaException cause) {
+  private void complain(TopicPartition partition, KafkaException cause) {
     boolean passes =
         cause instanceof RetriableException && !(cause instanceof CorruptRecordException);
-    if (!passes && complainedOf.add(partition.name())) {
-      LOG.warn("Cannot copy {} from Kafka: {}", partition.name(), cause.getMessage());
+    if (!passes && complainedOf.add(partition)) {
+      LOG.warn("Cannot copy {} from Kafka: {}", partition, cause.getMessage());
     }
   }
 

@@ -144,15 +144,10 @@ final class Takeover {
     Upstream upstream = route.getUpstream();
     boolean follows = seen.replicas().contains(context.self);
     Copy from = copy;
-    if (from == null
-        || from.epoch() != seen.leaderEpoch()
-        || (follows && !upstream.getFollowersList().contains(context.self))) {
-      startCopy(
-          UpstreamChange.Epoch.newBuilder()
-              .setEpoch(seen.leaderEpoch())
-              .setKafkaLeader(seen.leader())
-              .addAllFollowers(rules.electable(seen).filter(kafka::isBaton).toList())
-              .addAllFollowers(follows ? List.of(context.self) : List.of()));
+    if (from == null || from.epoch() != seen.leaderEpoch()) {
+      startCopy(epochOf(seen, follows));
+    } else if (follows && !upstream.getFollowersList().contains(context.self)) {
+      write(change().setEpoch(epochOf(seen, true)));
     } else if (!from.isSurveyed()) {
       survey(from, seen);
     } else {
@@ -172,6 +167,14 @@ final class Takeover {
         logCommitted(from, !follows && from.isBehind());
       }
     }
+  }
+
+  private UpstreamChange.Epoch.Builder epochOf(KafkaPartition seen, boolean follows) {
+    return UpstreamChange.Epoch.newBuilder()
+        .setEpoch(seen.leaderEpoch())
+        .setKafkaLeader(seen.leader())
+        .addAllFollowers(rules.electable(seen).filter(kafka::isBaton).toList())
+        .addAllFollowers(follows ? List.of(context.self) : List.of());
   }
 
   private void startCopy(UpstreamChange.Epoch.Builder epoch) {
@@ -232,7 +235,8 @@ final class Takeover {
   }
 
   private void logCommitted(Copy from, boolean isHistory) {
-    Import.Builder entry = from.takeCommitted(Math.max(context.logs.tombstoneMs(id), MIN_TOMBSTONE_MS));
+    Import.Builder entry =
+        from.takeCommitted(Math.max(context.logs.tombstoneMs(id), MIN_TOMBSTONE_MS));
     if (entry != null) {
       write(change().setImport(entry.setIsHistory(isHistory)));
     }

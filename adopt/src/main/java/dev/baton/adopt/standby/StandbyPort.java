@@ -20,6 +20,10 @@ import org.apache.kafka.common.requests.FetchResponse;
  */
 public final class StandbyPort {
   private static final long BEAT_MS = 20;
+
+  /** With no session, each fetch costs both sides work for every partition. */
+  private static final long SPACING_MS = 200;
+
   private static final int MAX_WAIT_MS = 500;
   private static final int MAX_ANSWER_BYTES = 4 << 20;
 
@@ -60,6 +64,7 @@ public final class StandbyPort {
     reads.forEach(StandbyRead::check);
     awaitNews(
         reads,
+        broker.scheduler().nowMs() + SPACING_MS,
         deadlineMs,
         () ->
             read(
@@ -68,20 +73,20 @@ public final class StandbyPort {
                 () -> done.accept(answer)));
   }
 
-  private void awaitNews(List<StandbyRead> reads, long deadlineMs, Runnable done) {
-    broker
-        .scheduler()
-        .after(
-            BEAT_MS,
-            () -> {
-              reads.forEach(StandbyRead::check);
-              if (broker.scheduler().nowMs() >= deadlineMs
-                  || reads.stream().anyMatch(it -> it.isRefused() || it.isBehind())) {
-                done.run();
-              } else {
-                awaitNews(reads, deadlineMs, done);
-              }
-            });
+  private void awaitNews(List<StandbyRead> reads, long earliestMs, long deadlineMs, Runnable done) {
+    Runnable look =
+        () -> {
+          reads.forEach(StandbyRead::check);
+          long nowMs = broker.scheduler().nowMs();
+          if (nowMs >= deadlineMs
+              || reads.stream()
+                  .anyMatch(it -> it.isUrgent() || (it.isBehind() && nowMs >= earliestMs))) {
+            done.run();
+          } else {
+            awaitNews(reads, earliestMs, deadlineMs, done);
+          }
+        };
+    broker.scheduler().after(BEAT_MS, look);
   }
 
   private void read(List<StandbyRead> left, int maxBytes, Runnable done) {

@@ -40,6 +40,8 @@ final class StandbyRead {
   private final FetchPartition wanted;
   private final FetchResponseData.PartitionData answer;
   private State state = State.UNCHECKED;
+  private boolean isCatchingUp;
+  private boolean writesAreClosed;
   private Reply epochEnd = Replies.OK;
 
   StandbyRead(
@@ -64,8 +66,9 @@ final class StandbyRead {
     return answer;
   }
 
-  boolean isRefused() {
-    return state == State.REFUSED;
+  /** Whether the answer should not wait for more records to share it. */
+  boolean isUrgent() {
+    return state == State.REFUSED || (isBehind() && (isCatchingUp || writesAreClosed));
   }
 
   boolean isBehind() {
@@ -80,11 +83,14 @@ final class StandbyRead {
     Route route = broker.route(id);
     long end = broker.endOffset(id);
     answer.setHighWatermark(end).setLastStableOffset(end).setLogStartOffset(broker.startOffset(id));
+    writesAreClosed = route != null && route.getUpstream().getPhase() == Phase.RETURNED;
     if (route == null || !route.hasUpstream() || end < 0) {
       refuse(Errors.NOT_LEADER_OR_FOLLOWER);
     } else if (wanted.currentLeaderEpoch() < route.getLeaderEpoch()) {
       refuse(Errors.FENCED_LEADER_EPOCH);
-    } else if (wanted.currentLeaderEpoch() == route.getLeaderEpoch() && hasWholeLog(route) && state != State.MATCHES) {
+    } else if (wanted.currentLeaderEpoch() == route.getLeaderEpoch()
+        && hasWholeLog(route)
+        && state != State.MATCHES) {
       compareLogs();
     }
   }
@@ -131,6 +137,8 @@ final class StandbyRead {
     if (state == State.MATCHES && wanted.fetchOffset() < answer.logStartOffset()) {
       refuse(Errors.OFFSET_OUT_OF_RANGE);
     } else if (state == State.MATCHES) {
+      Standbys.Progress last = standbys.of(id, follower.replicaId());
+      isCatchingUp = last == null || wanted.fetchOffset() < last.end();
       standbys.note(id, follower.replicaId(), position(), answer.highWatermark());
     }
   }

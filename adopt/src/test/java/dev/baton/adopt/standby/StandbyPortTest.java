@@ -112,7 +112,10 @@ class StandbyPortTest {
             (_, method, _) ->
                 method.getName().equals("realmId")
                     ? 1L
-                    : Topic.newBuilder().setNumber(PARTITION.topic()).addFirstLegs(route.getLeg()).build());
+                    : Topic.newBuilder()
+                        .setNumber(PARTITION.topic())
+                        .addFirstLegs(route.getLeg())
+                        .build());
     var payload = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
     Batch own =
         Batch.newBuilder()

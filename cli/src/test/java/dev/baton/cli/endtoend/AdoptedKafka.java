@@ -41,22 +41,44 @@ record AdoptedKafka(TestKafka kafka, TestRealm realm) {
     for (TopicPartition partition : partitions) {
       List<RecordBatch> ours = fetchFromLeader(partition, 0, end);
       for (int broker : TestKafka.BROKERS) {
-        Program.await("broker " + broker + " has all of " + partition, () -> kafka.log(broker, partition).getLast().nextOffset() >= end);
-        assertThat(kafka.log(broker, partition)).as("%s on broker %d", partition, broker).isEqualTo(ours);
+        Program.await(
+            "broker " + broker + " has all of " + partition,
+            () -> kafka.log(broker, partition).getLast().nextOffset() >= end);
+        assertThat(kafka.log(broker, partition))
+            .as("%s on broker %d", partition, broker)
+            .isEqualTo(ours);
       }
     }
   }
 
-  List<RecordBatch> fetchFromLeader(TopicPartition partition, long start, long end) throws Exception {
+  List<RecordBatch> fetchFromLeader(TopicPartition partition, long start, long end)
+      throws Exception {
     var batches = new ArrayList<RecordBatch>();
     try (var client = new RawClient(leaderAddress(partition))) {
       Program.await(
           "all of " + partition + " is read",
           () -> {
-            var wanted = new FetchRequestData.FetchPartition().setPartition(partition.partition()).setFetchOffset(batches.isEmpty() ? start : batches.getLast().nextOffset()).setPartitionMaxBytes(1 << 20);
-            var topic = new FetchRequestData.FetchTopic().setTopic(partition.topic()).setPartitions(List.of(wanted));
-            var answer = (FetchResponseData) client.call(RawClient.Request.of(new FetchRequestData().setMinBytes(1).setMaxWaitMs(500).setTopics(List.of(topic)), 12));
-            FetchResponse.recordsOrFail(answer.responses().getFirst().partitions().getFirst()).batches().forEach(batches::add);
+            var wanted =
+                new FetchRequestData.FetchPartition()
+                    .setPartition(partition.partition())
+                    .setFetchOffset(batches.isEmpty() ? start : batches.getLast().nextOffset())
+                    .setPartitionMaxBytes(1 << 20);
+            var topic =
+                new FetchRequestData.FetchTopic()
+                    .setTopic(partition.topic())
+                    .setPartitions(List.of(wanted));
+            var answer =
+                (FetchResponseData)
+                    client.call(
+                        RawClient.Request.of(
+                            new FetchRequestData()
+                                .setMinBytes(1)
+                                .setMaxWaitMs(500)
+                                .setTopics(List.of(topic)),
+                            12));
+            FetchResponse.recordsOrFail(answer.responses().getFirst().partitions().getFirst())
+                .batches()
+                .forEach(batches::add);
             return !batches.isEmpty() && batches.getLast().nextOffset() >= end;
           });
     }

@@ -1,18 +1,20 @@
 package dev.baton.cli.endtoend;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Random;
-import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -20,6 +22,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -28,9 +31,6 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -56,8 +56,14 @@ class AdoptedLogsIT {
 
   @Test
   void compactedTrimmedAndTransactionalLogsReadAsTheyDidOnKafka() throws Exception {
-    kafka.up("log.cleaner.backoff.ms=200", "transactional.id.expiration.ms=3000", "transaction.remove.expired.transaction.cleanup.interval.ms=500", "transaction.state.log.num.partitions=1");
-    create(COMPACTED, Map.of("cleanup.policy", "compact", "segment.ms", "200", "min.cleanable.dirty.ratio", "0"));
+    kafka.up(
+        "log.cleaner.backoff.ms=200",
+        "transactional.id.expiration.ms=3000",
+        "transaction.remove.expired.transaction.cleanup.interval.ms=500",
+        "transaction.state.log.num.partitions=1");
+    create(
+        COMPACTED,
+        Map.of("cleanup.policy", "compact", "segment.ms", "200", "min.cleanable.dirty.ratio", "0"));
     create(TRIMMED, Map.of());
     create(LEDGER, Map.of());
     writeTransactions();
@@ -80,8 +86,12 @@ class AdoptedLogsIT {
       assertThat(kafka.partition(0, partition).leaderId()).isNotIn(TestKafka.BROKERS);
       assertThat(readCommitted(partition)).isEqualTo(onKafka.get(partition));
       long start = partition.equals(TRIMMED) ? 13 : 0;
-      List<RecordBatch> theirs = kafka.log(0, partition).stream().filter(it -> it.countOrNull() > 0 && it.nextOffset() > start).toList();
-      assertThat(both.fetchFromLeader(partition, start, theirs.getLast().nextOffset())).isEqualTo(theirs);
+      List<RecordBatch> theirs =
+          kafka.log(0, partition).stream()
+              .filter(it -> it.countOrNull() > 0 && it.nextOffset() > start)
+              .toList();
+      assertThat(both.fetchFromLeader(partition, start, theirs.getLast().nextOffset()))
+          .isEqualTo(theirs);
     }
     realm.baton("move", "report");
     realm.baton("verify");
@@ -93,23 +103,28 @@ class AdoptedLogsIT {
     kafka.up();
     create(TRIMMED, Map.of());
     create(EMPTIED, Map.of());
-    assertThat(List.of(send(TRIMMED, 0), send(TRIMMED, 3), send(EMPTIED, 0))).containsExactly(0L, 3L, 0L);
+    assertThat(List.of(send(TRIMMED, 0), send(TRIMMED, 3), send(EMPTIED, 0)))
+        .containsExactly(0L, 3L, 0L);
     kafka.admin().deleteRecords(Map.of(EMPTIED, RecordsToDelete.beforeOffset(3))).all().get();
     kafka.adoptBy(realm, 3);
 
     both.move("start", "--from", "kafka", "--to", "new", "--hold");
     assertThat(kafka.partition(0, TRIMMED).leaderId()).isNotIn(TestKafka.BROKERS);
-    assertThat(List.of(send(TRIMMED, 3), send(TRIMMED, 0), send(TRIMMED, 6))).containsExactly(3L, 0L, 6L);
+    assertThat(List.of(send(TRIMMED, 3), send(TRIMMED, 0), send(TRIMMED, 6)))
+        .containsExactly(3L, 0L, 6L);
     assertThat(send(EMPTIED, 3)).isEqualTo(3);
     try (var producer = producer(Map.of())) {
       var later = new ProducerRecord<String, String>(EMPTIED.topic(), "Kafka would never get it");
-      later.headers().add("baton-deliver-at", ("" + (System.currentTimeMillis() + 60_000)).getBytes(UTF_8));
+      later
+          .headers()
+          .add("baton-deliver-at", ("" + (System.currentTimeMillis() + 60_000)).getBytes(UTF_8));
       assertThatThrownBy(producer.send(later)::get).hasMessageContaining("baton move release");
     }
 
     both.move("back");
     assertThat(kafka.partition(0, TRIMMED).leaderId()).isIn(TestKafka.BROKERS);
-    assertThat(List.of(send(TRIMMED, 6), send(TRIMMED, 9), send(EMPTIED, 3), send(EMPTIED, 6))).containsExactly(6L, 9L, 3L, 6L);
+    assertThat(List.of(send(TRIMMED, 6), send(TRIMMED, 9), send(EMPTIED, 3), send(EMPTIED, 6)))
+        .containsExactly(6L, 9L, 3L, 6L);
     realm.assertUnharmed();
   }
 
@@ -122,20 +137,32 @@ class AdoptedLogsIT {
     try (var producer = producer(Map.of("batch.size", "200000"))) {
       for (int i = 0; i < HISTORY_RECORDS; i++) {
         random.nextBytes(noise);
-        var _ = producer.send(new ProducerRecord<>(TRIMMED.topic(), Base64.getEncoder().encodeToString(noise)));
+        var _ =
+            producer.send(
+                new ProducerRecord<>(TRIMMED.topic(), Base64.getEncoder().encodeToString(noise)));
       }
     }
     kafka.admin().createTopics(List.of(new NewTopic("wide", 600, (short) 3))).all().get();
-    List<TopicPartition> written = IntStream.range(0, 12).mapToObj(i -> new TopicPartition("wide", 50 * i)).toList();
+    List<TopicPartition> written =
+        IntStream.range(0, 12).mapToObj(i -> new TopicPartition("wide", 50 * i)).toList();
     kafka.adoptBy(realm, 3);
     try (var writer = new CountingWriter(kafka.bootstrap(), written)) {
-      for (String words : List.of("start --from kafka --to new --hold --topics trimmed", "start --from kafka --to new", "back", "start --from kafka --to new")) {
+      for (String words :
+          List.of(
+              "start --from kafka --to new --hold --topics trimmed",
+              "start --from kafka --to new",
+              "back",
+              "start --from kafka --to new")) {
         writer.awaitProgress();
         writer.takeWorstWait();
         long began = System.nanoTime();
         both.move((Object[]) words.split(" ", -1));
         writer.awaitProgress();
-        System.out.printf("Worst wait, move %s: %d ms, in %d s%n", words, writer.takeWorstWait().toMillis(), Duration.ofNanos(System.nanoTime() - began).toSeconds());
+        System.out.printf(
+            "Worst wait, move %s: %d ms, in %d s%n",
+            words,
+            writer.takeWorstWait().toMillis(),
+            Duration.ofNanos(System.nanoTime() - began).toSeconds());
       }
       assertThat(both.ledByBaton()).isEqualTo(601);
       both.assertEqualLogs(written, writer.stop());
@@ -146,9 +173,13 @@ class AdoptedLogsIT {
   }
 
   private void create(TopicPartition only, Map<String, String> configs) throws Exception {
-    kafka.admin().createTopics(List.of(new NewTopic(only.topic(), Map.of(0, TestKafka.BROKERS)).configs(configs))).all().get();
+    kafka
+        .admin()
+        .createTopics(
+            List.of(new NewTopic(only.topic(), Map.of(0, TestKafka.BROKERS)).configs(configs)))
+        .all()
+        .get();
   }
-
 
   /** Two producers' transactions overlap, and every second one aborts. */
   private void writeTransactions() throws Exception {
@@ -165,7 +196,8 @@ class AdoptedLogsIT {
         other.abortTransaction();
       }
     }
-    Program.await("Kafka forgets them", () -> kafka.admin().listTransactions().all().get().isEmpty());
+    Program.await(
+        "Kafka forgets them", () -> kafka.admin().listTransactions().all().get().isEmpty());
   }
 
   /** Leaves gaps, batches with holes and an empty batch, and then stops both sides' cleaners. */
@@ -184,11 +216,21 @@ class AdoptedLogsIT {
       var _ = producer.send(new ProducerRecord<>(COMPACTED.topic(), "last", "rolls the segment"));
     }
     Program.await("Kafka has compacted", () -> readCommitted(COMPACTED).size() == 12);
-    var lag = new AlterConfigOp(new ConfigEntry("min.compaction.lag.ms", "86400000"), AlterConfigOp.OpType.SET);
-    kafka.admin().incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, COMPACTED.topic()), List.of(lag))).all().get();
+    var lag =
+        new AlterConfigOp(
+            new ConfigEntry("min.compaction.lag.ms", "86400000"), AlterConfigOp.OpType.SET);
+    kafka
+        .admin()
+        .incrementalAlterConfigs(
+            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, COMPACTED.topic()), List.of(lag)))
+        .all()
+        .get();
     List<RecordBatch> log = kafka.log(0, COMPACTED);
-    assertThat(log).anyMatch(it -> it.countOrNull() == 0).anyMatch(it -> it.countOrNull() == 1 && it.lastOffset() > it.baseOffset());
-    assertThat(IntStream.range(1, log.size())).anyMatch(i -> log.get(i).baseOffset() > log.get(i - 1).nextOffset());
+    assertThat(log)
+        .anyMatch(it -> it.countOrNull() == 0)
+        .anyMatch(it -> it.countOrNull() == 1 && it.lastOffset() > it.baseOffset());
+    assertThat(IntStream.range(1, log.size()))
+        .anyMatch(i -> log.get(i).baseOffset() > log.get(i - 1).nextOffset());
   }
 
   private KafkaProducer<String, String> producer(Map<String, String> more) {
@@ -198,16 +240,29 @@ class AdoptedLogsIT {
   }
 
   private List<String> readCommitted(TopicPartition partition) throws Exception {
-    Map<String, Object> config = Map.of("bootstrap.servers", kafka.bootstrap(), "isolation.level", "read_committed");
+    Map<String, Object> config =
+        Map.of("bootstrap.servers", kafka.bootstrap(), "isolation.level", "read_committed");
     var seen = new ArrayList<String>();
-    try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+    try (var consumer =
+        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
       consumer.assign(List.of(partition));
       consumer.seekToBeginning(List.of(partition));
       long end = consumer.endOffsets(List.of(partition)).get(partition);
       Program.await(
           partition + " is read",
           () -> {
-            consumer.poll(Duration.ofMillis(200)).forEach(it -> seen.add("%d %d %s %s=%s".formatted(it.offset(), it.timestamp(), it.leaderEpoch(), it.key(), it.value())));
+            consumer
+                .poll(Duration.ofMillis(200))
+                .forEach(
+                    it ->
+                        seen.add(
+                            "%d %d %s %s=%s"
+                                .formatted(
+                                    it.offset(),
+                                    it.timestamp(),
+                                    it.leaderEpoch(),
+                                    it.key(),
+                                    it.value())));
             return consumer.position(partition) >= end;
           });
     }
@@ -216,17 +271,36 @@ class AdoptedLogsIT {
 
   /** Sends three records from this sequence on to whoever leads, and gives their offset. */
   private long send(TopicPartition partition, int sequence) throws Exception {
-    SimpleRecord[] three = IntStream.range(sequence, sequence + 3).mapToObj(it -> new SimpleRecord(System.currentTimeMillis(), ("" + it).getBytes(UTF_8))).toArray(SimpleRecord[]::new);
-    var batch = new ProduceRequestData.PartitionProduceData().setRecords(MemoryRecords.withIdempotentRecords(Compression.NONE, PRODUCER, (short) 0, sequence, three));
+    SimpleRecord[] three =
+        IntStream.range(sequence, sequence + 3)
+            .mapToObj(it -> new SimpleRecord(System.currentTimeMillis(), ("" + it).getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    var batch =
+        new ProduceRequestData.PartitionProduceData()
+            .setRecords(
+                MemoryRecords.withIdempotentRecords(
+                    Compression.NONE, PRODUCER, (short) 0, sequence, three));
     var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
-    request.topicData().add(new ProduceRequestData.TopicProduceData().setName(partition.topic()).setPartitionData(List.of(batch)));
+    request
+        .topicData()
+        .add(
+            new ProduceRequestData.TopicProduceData()
+                .setName(partition.topic())
+                .setPartitionData(List.of(batch)));
     var offset = new AtomicLong();
     Program.await(
         "the leader takes the batch",
         () -> {
           try (var client = new RawClient(both.leaderAddress(partition))) {
-            var answer = ((ProduceResponseData) client.call(RawClient.Request.of(request, 9))).responses().iterator().next().partitionResponses().getFirst();
-            assertThat(Errors.forCode(answer.errorCode())).isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
+            var answer =
+                ((ProduceResponseData) client.call(RawClient.Request.of(request, 9)))
+                    .responses()
+                    .iterator()
+                    .next()
+                    .partitionResponses()
+                    .getFirst();
+            assertThat(Errors.forCode(answer.errorCode()))
+                .isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
             offset.set(answer.baseOffset());
             return answer.errorCode() == Errors.NONE.code();
           }

@@ -1,10 +1,10 @@
 package dev.baton.cli.endtoend;
 
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
@@ -48,13 +48,21 @@ class AdoptionFaultsIT {
   @EnumSource
   void noWriteIsLostDoubledOrTakenByBothSides(Fault fault) throws Exception {
     kafka.up();
-    kafka.admin().createTopics(List.of(new NewTopic("orders", ORDERS.size(), (short) 3), new NewTopic("probed", PROBED.size(), (short) 3))).all().get();
+    kafka
+        .admin()
+        .createTopics(
+            List.of(
+                new NewTopic("orders", ORDERS.size(), (short) 3),
+                new NewTopic("probed", PROBED.size(), (short) 3)))
+        .all()
+        .get();
     kafka.adoptBy(realm, 3);
     try (var writer = new CountingWriter(kafka.bootstrap(), ORDERS);
         var reader = new CountingReader(kafka.bootstrap(), ORDERS);
         var probe = new WriterProbe(PROBED, kafka.bootstrap(), realm.bootstrap("new"))) {
       for (int victim = 0; victim < 3; victim++) {
-        moveThrough(fault, victim, writer, "move", "start", "--from", "kafka", "--to", "new", "--hold");
+        moveThrough(
+            fault, victim, writer, "move", "start", "--from", "kafka", "--to", "new", "--hold");
         moveThrough(fault, victim, writer, "move", "back");
       }
       both.move("start", "--from", "kafka", "--to", "new");
@@ -63,18 +71,20 @@ class AdoptionFaultsIT {
       probe.stop();
       both.assertEqualLogs(ORDERS, end);
       for (TopicPartition partition : PROBED) {
-        probe.check(partition, both.fetchFromLeader(partition, 0, probe.end(partition)), !fault.hitsNode());
+        probe.check(
+            partition, both.fetchFromLeader(partition, 0, probe.end(partition)), !fault.hitsNode());
       }
     }
     realm.baton("verify");
   }
 
-  private void moveThrough(Fault fault, int victim, CountingWriter writer, Object... command) throws Exception {
+  private void moveThrough(Fault fault, int victim, CountingWriter writer, Object... command)
+      throws Exception {
     realm.awaitHealthy();
     boolean kills = fault == Fault.KILL_NODE || fault == Fault.KILL_BROKER;
     var node = realm.nodes().get(victim);
     long before = both.ledByBaton();
-    long changes = 1 + random.nextInt(3);
+    int changes = 1 + random.nextInt(3);
     var order = new FutureTask<>(() -> realm.baton(command));
     Thread.ofPlatform().start(order);
     long deadline = System.nanoTime() + Program.PATIENCE.toNanos();
@@ -92,12 +102,16 @@ class AdoptionFaultsIT {
       case KILL_NODE -> realm.local("start", node.id());
       case KILL_BROKER -> kafka.startStopped();
       case FREEZE_NODE -> Program.signal(node.pid(), "CONT");
- case FREEZE_BROKER -> kafka.signal(victim, "CONT");
+      case FREEZE_BROKER -> kafka.signal(victim, "CONT");
     }
     both.awaitMove();
     writer.awaitProgress();
-    Program.await("all have changed sides", () -> both.ledByBaton() == ORDERS.size() + PROBED.size() - before);
-    System.out.printf("Worst wait, %s %d in %s: %d ms%n", fault, victim, command[1], writer.takeWorstWait().toMillis());
+    Program.await(
+        "all have changed sides",
+        () -> both.ledByBaton() == ORDERS.size() + PROBED.size() - before);
+    System.out.printf(
+        "Worst wait, %s %d in %s: %d ms%n",
+        fault, victim, command[1], writer.takeWorstWait().toMillis());
   }
 
   private static List<TopicPartition> partitions(String topic) {

@@ -45,8 +45,10 @@ final class CountingReader implements AutoCloseable {
   }
 
   private void read(String bootstrap) {
-    Map<String, Object> config = Map.of("bootstrap.servers", bootstrap, "auto.offset.reset", "none");
-    try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+    Map<String, Object> config =
+        Map.of("bootstrap.servers", bootstrap, "auto.offset.reset", "none");
+    try (var consumer =
+        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
       consumer.assign(partitions);
       partitions.forEach(partition -> consumer.seek(partition, 0));
       while (!stopped) {

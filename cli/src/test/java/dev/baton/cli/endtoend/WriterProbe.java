@@ -62,9 +62,14 @@ final class WriterProbe implements AutoCloseable {
     Map<Long, String> stored = new HashMap<>();
     log.forEach(batch -> batch.forEach(it -> stored.put(it.offset(), Utils.utf8(it.value()))));
     var batonsOffsets = of(partition, true).stream().map(Ack::offset).collect(Collectors.toSet());
-    assertThat(of(partition, false)).isNotEmpty().filteredOn(it -> batonsOffsets.contains(it.offset())).as("taken by both sides").isEmpty();
+    assertThat(of(partition, false))
+        .isNotEmpty()
+        .filteredOn(it -> batonsOffsets.contains(it.offset()))
+        .as("taken by both sides")
+        .isEmpty();
     assertThat(acks)
-        .filteredOn(it -> it.partition() == partition.partition() && (it.byBaton() || !brokersFailed))
+        .filteredOn(
+            it -> it.partition() == partition.partition() && (it.byBaton() || !brokersFailed))
         .filteredOn(it -> !it.value().equals(stored.get(it.offset())))
         .as("acknowledged and lost")
         .isEmpty();
@@ -76,7 +81,9 @@ final class WriterProbe implements AutoCloseable {
   }
 
   private List<Ack> of(TopicPartition partition, boolean byBaton) {
-    return acks.stream().filter(it -> it.partition() == partition.partition() && it.byBaton() == byBaton).toList();
+    return acks.stream()
+        .filter(it -> it.partition() == partition.partition() && it.byBaton() == byBaton)
+        .toList();
   }
 
   private void start(String addresses, boolean isBaton) {
@@ -105,7 +112,12 @@ final class WriterProbe implements AutoCloseable {
     var topic = new ProduceRequestData.TopicProduceData().setName(partitions.getFirst().topic());
     for (TopicPartition partition : partitions) {
       var record = new SimpleRecord(System.currentTimeMillis(), value.getBytes(UTF_8));
-      topic.partitionData().add(new ProduceRequestData.PartitionProduceData().setIndex(partition.partition()).setRecords(MemoryRecords.withRecords(Compression.NONE, record)));
+      topic
+          .partitionData()
+          .add(
+              new ProduceRequestData.PartitionProduceData()
+                  .setIndex(partition.partition())
+                  .setRecords(MemoryRecords.withRecords(Compression.NONE, record)));
     }
     var request = new ProduceRequestData().setAcks((short) 1).setTimeoutMs(30_000);
     request.topicData().add(topic);

@@ -9,7 +9,6 @@ import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
-import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Entry;

@@ -1,11 +1,11 @@
 package dev.baton.core.state;
 
-import dev.baton.core.proto.ImportState;
 import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Import;
+import dev.baton.core.proto.ImportState;
 import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.KafkaProducer;
 import dev.baton.core.proto.Marker;
@@ -203,7 +203,10 @@ final class ImportFold {
 
   /** Kafka's log start, but not past the first batch's, as a batch is stored whole. */
   private static long expiredBefore(Import batches) {
-    long first = batches.getBatchesCount() > 0 ? batches.getBatches(0).getBaseOffset() : batches.getFromOffset();
+    long first =
+        batches.getBatchesCount() > 0
+            ? batches.getBatches(0).getBaseOffset()
+            : batches.getFromOffset();
     return Math.min(batches.getLogStartOffset(), first);
   }
 

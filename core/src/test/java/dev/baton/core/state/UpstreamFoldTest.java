@@ -1,11 +1,10 @@
 package dev.baton.core.state;
 
-import dev.baton.core.testing.SampleTransactions;
-import dev.baton.core.model.BatchHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Batch;
@@ -22,6 +21,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.Upstream.Phase;
 import dev.baton.core.proto.UpstreamChange;
+import dev.baton.core.testing.SampleTransactions;
 import dev.baton.core.testing.Samples;
 import java.util.ArrayList;
 import java.util.List;
@@ -258,12 +258,14 @@ class UpstreamFoldTest {
   @Test
   void aCopyThatIsBehindForLongerThanTombstonesLastTakesNoCleanedBatch() {
     copy(from(0, batch(0, 1)).setTombstoneMs(100));
-    copy(from(1, batch(5, 1)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 100).setReachesEnd(true));
+    copy(
+        from(1, batch(5, 1)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 100).setReachesEnd(true));
     copy(from(6, batch(8, 1)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 200));
     copy(from(9, batch(9, 1)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 201));
     assertThat(stored).hasSize(4);
 
-    copy(from(10, batch(10, 2).setHasHoles(true)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 201));
+    copy(
+        from(10, batch(10, 2).setHasHoles(true)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 201));
 
     assertThat(phase()).isEqualTo(Phase.BROKEN);
   }
@@ -275,7 +277,8 @@ class UpstreamFoldTest {
 
   private static KafkaBatch.Builder abortMarker(long offset) {
     var marker = SampleTransactions.marker(SampleTransactions.name(PRODUCER, 0, 0), false);
-    return sequenced(offset, 1, -1).setPayload(ByteString.copyFrom(BatchHeaders.controlBatch(marker)));
+    return sequenced(offset, 1, -1)
+        .setPayload(ByteString.copyFrom(BatchHeaders.controlBatch(marker)));
   }
 
   private static Snapshot kafkasPartition() {
