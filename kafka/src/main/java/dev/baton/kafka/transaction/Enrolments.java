@@ -41,6 +41,13 @@ public final class Enrolments {
     return new Enrolment(batch);
   }
 
+  private void ask(Enrolment it) {
+    mirror.<Errors>ask(
+        (_, done) ->
+            coordinators.enrol(it.transactionalId, it.producerId, it.epoch, it.partitions, done),
+        it::settle);
+  }
+
   /** One request's partitions, which go to the coordinator in one call. */
   public final class Enrolment {
     private final String transactionalId;
@@ -66,9 +73,7 @@ public final class Enrolments {
       if (partitions.isEmpty()) {
         settle(Errors.NONE);
       } else {
-        mirror.<Errors>ask(
-            (_, done) -> coordinators.enrol(transactionalId, producerId, epoch, partitions, done),
-            this::settle);
+        ask(this);
       }
     }
 
