@@ -17,7 +17,7 @@ final class FakePartition {
       Comparator.comparingInt(Token::getShardEpoch).thenComparingLong(Token::getCounter);
 
   final FakeTransactions transactions = new FakeTransactions();
-  private final Map<String, Commit> commits = new HashMap<>();
+  final Map<String, Commit> commits = new HashMap<>();
   private final Map<Integer, Integer> fences = new HashMap<>();
 
   Reply apply(Request request) {

@@ -3,9 +3,12 @@ package dev.baton.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.PartitionId;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.proto.OffsetsRow;
 import dev.baton.groups.shard.ShardLog;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
@@ -59,6 +62,24 @@ class TransactionalOffsetTest extends TransactionFixture {
 
     assertThat(client.committed()).isEqualTo(10);
     assertThat(state()).isEqualTo("PrepareCommit");
+  }
+
+  @Test
+  void aRecoveredShardAsksForTheMarkerThatItHasLost() {
+    var producer = start(true);
+    succeeds(producer.offset(Member.NONE, 10));
+    var backup = new LinkedHashMap<>(groups.state);
+    succeeds(producer.commit());
+    realm.clock.advance(500);
+
+    groups.current().close();
+    groups.state.clear();
+    groups.state.putAll(backup);
+    groups.state.put(GroupShard.REBUILT_KEY, ByteString.EMPTY);
+    realm.partition(new PartitionId(orders.getNumber(), 0)).commits.clear();
+    groups.elect(realm.one);
+
+    assertThat(stable(0).committedOffset()).isEqualTo(10);
   }
 
   @Test

@@ -258,7 +258,7 @@ final class UncleanRecovery {
     } else if (lost.isEmpty()) {
       List<PartitionId> shortened =
           incomplete.stream().filter(IncompleteHistory::certain).map(it -> it.item().id()).toList();
-      afterAborts(shortened, lost, this::writeOff);
+      afterAborts(shortened, this::writeOff);
     } else {
       fence(due);
     }
@@ -339,13 +339,12 @@ final class UncleanRecovery {
           if (fenced.size() < due.size() && checksLeft > 0) {
             host.scheduler().after(FENCE_CHECK_MS, () -> awaitFences(legs, checksLeft - 1));
           } else {
-            afterAborts(
-                fenced.stream().map(LostPartition::id).toList(), lost, () -> goOn(fenced, lost));
+            afterAborts(fenced.stream().map(LostPartition::id).toList(), () -> goOn(fenced, lost));
           }
         });
   }
 
-  private void afterAborts(List<PartitionId> due, List<LostPartition> lost, Runnable next) {
+  private void afterAborts(List<PartitionId> due, Runnable next) {
     TransactionLosses.abortUndecided(
         calls,
         coordinators,
@@ -354,7 +353,8 @@ final class UncleanRecovery {
           if (aborted) {
             next.run();
           } else {
-            answer(lost, Set.of());
+            notYet(
+                "a group shard has yet to abort the transactions in lost partitions; see baton status");
           }
         });
   }

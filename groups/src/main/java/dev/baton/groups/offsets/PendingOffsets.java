@@ -89,6 +89,9 @@ public final class PendingOffsets {
   /** By transactional id. A connection has at most one. */
   private final Map<String, List<Watch>> watches = new HashMap<>();
 
+  /** This term began after a recovery, which may have taken markers that the shard had applied. */
+  private final boolean isRebuilt;
+
   private long askAtMs;
 
   public PendingOffsets(
@@ -106,6 +109,7 @@ public final class PendingOffsets {
     self = new PartitionId(PartitionId.GROUPS_TOPIC, shard.index());
     rows = new RowTable<>(ROWS, shard, log, budget, clock);
     calls = new OwedCalls(broker, log);
+    isRebuilt = shard.state().containsKey(GroupShard.REBUILT_KEY);
     clock.onTick(this::askAboutOld);
   }
 
@@ -208,7 +212,11 @@ public final class PendingOffsets {
 
   /** Asks the transaction's coordinator, and carries its decision out if it has made one. */
   void settle(Transaction name, Consumer<Outcome> done) {
-    var question = Request.Resolve.newBuilder().setTransaction(name).setPartition(self.packed());
+    var question =
+        Request.Resolve.newBuilder()
+            .setTransaction(name)
+            .setPartition(self.packed())
+            .setBeforeLoss(isRebuilt);
     broker.call(
         PartitionId.shardOf(name.getId()),
         Request.newBuilder().setResolve(question).build(),

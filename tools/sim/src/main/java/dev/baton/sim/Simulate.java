@@ -53,7 +53,7 @@ public final class Simulate implements Callable<Integer> {
       names = "--kind",
       paramLabel = "KIND",
       description =
-          "Make every run one of storms, overload, wipes, abandon, recover, restore, revive or transactions.")
+          "Make every run one of storms, overload, wipes, abandon, recover, restore, revive, transactions or torn.")
   Simulation.@Nullable Kind kind;
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")

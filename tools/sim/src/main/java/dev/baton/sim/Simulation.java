@@ -45,7 +45,8 @@ public final class Simulation {
     RECOVER,
     RESTORE,
     REVIVE,
-    TRANSACTIONS
+    TRANSACTIONS,
+    TORN
   }
 
   /** How long a realm that has lost too many disks is watched for a fork. */
@@ -111,6 +112,12 @@ public final class Simulation {
   }
 
   private void play(@Nullable Kind wanted) {
+    if (wanted == Kind.TORN) {
+      realm.speakKafka();
+      realm.boot();
+      new TransactionLoss(scenario, dice).play();
+      return;
+    }
     if (wanted == null ? transacts : wanted == Kind.TRANSACTIONS) {
       realm.speakKafka();
       realm.boot();
@@ -129,7 +136,8 @@ public final class Simulation {
       case RECOVER -> new DiskLoss(scenario, dice, false).play();
       case RESTORE -> new DiskLoss(scenario, dice, true).play();
       case REVIVE -> new Revival(scenario, dice).play();
-      case TRANSACTIONS -> throw new IllegalStateException("they need the ports from the boot on");
+      case TRANSACTIONS, TORN ->
+          throw new IllegalStateException("they need the ports from the boot on");
     }
   }
 

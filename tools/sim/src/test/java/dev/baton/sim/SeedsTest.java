@@ -95,6 +95,11 @@ class SeedsTest {
     assertThat(Simulation.run(1, Simulation.Kind.TRANSACTIONS, null)).isEqualTo(first);
   }
 
+  @Test
+  void transactionsMeetALoss() {
+    assertThat(Simulation.run(1, Simulation.Kind.TORN, null).violation()).isNull();
+  }
+
   private static List<Outcome> run(long firstSeed, long lastSeed) {
     return LongStream.rangeClosed(firstSeed, lastSeed)
         .parallel()
