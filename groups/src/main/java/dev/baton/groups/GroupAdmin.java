@@ -1,6 +1,7 @@
 package dev.baton.groups;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
@@ -36,7 +37,6 @@ import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -114,18 +114,10 @@ final class GroupAdmin {
     }
   }
 
-  /**
-   * Kafka logs nothing for a group that never had a member, and makes one in memory when it sees
-   * its commit. An empty commit does just that.
-   */
   private void restoreGroupsWithOnlyOffsets() {
     var missing = new LinkedHashSet<>(topicIndex.groups());
     groupsIn(List.of()).forEach(missing::remove);
-    for (String group : missing) {
-      var commit = new OffsetCommitRequestData().setGroupId(group);
-      var context = RequestContext.internal(commit);
-      kafka.read(groups -> groups.commitOffset(context, commit));
-    }
+    missing.forEach(kafka::addGroupWithOnlyOffsets);
   }
 
   void list(PendingRequest pending, ListGroupsRequestData request) {
@@ -224,6 +216,9 @@ final class GroupAdmin {
   /** A commit to a new partition leaves no mark in the shard, so only the catalog knows of it. */
   private void sweep() {
     sweeper = scheduler.after(sweepIntervalMs, this::sweep);
+    if (Adoptions.hasGroupsOnKafka(broker.catalog().adoptedKafka())) {
+      return; // A group whose offsets are still being imported would look unused.
+    }
     broker
         .topics()
         .confirm(

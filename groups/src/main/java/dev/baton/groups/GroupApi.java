@@ -6,6 +6,7 @@ import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.request.AnswerRoom;
 import dev.baton.groups.request.Asker;
+import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.request.TransactionCalls;
 import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.groups.routing.GroupClient;
@@ -23,41 +24,27 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
-import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
-import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.message.HeartbeatRequestData;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
-import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
-import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.RequestHeader;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Kafka's group and transaction requests, on whichever node a client reached. Every node takes
@@ -141,7 +128,7 @@ public final class GroupApi {
       done.accept(locator.find(find, header.apiVersion()));
       return;
     }
-    String key = soleKey(request, header.apiVersion());
+    String key = ClientCall.soleKey(request, header.apiVersion());
     if (key == null) {
       split(new Sender(client, asker, header), request, done);
     } else {
@@ -174,27 +161,6 @@ public final class GroupApi {
         broker,
         TransactionCalls.name(transactionalId, producerId, epoch),
         answer -> done.accept(answer.error()));
-  }
-
-  /** The group or transactional id whose shard takes the whole request, if there is one. */
-  private static @Nullable String soleKey(ApiMessage request, short version) {
-    return switch (request) {
-      case OffsetCommitRequestData commit -> commit.groupId();
-      case HeartbeatRequestData beat -> beat.groupId();
-      case ConsumerGroupHeartbeatRequestData beat -> beat.groupId();
-      case JoinGroupRequestData join -> join.groupId();
-      case SyncGroupRequestData sync -> sync.groupId();
-      case LeaveGroupRequestData leave -> leave.groupId();
-      case OffsetDeleteRequestData delete -> delete.groupId();
-      case OffsetFetchRequestData fetch when version < OffsetFetchRequest.BATCH_MIN_VERSION ->
-          fetch.groupId();
-      case TxnOffsetCommitRequestData commit -> commit.groupId();
-      case InitProducerIdRequestData init -> init.transactionalId();
-      case AddPartitionsToTxnRequestData add -> add.v3AndBelowTransactionalId();
-      case AddOffsetsToTxnRequestData add -> add.transactionalId();
-      case EndTxnRequestData end -> end.transactionalId();
-      default -> null;
-    };
   }
 
   private void split(Sender sender, ApiMessage request, Consumer<ApiMessage> done) {

@@ -9,6 +9,8 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
+import dev.baton.groups.adopted.ImportGate;
+import dev.baton.groups.adopted.PageWriter;
 import dev.baton.groups.offsets.CommitCollector;
 import dev.baton.groups.offsets.Committers;
 import dev.baton.groups.offsets.GroupTopicIndex;
@@ -23,6 +25,7 @@ import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.Term;
 import dev.baton.groups.shard.Evictions;
+import dev.baton.groups.shard.ImportedMembers;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.Membership;
 import dev.baton.groups.shard.Sequencer;
@@ -88,6 +91,8 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
   private final TransactionCoordinator transactions;
   private final PendingOffsets pendingOffsets;
   private final TransactionalCommits transactionalCommits;
+  private final ImportGate gate;
+  private final PageWriter pages;
 
   /** The requests that wait for the groups to load: at most one for each connection. */
   private final Queue<PendingRequest> early = new ArrayDeque<>(0);
@@ -136,6 +141,8 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
             pendingOffsets,
             sweepIntervalMs);
     collector = new CommitCollector(shard, log, topicIndex, this::onIndexDelayed, this::onIndexed);
+    gate = new ImportGate(shard, log, this::handle);
+    pages = new PageWriter(broker, log, gate, new ImportedMembers(kafka), committers, sequencer);
     transactions.start();
     kafka.load(shard, this::start);
   }
@@ -172,6 +179,10 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     GroupCall call = readable(request);
     if (call == null) {
       done.accept(Replies.refused("The group request comes from a newer version of Baton."));
+    } else if (call.hasImportPage() && indexed) {
+      pages.write(call.getImportPage(), done);
+    } else if (call.hasImportPage()) {
+      done.accept(Replies.of(Status.OVERLOADED, "the shard's groups are loading"));
     } else if (!call.hasTransaction()) {
       handle(PendingRequest.forwarded(call, sequencer::next, done));
     } else if (call.getTransaction().hasMarker()) {
@@ -205,6 +216,8 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
       } else if (TRANSACTIONS.contains(pending.call().key())) {
         shard.countRequest();
         log.step(pending, () -> transactions.handle(pending));
+      } else if (gate.holds(pending)) {
+        shard.countRequest();
       } else if (!loaded) {
         early.add(pending);
       } else if (!indexed && !MEMBERSHIP.contains(pending.call().key())) {
@@ -238,6 +251,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     admin.close();
     clock.close();
     membership.close();
+    gate.close();
     takeUp(awaitingIndex, this::handle);
     takeUpEarlyRequests();
   }
@@ -273,7 +287,8 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
       return null;
     }
     boolean known =
-        call.getFormat() == ClientCall.FORMAT && (call.hasTransaction() || isSupported(call));
+        call.getFormat() == ClientCall.FORMAT
+            && (call.hasTransaction() || call.hasImportPage() || isSupported(call));
     return known ? call : null;
   }
 

@@ -16,6 +16,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.AccessState;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
@@ -62,10 +63,15 @@ final class FakeNode implements Broker {
   private final FakeRealm realm;
   private final NodeInfo self;
   private final AccessTable access = new AccessTable(AccessState.getDefaultInstance());
-  private Catalog catalog = new Copy(Map.of(), 0, Map.of(), access);
+  private Catalog catalog =
+      new Copy(Map.of(), 0, Map.of(), access, AdoptedKafka.getDefaultInstance());
 
   private record Copy(
-      Map<String, String> realmConfigs, long version, Map<String, Topic> byName, Access access)
+      Map<String, String> realmConfigs,
+      long version,
+      Map<String, Topic> byName,
+      Access access,
+      AdoptedKafka adoptedKafka)
       implements Catalog {
     @Override
     public long realmId() {
@@ -101,7 +107,12 @@ final class FakeNode implements Broker {
 
   void catchUp() {
     catalog =
-        new Copy(Map.copyOf(realm.configs), realm.catalogVersion, Map.copyOf(realm.topics), access);
+        new Copy(
+            Map.copyOf(realm.configs),
+            realm.catalogVersion,
+            Map.copyOf(realm.topics),
+            access,
+            realm.kafka.build());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.baton.groups;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -26,6 +27,7 @@ final class FakeRealm {
   final FakeNode three = new FakeNode(this, 3, "new");
   final List<FakeNode> serving = new ArrayList<>(List.of(one, two, three));
   final List<FakeNode> shedding = new ArrayList<>();
+  final AdoptedKafka.Builder kafka = AdoptedKafka.newBuilder();
   long catalogVersion;
   long lastProducerId;
   int partitionEpoch;
@@ -71,7 +73,7 @@ final class FakeRealm {
     publish();
   }
 
-  private void publish() {
+  void publish() {
     catalogVersion++;
     Stream.of(one, two, three).filter(node -> !node.lagging).forEach(FakeNode::catchUp);
   }

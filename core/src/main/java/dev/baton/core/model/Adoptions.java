@@ -24,6 +24,17 @@ public final class Adoptions {
     return exists(kafka) && !kafka.getRetired();
   }
 
+  /** Whether some consumer groups have yet to be imported. */
+  public static boolean hasGroupsOnKafka(AdoptedKafka kafka) {
+    return isUnderWay(kafka)
+        && kafka.getImportedGroupPartitionsCount() < Math.max(kafka.getGroupPartitions(), 1);
+  }
+
+  /** Whether its brokers may still be running, and telling clients where their coordinators are. */
+  public static boolean mayNameCoordinators(AdoptedKafka kafka) {
+    return exists(kafka) && kafka.getPropertiesCount() > 0;
+  }
+
   /** In a realm that adopts nothing, a cluster of Baton may have that name. */
   public static boolean isNamedBy(AdoptedKafka kafka, String cluster) {
     return exists(kafka) && cluster.equals(KAFKA);
@@ -33,6 +44,11 @@ public final class Adoptions {
     AdoptedKafka.Builder next = kafka.toBuilder();
     if (change.hasSetProperties()) {
       next.clearProperties().putAllProperties(change.getSetProperties().getAllMap());
+    } else if (change.hasReleaseGroupPartitions() && kafka.getGroupPartitions() == 0) {
+      next.setGroupPartitions(change.getReleaseGroupPartitions());
+    } else if (change.hasImportedGroupPartition()
+        && !kafka.getImportedGroupPartitionsList().contains(change.getImportedGroupPartition())) {
+      next.addImportedGroupPartitions(change.getImportedGroupPartition());
     }
     return next.setMetadataOffset(
             Math.max(kafka.getMetadataOffset(), change.getRaiseMetadataOffset()))

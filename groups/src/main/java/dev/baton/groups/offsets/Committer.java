@@ -23,6 +23,9 @@ public final class Committer {
   /** For how long librdkafka repeats a commit: three tries of a minute. */
   private static final long REPLAY_MS = 180_000;
 
+  /** The generation of an offset from an adopted Kafka, which does not say who committed it. */
+  public static final int IMPORTED = Integer.MAX_VALUE;
+
   private static final int NOT_STORED = -1;
 
   /** Zero if nobody has written, or a coordinator of 0.1.0, which did not say. */
@@ -179,6 +182,14 @@ public final class Committer {
       counter = token.getCounter();
       storedInEpoch = NOT_STORED;
     }
+  }
+
+  /**
+   * Clients connect while their group is being imported, so their first commits cannot be shown to
+   * be newer than that. One that lowers nothing need not be.
+   */
+  boolean isImportedAndNotLoweredBy(Commit.Builder commit) {
+    return generation == IMPORTED && commit.hasOffset() && !isAbove(commit.getOffset());
   }
 
   boolean isAbove(long other) {

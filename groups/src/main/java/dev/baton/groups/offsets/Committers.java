@@ -185,7 +185,7 @@ public final class Committers {
   }
 
   /** Logs those of the topics that are new to the group, and returns its creation id. */
-  long enterTopics(String group, List<PartitionId> partitions) {
+  public long enterTopics(String group, List<PartitionId> partitions) {
     GroupTopics entry = topicIndex.of(group);
     List<Integer> topics = partitions.stream().map(PartitionId::topic).toList();
     return topics.stream().allMatch(topic -> GroupTopicIndex.has(entry, topic))

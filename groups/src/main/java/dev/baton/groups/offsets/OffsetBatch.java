@@ -129,8 +129,8 @@ final class OffsetBatch {
       if (write.last == null) {
         mayBeRepeated = true;
         write.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-      } else if (!term.committers()
-          .mayReplace(group, write.last, pending, generation(), identity)) {
+      } else if (!term.committers().mayReplace(group, write.last, pending, generation(), identity)
+          && !write.last.isImportedAndNotLoweredBy(write.commit)) {
         boolean byAdmin = isByAdmin(write, write.last, identity);
         if (byAdmin && term.committers().canConfirm(pending)) {
           term.committers().doubt(pending);

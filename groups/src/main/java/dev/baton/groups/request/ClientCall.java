@@ -5,16 +5,27 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.proto.Origin;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's request with its origin, and its form between nodes.
@@ -35,6 +46,27 @@ public record ClientCall(Origin origin, short version, ApiMessage request, long 
   public static boolean isLeave(ApiMessage request) {
     return request instanceof LeaveGroupRequestData
         || (request instanceof ConsumerGroupHeartbeatRequestData beat && beat.memberEpoch() < 0);
+  }
+
+  /** The group or transactional id whose shard takes the whole request, if there is one. */
+  public static @Nullable String soleKey(ApiMessage request, short version) {
+    return switch (request) {
+      case OffsetCommitRequestData commit -> commit.groupId();
+      case HeartbeatRequestData beat -> beat.groupId();
+      case ConsumerGroupHeartbeatRequestData beat -> beat.groupId();
+      case JoinGroupRequestData join -> join.groupId();
+      case SyncGroupRequestData sync -> sync.groupId();
+      case LeaveGroupRequestData leave -> leave.groupId();
+      case OffsetDeleteRequestData delete -> delete.groupId();
+      case OffsetFetchRequestData fetch when version < OffsetFetchRequest.BATCH_MIN_VERSION ->
+          fetch.groupId();
+      case TxnOffsetCommitRequestData commit -> commit.groupId();
+      case InitProducerIdRequestData init -> init.transactionalId();
+      case AddPartitionsToTxnRequestData add -> add.v3AndBelowTransactionalId();
+      case AddOffsetsToTxnRequestData add -> add.transactionalId();
+      case EndTxnRequestData end -> end.transactionalId();
+      default -> null;
+    };
   }
 
   /** Whether the answer grows with what the coordinator holds, and not with the request. */

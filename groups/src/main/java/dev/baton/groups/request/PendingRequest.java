@@ -118,7 +118,7 @@ public final class PendingRequest {
    */
   public Errors refuseAsLate(Token now) {
     refusedAsLate = now;
-    return caller != null && caller.isAlone()
+    return (caller != null ? caller.isAlone() : origin().getRetriesInPlace())
         ? Errors.COORDINATOR_LOAD_IN_PROGRESS
         : Errors.NOT_COORDINATOR;
   }

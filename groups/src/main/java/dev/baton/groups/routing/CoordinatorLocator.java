@@ -2,6 +2,7 @@ package dev.baton.groups.routing;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.RealmView;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
@@ -246,8 +247,20 @@ public final class CoordinatorLocator {
         route != null
             && route.getOpen()
             && route.getLeader() != realm.self().getId()
-            && realm.broker(route.getLeader()) != null;
+            && realm.broker(route.getLeader()) != null
+            && !isNamedByKafka(realm);
     return elsewhere ? route : null;
+  }
+
+  /**
+   * Whether a client that is sent away would come back. An adopted Kafka's brokers name the leader
+   * of a partition of {@code __consumer_offsets}, whose groups belong to all shards. They cease to
+   * name a node that leads no shard.
+   */
+  static boolean isNamedByKafka(RealmView realm) {
+    return Adoptions.mayNameCoordinators(realm.catalog().adoptedKafka())
+        && !realm.isDraining()
+        && !realm.isVacating();
   }
 
   /** Whether the shard has left this node or its cluster, which is about to be switched off. */

@@ -286,6 +286,13 @@ public final class RequestQueue implements PendingRequest.Caller {
 
   private void forward() {
     ClientCall call = requireNonNull(current).call();
+    if (isAlone() && CoordinatorLocator.isNamedByKafka(broker)) {
+      call = call.from(call.origin().toBuilder().setRetriesInPlace(true).build());
+    }
+    forward(call);
+  }
+
+  private void forward(ClientCall call) {
     ByteString bytes = call.encode();
     if (bytes.size() > MAX_REQUEST_BYTES) {
       finish(call.failure(Errors.MESSAGE_TOO_LARGE));
@@ -357,7 +364,9 @@ public final class RequestQueue implements PendingRequest.Caller {
       // Java and all members go to the coordinator when told to, and need no token to stay here.
       // A producer's requests are judged by tokens alone.
       boolean stays =
-          (!origin.getJava() && !member) || ClientCall.isTransactional(refused.request());
+          (!origin.getJava() && !member)
+              || ClientCall.isTransactional(refused.request())
+              || CoordinatorLocator.isNamedByKafka(broker);
       refusal = new Refusal(refused.key(), broker.scheduler().nowMs(), stays ? token : null);
     }
   }

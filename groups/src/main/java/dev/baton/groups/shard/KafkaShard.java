@@ -207,9 +207,26 @@ public final class KafkaShard {
       field.setAccessible(true);
       return (GroupMetadataManager) field.get(groups);
     } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException(
-          "This is not the version of Kafka that Baton is built for", e);
+      throw otherVersion(e);
     }
+  }
+
+  static IllegalStateException otherVersion(ReflectiveOperationException cause) {
+    return new IllegalStateException(
+        "This is not the version of Kafka that Baton is built for", cause);
+  }
+
+  GroupMetadataManager members() {
+    return members;
+  }
+
+  /**
+   * Kafka logs nothing for a group that never had a member, and makes one in memory when it sees
+   * its commit. An empty commit does just that.
+   */
+  public void addGroupWithOnlyOffsets(String name) {
+    var commit = new OffsetCommitRequestData().setGroupId(name);
+    read(_ -> groups.commitOffset(RequestContext.internal(commit), commit));
   }
 
   LoopTasks tasks() {
@@ -528,9 +545,13 @@ public final class KafkaShard {
     if (!ShardLog.isKafkaKey(key)) {
       return null;
     }
-    CoordinatorRecord record = SERDE.deserialize(buffer(key), buffer(value));
+    CoordinatorRecord record = decode(key, value);
     replay(groups, record);
     return record;
+  }
+
+  public static CoordinatorRecord decode(ByteString key, ByteString value) {
+    return SERDE.deserialize(buffer(key), buffer(value));
   }
 
   private void runTask(LoopTasks.Task task) {

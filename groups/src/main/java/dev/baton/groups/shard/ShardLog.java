@@ -40,6 +40,7 @@ public final class ShardLog {
   public static final ByteString TRANSACTION_CLOCK_KEY = ByteString.fromHex("ff0e");
   public static final ByteString TRANSACTIONS_PREFIX = ByteString.fromHex("ff0f");
   public static final ByteString PENDING_OFFSETS_PREFIX = ByteString.fromHex("ff10");
+  public static final ByteString IMPORTS_PREFIX = ByteString.fromHex("ff12");
   private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");
 
   private static final Reply LOST = Replies.of(Status.OUTCOME_UNKNOWN);

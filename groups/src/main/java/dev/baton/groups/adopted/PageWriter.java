@@ -1,0 +1,157 @@
+package dev.baton.groups.adopted;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.Gather;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.offsets.Committer;
+import dev.baton.groups.offsets.Committers;
+import dev.baton.groups.proto.GroupCall;
+import dev.baton.groups.proto.ImportPage;
+import dev.baton.groups.proto.ImportedGroup;
+import dev.baton.groups.request.ClientCall;
+import dev.baton.groups.shard.ImportedMembers;
+import dev.baton.groups.shard.Sequencer;
+import dev.baton.groups.shard.ShardLog;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Stores an {@link ImportPage}: its members in the shard, and its offsets as commits.
+ *
+ * <p>The gate opens only when all commits are stored, and no page of that partition is written
+ * beside the last or after it. So a repeated page, or one from a deposed importer, can never get a
+ * later token than a client's commit, and lower its offset.
+ */
+public final class PageWriter {
+  private static final Reply BUSY =
+      Replies.of(Status.OVERLOADED, "another page of that partition is being stored");
+  private static final Reply CATALOG_BEHIND =
+      Replies.of(Status.OVERLOADED, "the coordinator's copy of the catalog is behind");
+
+  private final Broker broker;
+  private final ShardLog log;
+  private final ImportGate gate;
+  private final ImportedMembers members;
+  private final Committers committers;
+  private final Sequencer sequencer;
+  private final Set<Integer> busy = new HashSet<>();
+
+  public PageWriter(
+      Broker broker,
+      ShardLog log,
+      ImportGate gate,
+      ImportedMembers members,
+      Committers committers,
+      Sequencer sequencer) {
+    this.broker = broker;
+    this.log = log;
+    this.gate = gate;
+    this.members = members;
+    this.committers = committers;
+    this.sequencer = sequencer;
+  }
+
+  public static Request request(ImportPage page) {
+    var call = GroupCall.newBuilder().setFormat(ClientCall.FORMAT).setImportPage(page);
+    return Request.newBuilder().setGroup(call.build().toByteString()).build();
+  }
+
+  /** After any reply but {@code OK}, the page must be sent again. */
+  public void write(ImportPage page, Consumer<Reply> done) {
+    int partition = page.getPartition();
+    if (log.isEnded()) {
+      done.accept(Replies.of(Status.NO_LEADER));
+    } else if (broker.catalog().version() < page.getCatalogVersion() || log.isCatalogBehind()) {
+      broker.topics().confirm(_ -> done.accept(CATALOG_BEHIND));
+    } else if (gate.isOpen(partition)) {
+      done.accept(Replies.OK);
+    } else if (busy.add(partition)) {
+      store(
+          page,
+          reply -> {
+            busy.remove(partition);
+            done.accept(reply);
+          });
+    } else {
+      done.accept(BUSY);
+    }
+  }
+
+  private void store(ImportPage page, Consumer<Reply> done) {
+    var failures = new ArrayList<Reply>();
+    var gather = new Gather();
+    for (ImportedGroup group : page.getGroupsList()) {
+      members.add(group);
+      storeOffsets(group, gather, failures::add);
+    }
+    gather.then(
+        () -> {
+          Reply outcome = failures.isEmpty() ? Replies.OK : failures.getFirst();
+          if (page.getLast() && Replies.isOk(outcome) && !log.isEnded()) {
+            members.startSessions(group -> gate.partitionOf(group) == page.getPartition());
+            gate.open(page.getPartition());
+          }
+          log.replyAfterWrites(outcome, done);
+        });
+  }
+
+  /** As with any commit, the shard logs the group's topics first. */
+  private void storeOffsets(ImportedGroup group, Gather gather, Consumer<Reply> failed) {
+    var commits = new LinkedHashMap<PartitionId, Commit.Builder>();
+    for (ImportedGroup.Offset offset : group.getOffsetsList()) {
+      PartitionId partition = PartitionId.unpack(offset.getPartition());
+      Topic topic = broker.catalog().topic(partition.topic());
+      if (topic != null) {
+        commits.put(
+            partition,
+            Commit.newBuilder()
+                .setGroup(group.getName())
+                .setToken(sequencer.next())
+                .setGeneration(Committer.IMPORTED)
+                .setOffset(offset.getOffset())
+                .setLeaderEpoch(knownEpoch(topic, partition, offset.getLeaderEpoch()))
+                .setMetadata(offset.getMetadata()));
+      }
+    }
+    long creation = committers.enterTopics(group.getName(), List.copyOf(commits.keySet()));
+    Consumer<Reply> send =
+        _ ->
+            commits.forEach(
+                (partition, commit) ->
+                    broker.call(
+                        partition,
+                        Requests.write(
+                            Entry.newBuilder().setCommit(commit.setGroupCreation(creation))),
+                        gather.part(
+                            Replies.then(_ -> {}, it -> failed.accept(unstored(partition, it))))));
+    log.replyAfterWrites(Replies.OK, gather.part(Replies.then(send, failed)));
+  }
+
+  /** Kafka stores any leader epoch, but a partition may refuse one that it never had. */
+  private int knownEpoch(Topic topic, PartitionId partition, int epoch) {
+    Route route = broker.route(partition);
+    return route != null && epoch >= topic.getFirstEpoch() && epoch <= route.getLeaderEpoch()
+        ? epoch
+        : -1;
+  }
+
+  private static Reply unstored(PartitionId partition, Reply reply) {
+    return Replies.of(
+        Status.OVERLOADED,
+        "partition %s did not store a commit: %s %s"
+            .formatted(partition, reply.getStatus(), reply.getReason()));
+  }
+}
