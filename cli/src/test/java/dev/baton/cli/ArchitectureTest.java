@@ -121,7 +121,7 @@ class ArchitectureTest {
         .resideInAPackage("dev.baton.kafka..")
         .and()
         .haveNameNotMatching(
-            ".*\\.(GroupHandler|Enrolments|MarkersApi|KafkaService|ClientInquiries|ClientServices(\\$Shared)?)")
+            ".*\\.(GroupHandler|Enrolments(\\$Enrolment)?|MarkersApi|KafkaService|ClientInquiries|ClientServices(\\$Shared)?)")
         .should()
         .dependOnClassesThat()
         .haveFullyQualifiedName("dev.baton.groups.GroupApi")
