@@ -1,5 +1,7 @@
 package dev.baton.cli.endtoend;
 
+import java.util.Set;
+import org.apache.kafka.common.ElectionType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -67,11 +69,12 @@ class AdoptionIT {
 
   @RegisterExtension final TestRealm realm = new TestRealm();
   @RegisterExtension final TestKafka kafka = new TestKafka();
-  private final String password = UUID.randomUUID().toString();
+  private final AdoptedKafka both = new AdoptedKafka(kafka, realm);
+private final String password = UUID.randomUUID().toString();
 
   @Test
   void theCatalogFollowsKafkaAndThePlanChangesNothing() throws Exception {
-    kafka.up("log.retention.hours=1000");
+    kafka.up("log.retention.hours=1000", "metadata.log.max.record.bytes.between.snapshots=500");
     create(new NewTopic("orders", 6, (short) 3).configs(Map.of("cleanup.policy", "compact")));
     create(
         new NewTopic("risky", 1, (short) 3)
@@ -130,7 +133,8 @@ class AdoptionIT {
           .extracting(it -> it.value())
           .containsExactlyInAnyOrder("3600000000", "compact");
     }
-    kafka.admin().deleteTopics(List.of("risky")).all().get();
+    assertThat(realm.dir().resolve("new/1001/node.log")).content().contains("metadata snapshot");
+kafka.admin().deleteTopics(List.of("risky")).all().get();
     kafka.admin().createPartitions(Map.of("orders", NewPartitions.increaseTo(8))).all().get();
     Program.await(
         "the catalog follows",
@@ -149,18 +153,18 @@ class AdoptionIT {
       kafka.adoptBy(realm, 3);
       report("before any move", writer);
       move(writer, "start", "--from", "kafka", "--to", "new", "--share", "50%", "--hold");
-      assertThat(ledByBaton()).isBetween(2L, 4L);
+      assertThat(both.ledByBaton()).isBetween(2L, 4L);
       move(writer, "back");
-      assertThat(ledByBaton()).isZero();
+      assertThat(both.ledByBaton()).isZero();
       Program.await(
           "Kafka lists only its own brokers", () -> kafka.metadata(0).brokers().size() == 3);
       move(writer, "start", "--from", "kafka", "--to", "new");
-      assertThat(ledByBaton()).isEqualTo(ORDERS.size());
+      assertThat(both.ledByBaton()).isEqualTo(ORDERS.size());
       move(writer, "back");
-      assertThat(ledByBaton()).isZero();
+      assertThat(both.ledByBaton()).isZero();
       move(writer, "start", "--from", "kafka", "--to", "new");
       System.out.println(realm.baton("move", "report"));
-      assertEqualLogs(ORDERS, writer.stop());
+      both.assertEqualLogs(ORDERS, writer.stop());
 
       realm.baton("move", "release");
       realm.baton("retire", "kafka", "--wait", "--timeout", "1m");
@@ -171,6 +175,52 @@ class AdoptionIT {
   }
 
   @Test
+void aProducerThatWasToldOnlyOfKafkaOutlivesIt() throws Exception {
+  kafka.up();
+  create(new NewTopic("orders", ORDERS.size(), (short) 3));
+  kafka.adoptBy(realm, 3);
+  try (var writer = new CountingWriter(kafka.bootstrap(), ORDERS)) {
+    report("before any move", writer);
+    move(writer, "start", "--from", "kafka", "--to", "new");
+    assertThat(refusal("move", "back")).contains("are released");
+    realm.baton("retire", "kafka", "--wait", "--timeout", "1m");
+    report("retire", writer);
+    kafka.killAll();
+    report("the end of Kafka", writer);
+    realm.kill(1001);
+    report("a failover", writer);
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", realm.bootstrap("new")))) {
+      admin.createPartitions(Map.of("orders", NewPartitions.increaseTo(8))).all().get();
+    }
+    assertThat(realm.baton("move", "report")).contains("6 partitions moved from kafka to new");
+    writer.assertAllIsRead(realm.bootstrap("new"));
+  }
+}
+
+@Test
+void anUncleanElectionStopsBatonsWritesAndFailsTheReport() throws Exception {
+  TopicPartition partition = ORDERS.getFirst();
+  kafka.up();
+  create(new NewTopic("orders", 1, (short) 3));
+  kafka.adoptBy(realm, 3);
+  realm.baton("move", "start", "--from", "kafka", "--to", "new", "--hold");
+  both.awaitMove();
+  realm.kill(1001, 1002, 1003);
+  Program.await("Kafka has fenced all of Baton", () -> kafka.partition(0, partition).leaderId() < 0);
+  try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrap()))) {
+    admin.electLeaders(ElectionType.UNCLEAN, Set.of(partition)).all().get();
+  }
+  realm.local("start", 1001, 1002, 1003);
+  Program.await("the status shows it", () -> realm.baton("move", "status").contains("Kafka elected its broker"));
+  assertThat(refusal("move", "report")).contains("Kafka elected its broker");
+  for (NodeListing node : realm.nodes()) {
+    try (var client = new RawClient(node.kafka())) {
+      assertThat(probe(client, partition, new ArrayList<>())).isFalse();
+    }
+  }
+}
+
+@Test
   void kafkaFollowsFailoversAndNewTopicsDuringTheHold() throws Exception {
     kafka.up();
     create(new NewTopic("orders", ORDERS.size(), (short) 3));
@@ -180,7 +230,7 @@ class AdoptionIT {
       for (int topic = 0; topic < 10; topic++) {
         create(new NewTopic("early" + topic, 3, (short) 3));
       }
-      awaitMove();
+      both.awaitMove();
       report("move start", writer);
       for (int node : List.of(1001, 1002)) {
         realm.kill(node);
@@ -192,7 +242,7 @@ class AdoptionIT {
         realm.local("start", node);
         realm.awaitHealthy();
       }
-      awaitMove();
+      both.awaitMove();
       assertThat(allPartitions())
           .allSatisfy(it -> assertThat(it.replicaNodes()).containsAll(TestKafka.BROKERS));
       realm.baton("move", "report");
@@ -243,9 +293,9 @@ class AdoptionIT {
               });
         }
         proxy.heal();
-        awaitMove();
+        both.awaitMove();
         assertThat(stored).isEqualTo(LongStream.range(0, stored.size()).boxed().toList());
-        assertThat(batonsLog(partition, stored.size()))
+        assertThat(both.fetchFromLeader(partition, 0, stored.size()))
             .hasSameSizeAs(stored)
             .isEqualTo(kafka.log(deaf, partition));
       }
@@ -377,14 +427,10 @@ class AdoptionIT {
   }
 
   private void move(CountingWriter writer, Object... words) throws Exception {
-    realm.baton(Stream.concat(Stream.of("move"), Stream.of(words)).toArray());
-    awaitMove();
+    both.move(words);
     report("move " + List.of(words), writer);
   }
 
-  private void awaitMove() throws Exception {
-    realm.baton("move", "wait", "--phase", "done", "--timeout", "90s");
-  }
 
   private static void report(String step, CountingWriter writer) throws Exception {
     writer.awaitProgress();
@@ -400,60 +446,6 @@ class AdoptionIT {
       assertThat(command.awaitExit()).as(command.out()).isNotZero();
       return command.out() + command.err();
     }
-  }
-
-  private long ledByBaton() throws IOException {
-    return kafka.metadata(0).topics().find("orders").partitions().stream()
-        .filter(it -> !TestKafka.BROKERS.contains(it.leaderId()))
-        .count();
-  }
-
-  /** Byte for byte, with offsets and leader epochs, on every broker. */
-  private void assertEqualLogs(List<TopicPartition> partitions, long end) throws Exception {
-    for (TopicPartition partition : partitions) {
-      List<RecordBatch> ours = batonsLog(partition, end);
-      for (int broker : TestKafka.BROKERS) {
-        Program.await(
-            "broker " + broker + " has all of " + partition,
-            () -> kafka.log(broker, partition).getLast().nextOffset() >= end);
-        assertThat(kafka.log(broker, partition))
-            .as("%s on broker %d", partition, broker)
-            .isEqualTo(ours);
-      }
-    }
-  }
-
-  private List<RecordBatch> batonsLog(TopicPartition partition, long end) throws Exception {
-    var batches = new ArrayList<RecordBatch>();
-    try (var client = new RawClient(realm.node(kafka.partition(0, partition).leaderId()).kafka())) {
-      Program.await(
-          "all of " + partition + " is read from Baton",
-          () -> {
-            var wanted =
-                new FetchRequestData.FetchPartition()
-                    .setPartition(partition.partition())
-                    .setFetchOffset(batches.isEmpty() ? 0 : batches.getLast().nextOffset())
-                    .setPartitionMaxBytes(1 << 20);
-            var topic =
-                new FetchRequestData.FetchTopic()
-                    .setTopic(partition.topic())
-                    .setPartitions(List.of(wanted));
-            var answer =
-                (FetchResponseData)
-                    client.call(
-                        RawClient.Request.of(
-                            new FetchRequestData()
-                                .setMinBytes(1)
-                                .setMaxWaitMs(500)
-                                .setTopics(List.of(topic)),
-                            12));
-            FetchResponse.recordsOrFail(answer.responses().getFirst().partitions().getFirst())
-                .batches()
-                .forEach(batches::add);
-            return !batches.isEmpty() && batches.getLast().nextOffset() >= end;
-          });
-    }
-    return batches;
   }
 
   private static List<TopicPartition> partitions(String topic, int count) {

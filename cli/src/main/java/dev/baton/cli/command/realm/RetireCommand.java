@@ -1,5 +1,6 @@
 package dev.baton.cli.command.realm;
 
+import dev.baton.core.model.Adoptions;
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.Admin;
@@ -18,7 +19,13 @@ import picocli.CommandLine.Parameters;
     name = "retire",
     description = "Retire a cluster. Its nodes go on as signposts to the remaining ones.")
 public final class RetireCommand extends RealmCommand {
-  @Parameters(paramLabel = "CLUSTER", description = "The cluster's name.")
+  private static final String KAFKA_RETIRED =
+      """
+      Kafka is retired, and its data is no longer needed. Stop its brokers and controllers now:
+      topics, configs, users and ACLs that are changed there no longer reach Baton.
+      Then run 'baton signpost' at its brokers' addresses, for as long as any client is configured with them.""";
+
+@Parameters(paramLabel = "CLUSTER", description = "The cluster's name.")
   String cluster = "";
 
   @Option(names = "--wait", description = "Wait until nothing depends on the cluster.")
@@ -44,7 +51,9 @@ public final class RetireCommand extends RealmCommand {
     } else {
       admin.client().retire(cluster, accept.get());
     }
-    output.print(
+    if (cluster.equals(Adoptions.KAFKA) && admin.client().status().clusters().stream().noneMatch(it -> it.name().equals(cluster))) {
+output.print(new Result(cluster, true), KAFKA_RETIRED); return ExitCode.OK; }
+output.print(
         new Result(cluster, true),
         """
         Cluster %s is retired, and its data is no longer needed.
