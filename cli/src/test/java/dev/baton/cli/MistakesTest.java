@@ -51,12 +51,15 @@ class MistakesTest {
     assertThat(dir).isEmptyDirectory();
   }
 
-  @Test void adoptingKafkaIsRefusedBeforeAnythingIsMade() {
-run("local up DIR/fresh --cluster new --adopt kafka.properties").assertFailsWith("--adopt is not available");
-run("init --adopt kafka.properties --local DIR").assertFailsWith("--adopt is not available");
-assertThat(dir.resolve("fresh")).doesNotExist(); }
+  @Test
+  void adoptingKafkaIsRefusedBeforeAnythingIsMade() {
+    run("local up DIR/fresh --cluster new --adopt kafka.properties")
+        .assertFailsWith("--adopt is not available");
+    run("init --adopt kafka.properties --local DIR").assertFailsWith("--adopt is not available");
+    assertThat(dir.resolve("fresh")).doesNotExist();
+  }
 
-@Test
+  @Test
   void namesWhatARealmLacks() throws IOException {
     run("local up DIR --cluster new --link old").assertFailsWith("no cluster old");
     run("local down DIR --cluster new").assertFailsWith("no cluster new");

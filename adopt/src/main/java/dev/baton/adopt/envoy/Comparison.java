@@ -205,7 +205,7 @@ record Comparison(
   }
 
   private Step followBaton() {
-    boolean released = isDetached() || route.getUpstream().getWish().getReleased();
+    boolean released = route.getUpstream().getWish().getReleased();
     List<Integer> target =
         join(members(), released ? List.of() : brokers.ofKafka(kafka.replicas()));
     List<Integer> staying =

@@ -196,7 +196,8 @@ final class MetadataFeed implements AutoCloseable {
     } while (bytes.size() < part.size());
     Records records = MemoryRecords.readableRecords(ByteBuffer.wrap(bytes.toByteArray()));
     log = MetadataLog.ofSnapshot(records, id.endOffset(), id.epoch());
-LOG.info("Read {} bytes of Kafka's metadata snapshot at offset {}", bytes.size(), id.endOffset());
+    LOG.info(
+        "Read {} bytes of Kafka's metadata snapshot at offset {}", bytes.size(), id.endOffset());
   }
 
   private static void pause(long ms) {

@@ -194,6 +194,13 @@ class ComparisonTest {
   }
 
   @Test
+  void aRouteThatHasLostItsUpstreamDropsNoCopy() {
+    adopted();
+    route.clearUpstream();
+    assertThat(next()).isEqualTo(REST);
+  }
+
+  @Test
   void aPartitionGoesBackOnlyOnceTheImporterHasPutKafkaInTheIsr() {
     adopted();
     wish.setOnBaton(false);

@@ -1,7 +1,5 @@
 package dev.baton.cli.endtoend;
 
-import java.util.Set;
-import org.apache.kafka.common.ElectionType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -28,6 +27,7 @@ import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -38,8 +38,6 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -47,9 +45,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -70,7 +66,7 @@ class AdoptionIT {
   @RegisterExtension final TestRealm realm = new TestRealm();
   @RegisterExtension final TestKafka kafka = new TestKafka();
   private final AdoptedKafka both = new AdoptedKafka(kafka, realm);
-private final String password = UUID.randomUUID().toString();
+  private final String password = UUID.randomUUID().toString();
 
   @Test
   void theCatalogFollowsKafkaAndThePlanChangesNothing() throws Exception {
@@ -134,7 +130,7 @@ private final String password = UUID.randomUUID().toString();
           .containsExactlyInAnyOrder("3600000000", "compact");
     }
     assertThat(realm.dir().resolve("new/1001/node.log")).content().contains("metadata snapshot");
-kafka.admin().deleteTopics(List.of("risky")).all().get();
+    kafka.admin().deleteTopics(List.of("risky")).all().get();
     kafka.admin().createPartitions(Map.of("orders", NewPartitions.increaseTo(8))).all().get();
     Program.await(
         "the catalog follows",
@@ -175,52 +171,55 @@ kafka.admin().deleteTopics(List.of("risky")).all().get();
   }
 
   @Test
-void aProducerThatWasToldOnlyOfKafkaOutlivesIt() throws Exception {
-  kafka.up();
-  create(new NewTopic("orders", ORDERS.size(), (short) 3));
-  kafka.adoptBy(realm, 3);
-  try (var writer = new CountingWriter(kafka.bootstrap(), ORDERS)) {
-    report("before any move", writer);
-    move(writer, "start", "--from", "kafka", "--to", "new");
-    assertThat(refusal("move", "back")).contains("are released");
-    realm.baton("retire", "kafka", "--wait", "--timeout", "1m");
-    report("retire", writer);
-    kafka.killAll();
-    report("the end of Kafka", writer);
-    realm.kill(1001);
-    report("a failover", writer);
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", realm.bootstrap("new")))) {
-      admin.createPartitions(Map.of("orders", NewPartitions.increaseTo(8))).all().get();
-    }
-    assertThat(realm.baton("move", "report")).contains("6 partitions moved from kafka to new");
-    writer.assertAllIsRead(realm.bootstrap("new"));
-  }
-}
-
-@Test
-void anUncleanElectionStopsBatonsWritesAndFailsTheReport() throws Exception {
-  TopicPartition partition = ORDERS.getFirst();
-  kafka.up();
-  create(new NewTopic("orders", 1, (short) 3));
-  kafka.adoptBy(realm, 3);
-  realm.baton("move", "start", "--from", "kafka", "--to", "new", "--hold");
-  both.awaitMove();
-  realm.kill(1001, 1002, 1003);
-  Program.await("Kafka has fenced all of Baton", () -> kafka.partition(0, partition).leaderId() < 0);
-  try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrap()))) {
-    admin.electLeaders(ElectionType.UNCLEAN, Set.of(partition)).all().get();
-  }
-  realm.local("start", 1001, 1002, 1003);
-  Program.await("the status shows it", () -> realm.baton("move", "status").contains("Kafka elected its broker"));
-  assertThat(refusal("move", "report")).contains("Kafka elected its broker");
-  for (NodeListing node : realm.nodes()) {
-    try (var client = new RawClient(node.kafka())) {
-      assertThat(probe(client, partition, new ArrayList<>())).isFalse();
+  void aProducerThatWasToldOnlyOfKafkaOutlivesIt() throws Exception {
+    kafka.up();
+    create(new NewTopic("orders", ORDERS.size(), (short) 3));
+    kafka.adoptBy(realm, 3);
+    try (var writer = new CountingWriter(kafka.bootstrap(), ORDERS)) {
+      report("before any move", writer);
+      move(writer, "start", "--from", "kafka", "--to", "new");
+      assertThat(refusal("move", "back")).contains("are released");
+      realm.baton("retire", "kafka", "--wait", "--timeout", "1m");
+      report("retire", writer);
+      kafka.killAll();
+      report("the end of Kafka", writer);
+      realm.kill(1001);
+      report("a failover", writer);
+      try (Admin admin = Admin.create(Map.of("bootstrap.servers", realm.bootstrap("new")))) {
+        admin.createPartitions(Map.of("orders", NewPartitions.increaseTo(8))).all().get();
+      }
+      assertThat(realm.baton("move", "report")).contains("6 partitions moved from kafka to new");
+      writer.assertAllIsRead(realm.bootstrap("new"));
     }
   }
-}
 
-@Test
+  @Test
+  void anUncleanElectionStopsBatonsWritesAndFailsTheReport() throws Exception {
+    TopicPartition partition = ORDERS.getFirst();
+    kafka.up();
+    create(new NewTopic("orders", 1, (short) 3));
+    kafka.adoptBy(realm, 3);
+    realm.baton("move", "start", "--from", "kafka", "--to", "new", "--hold");
+    both.awaitMove();
+    realm.kill(1001, 1002, 1003);
+    Program.await(
+        "Kafka has fenced all of Baton", () -> kafka.partition(0, partition).leaderId() < 0);
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrap()))) {
+      admin.electLeaders(ElectionType.UNCLEAN, Set.of(partition)).all().get();
+    }
+    realm.local("start", 1001, 1002, 1003);
+    Program.await(
+        "the status shows it",
+        () -> realm.baton("move", "status").contains("Kafka elected its broker"));
+    assertThat(refusal("move", "report")).contains("Kafka elected its broker");
+    for (NodeListing node : realm.nodes()) {
+      try (var client = new RawClient(node.kafka())) {
+        assertThat(probe(client, partition, new ArrayList<>())).isFalse();
+      }
+    }
+  }
+
+  @Test
   void kafkaFollowsFailoversAndNewTopicsDuringTheHold() throws Exception {
     kafka.up();
     create(new NewTopic("orders", ORDERS.size(), (short) 3));
@@ -430,7 +429,6 @@ void anUncleanElectionStopsBatonsWritesAndFailsTheReport() throws Exception {
     both.move(words);
     report("move " + List.of(words), writer);
   }
-
 
   private static void report(String step, CountingWriter writer) throws Exception {
     writer.awaitProgress();

@@ -91,8 +91,12 @@ record KafkaPreflight(
             .orElse(new Check("other work", Result.OK, "none is in the way")));
     checks.addAll(found.checks());
     if (new KafkaMove(move).isToBaton()) {
-      checks.add(new Check("clients", Result.WARNING, "Baton cannot see Kafka's clients. Each cut is an election of Kafka's, in which producers without idempotence can double or reorder records"));
-Check disk = room.check();
+      checks.add(
+          new Check(
+              "clients",
+              Result.WARNING,
+              "Baton cannot see Kafka's clients. Each cut is an election of Kafka's, in which producers without idempotence can double or reorder records"));
+      Check disk = room.check();
       checks.add(
           disk.result() == Result.BLOCKED
               ? Preflight.risk(accepted, Risk.DISK, disk.detail())

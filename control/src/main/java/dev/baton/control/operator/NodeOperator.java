@@ -30,6 +30,10 @@ import java.util.function.Consumer;
 
 /** One node's {@link Operator}. */
 public final class NodeOperator implements Operator {
+  /** A salvaged partition would forget that Kafka may lead it, and take writes beside Kafka. */
+  private static final Reply NOT_WHILE_ADOPTING =
+      Replies.refused("partitions cannot be salvaged until Kafka is retired");
+
   private final Host host;
   private final Replicas replicas;
   private final CatalogCopy catalog;
@@ -184,6 +188,10 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void recover(RecoverRequest request, Consumer<RecoveryPlan> done, Consumer<Reply> failed) {
+    if (Adoptions.isUnderWay(catalog.adoptedKafka())) {
+      failed.accept(NOT_WHILE_ADOPTING);
+      return;
+    }
     new CatalogReferral(host, catalog, inquiries)
         .unlessBehind(
             request.acceptLoss(),
@@ -196,6 +204,10 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void abandon(AbandonRequest request, Consumer<Losses> done, Consumer<Reply> failed) {
+    if (Adoptions.isUnderWay(catalog.adoptedKafka())) {
+      failed.accept(NOT_WHILE_ADOPTING);
+      return;
+    }
     new CatalogReferral(host, catalog, inquiries)
         .unlessBehind(
             request.acceptLoss(),

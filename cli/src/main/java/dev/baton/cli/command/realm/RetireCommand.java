@@ -1,10 +1,10 @@
 package dev.baton.cli.command.realm;
 
-import dev.baton.core.model.Adoptions;
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.Admin;
 import dev.baton.cli.option.MoveOptions;
+import dev.baton.core.model.Adoptions;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,7 +25,7 @@ public final class RetireCommand extends RealmCommand {
       topics, configs, users and ACLs that are changed there no longer reach Baton.
       Then run 'baton signpost' at its brokers' addresses, for as long as any client is configured with them.""";
 
-@Parameters(paramLabel = "CLUSTER", description = "The cluster's name.")
+  @Parameters(paramLabel = "CLUSTER", description = "The cluster's name.")
   String cluster = "";
 
   @Option(names = "--wait", description = "Wait until nothing depends on the cluster.")
@@ -51,9 +51,12 @@ public final class RetireCommand extends RealmCommand {
     } else {
       admin.client().retire(cluster, accept.get());
     }
-    if (cluster.equals(Adoptions.KAFKA) && admin.client().status().clusters().stream().noneMatch(it -> it.name().equals(cluster))) {
-output.print(new Result(cluster, true), KAFKA_RETIRED); return ExitCode.OK; }
-output.print(
+    if (cluster.equals(Adoptions.KAFKA)
+        && admin.client().status().clusters().stream().noneMatch(it -> it.name().equals(cluster))) {
+      output.print(new Result(cluster, true), KAFKA_RETIRED);
+      return ExitCode.OK;
+    }
+    output.print(
         new Result(cluster, true),
         """
         Cluster %s is retired, and its data is no longer needed.
