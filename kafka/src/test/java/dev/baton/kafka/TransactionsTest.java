@@ -165,6 +165,15 @@ class TransactionsTest extends OnFakeRealm {
   }
 
   @Test
+  void anOldJavaIsSentToItsLeaderWithNoThrottle() throws IOException {
+    client.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+    realm.move(TOPIC, 0);
+    realm.skipMs(60_000);
+
+    assertThat(write(7, 0, 0, 9)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
   void saramaIsForwardedUntilItsNodeStops() throws IOException {
     client.call(Samples.hello("sarama"), 3, ApiVersionsResponseData.class);
     realm.move(TOPIC, 0);

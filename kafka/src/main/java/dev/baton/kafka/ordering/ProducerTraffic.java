@@ -221,7 +221,11 @@ public final class ProducerTraffic {
     }
     ClientProfile profile = client.profile();
     boolean takesHint = records.hasProducerId() && !profile.hasProducedWithoutHints();
-    if (answered && (takesHint || profile.redirection() == Redirection.REFUSE)) {
+    // An old Java that awaits a throttled coordinator sleeps on until its request timeout.
+    boolean stallsInThrottle =
+        records.hasTransactional() && profile.redirection() == Redirection.THROTTLE;
+    if (answered
+        && (takesHint || stallsInThrottle || profile.redirection() == Redirection.REFUSE)) {
       return refusesNow(client, partition, records);
     }
     if (answered && refusesInLull(new Arrival(client, partition))) {
