@@ -15,6 +15,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [A tree of relays](a-tree-of-relays.md): feeding the catalog to every node.
 - [Scheduled messages in lanes](schedule-lanes.md): pending payloads are stored and copied like records.
 - [Compaction](compaction.md): the leader rewrites, a second member checks, and one entry swaps.
+- [Manifests](manifests.md): what a compacted partition needs to outlive its journal, and configs that were switched off.
 - [The cleaner](the-cleaner.md): rewriting Kafka's batches, and what a pass costs beside Kafka.
 
 ## Producers and consumers
@@ -66,6 +67,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Placing by bytes](placing-by-bytes.md): where sizes come from, what fits, and what that costs in peers.
 - [Stand-ins](stand-ins.md): why a restart starts no copy of the history.
 - [Recovering in place](recovery-in-place.md): going on behind a gap after most disks are lost.
+- [Transactions in a recovery](transactions-in-a-recovery.md): what still holds when the ends of logs are given up.
 - [Keeping two pasts of a realm apart](two-pasts.md): why nodes on old snapshots change nothing on those that went on.
 
 ## Storage

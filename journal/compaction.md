@@ -68,5 +68,5 @@ In seed 2575 a decommission did not end, as the cluster's control partition coul
 ## Left for later
 
 - Transactions must end the window at the last stable offset, in `Window.cleanable`, and give the cleaner the aborted ranges, in `Selection`.
-- With no log left, a slot that was replaced but is still in a file can fill offsets that no later slot covers, and revive a deleted key.
+- With no log left, a replaced slot could revive a deleted key. [Manifests](manifests.md) have since ended that.
 - A fault that the leader's and the checker's code share is not caught.

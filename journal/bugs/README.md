@@ -22,6 +22,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [After abandon, a disk that turned up served records that were given up](abandon-found-disk-splits.md)
 - [`abandon` left out topics that the asked survivor had missed](abandon-list-omits-later-topics.md)
 - [`abandon` took a cluster that was only cut off for lost](abandon-of-a-cut-off-cluster.md)
+- [On nodes that had gone back to snapshots, `abandon` said that nothing was left to lose](abandon-on-snapshots-lists-nothing.md)
 - [`abandon` restarted lost partitions on a cluster that a move had emptied](abandon-picks-emptied-cluster.md)
 - [`abandon` was left to a node of the earlier release](abandon-refers-to-earlier-build.md)
 - [Abandon started a partition at offsets that a recovery had given out](abandon-reuses-recovered-offsets.md)
@@ -219,6 +220,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A recovery from old backups made the running cluster delete everything](recovery-overrules-forgotten-nodes.md)
 - [A retired source on old snapshots made the target delete acknowledged records](revived-source-erases-target.md)
 - [A cut of 3 s lost, doubled and reordered default producers' messages](short-cut-loses-and-doubles.md)
+- [A starved node made kafkajs report success for dropped messages](starved-node-drops-kafkajs-send.md)
 - [A suspended machine woke, and deleted a topic that had been created anew](suspended-machine-applies-given-up-request.md)
 - [A Java producer whose only leader fell silent just after its start never found the next](young-java-producer-loops-on-paused-leader.md)
 - [A paused move halted an upgrade of its target](paused-move-halts-upgrade.md)
