@@ -48,8 +48,12 @@ final class TransactionRun {
         new Storm(realm, dice.fork(), bound).rage(dice.between(1_000, 10_000));
         realm.heal();
       }
-      // Late and doubled requests do most harm where all else goes well.
-      scenario.runFor(dice.between(500, 5_000));
+      // Late requests and wrong clocks do most harm where all else goes well.
+      scenario.runFor(dice.between(500, 3_000));
+      if (!calm && dice.chance(0.3)) {
+        dice.pick(realm.machines()).skewWallClock(dice.spread(1_000, 3_600_000));
+      }
+      scenario.runFor(dice.between(1, 2_000));
     }
     kafka.clients().setMishapChance(0);
     operators.stop();

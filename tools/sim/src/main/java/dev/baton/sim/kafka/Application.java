@@ -159,13 +159,24 @@ final class Application {
         Runnable acknowledged =
             () -> {
               if (unanswered.remove(partition) && unanswered.isEmpty()) {
-                clients.pause(paceMs, next);
+                linger(next);
               }
             };
         producer.send(partition, drawDelays(), givesUp ? _ -> {} : orQuit(acknowledged));
       }
       if (givesUp) {
         clients.pause(20, dice.chance(0.3) ? this::quit : this::abortAmidWrites);
+      }
+    }
+
+    /** Now and then it stands still for so long that its successor starts meanwhile. */
+    private void linger(Runnable then) {
+      if (!replaced && dice.chance(0.02)) {
+        clients.realm.trace().count("client: zombies");
+        replace();
+        clients.realm.timeline().afterMs(dice.between(100, 3_000), then);
+      } else {
+        clients.pause(paceMs, then);
       }
     }
 
@@ -180,7 +191,7 @@ final class Application {
 
     private void commitOffset() {
       long end = position + dice.between(1, 3);
-      Runnable finish = () -> clients.pause(paceMs, () -> finish(end));
+      Runnable finish = () -> linger(() -> finish(end));
       input.ifPresentOrElse(
           it -> producer.sendOffset(new Input(group, it, position, end), consumer, orQuit(finish)),
           finish);

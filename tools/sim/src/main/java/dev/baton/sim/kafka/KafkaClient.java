@@ -1,9 +1,11 @@
 package dev.baton.sim.kafka;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
+import dev.baton.sim.world.Wires;
 import java.net.InetAddress;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,6 +18,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -176,8 +179,12 @@ final class KafkaClient {
       via.stall(mishap && dice.nextBoolean() ? 0 : stallMs);
     } else if (mishap) {
       via.send(headerOf(request), request, dice.spread(1, 20), next);
-      if (request instanceof ProduceRequestData && dice.chance(0.3)) {
-        crashSoon(realm.machine(node));
+      if (request instanceof ProduceRequestData write
+          && write.transactionalId() != null
+          && dice.chance(0.2)) {
+        crashSoon(realm.machine(node), write.transactionalId());
+      } else if (request instanceof EndTxnRequestData end && dice.chance(0.4)) {
+        crashSoon(realm.machine(node), end.transactionalId());
       }
     } else {
       int timeoutMs = clients.isFlaky() ? hastyTimeoutMs : PATIENT_TIMEOUT_MS;
@@ -185,13 +192,20 @@ final class KafkaClient {
     }
   }
 
-  /** Aims at the moment between a batch's append and its enrolment. */
-  private void crashSoon(Machine port) {
+  /**
+   * What the node last sends for the transaction's shard is lost with it. So a batch can be stored
+   * without its enrolment, and a decision can fail to commit.
+   */
+  private void crashSoon(Machine port, String transactionalId) {
+    long shard = PartitionId.shardOf(transactionalId).packed();
+    Wires.Mend loss =
+        realm.wires().drop((from, _, it) -> from == port.id() && it.getPartition() == shard);
     clients.pause(
-        5,
+        50,
         () -> {
+          loss.mend();
           if (clients.isFlaky()) {
-            realm.trace().count("client: ports killed in a write");
+            realm.trace().count("client: ports killed in mid-request");
             port.kill();
             clients.pause(2_000, port::start);
           }
