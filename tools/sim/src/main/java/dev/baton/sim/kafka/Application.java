@@ -64,8 +64,10 @@ final class Application {
             .filter(it -> fencing == Fencing.BY_ID || it != Library.KAFKAJS)
             .limit(2)
             .toList();
-    paceMs = dice.spread(50, 1_500);
-    abortShare = dice.spread(5, 60) / 100.0;
+    // Such a one aborts more transactions than a partition's state lists.
+    boolean frantic = dice.chance(0.03);
+    paceMs = frantic ? 1 : dice.spread(50, 1_500);
+    abortShare = frantic ? 0.9 : dice.spread(5, 60) / 100.0;
     scheduledShare = dice.nextBoolean() ? 0 : dice.spread(5, 50) / 100.0;
   }
 
@@ -153,7 +155,7 @@ final class Application {
     private void write(int rounds) {
       var unanswered = new LinkedHashSet<TopicPartition>();
       Stream.generate(() -> dice.pick(outputs)).limit(dice.between(1, 3)).forEach(unanswered::add);
-      boolean givesUp = dice.chance(abortShare / 5);
+      boolean givesUp = dice.chance(0.04);
       Runnable next = rounds > 1 ? () -> write(rounds - 1) : this::commitOffset;
       for (TopicPartition partition : List.copyOf(unanswered)) {
         Runnable acknowledged =

@@ -26,6 +26,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
@@ -40,12 +41,22 @@ public final class CommittedReader {
   private final List<SentRecord> records = new ArrayList<>();
   private Destination server;
   private long position;
+  private final FetchMetadata noSession;
+  private FetchMetadata session;
+
+  /** Where its fetch session has it. A fetch from there names no partition. */
+  private long positionInSession;
 
   public CommittedReader(KafkaClients clients, Library library, TopicPartition partition) {
     this.clients = clients;
     this.partition = partition;
     checks = clients.checks;
     client = new KafkaClient(clients, library);
+    noSession =
+        library.software.equals(Library.JAVA_4.software)
+            ? FetchMetadata.INITIAL
+            : FetchMetadata.LEGACY;
+    session = noSession;
     server = new Leader(partition);
   }
 
@@ -82,14 +93,26 @@ public final class CommittedReader {
         new FetchRequestData.FetchTopic()
             .setTopic(partition.topic())
             .setPartitions(List.of(wanted));
+    boolean isKnown = !session.isFull() && positionInSession == position;
+    positionInSession = position;
     client.ask(
         server,
         new FetchRequestData()
+            .setSessionId(session.sessionId())
+            .setSessionEpoch(session.epoch())
             .setIsolationLevel(READ_COMMITTED)
             .setMinBytes(1)
             .setMaxWaitMs(clients.dice.spread(10, 500))
-            .setTopics(List.of(topic)),
+            .setTopics(isKnown ? List.of() : List.of(topic)),
         answer -> {
+          int id =
+              answer.isOk()
+                  ? answer.as(FetchResponseData.class).sessionId()
+                  : FetchMetadata.INVALID_SESSION_ID;
+          session =
+              id == FetchMetadata.INVALID_SESSION_ID
+                  ? noSession
+                  : new FetchMetadata(id, session.epoch() + 1);
           if (answer.error() == Errors.OFFSET_OUT_OF_RANGE) {
             seekToStart(done);
             return;

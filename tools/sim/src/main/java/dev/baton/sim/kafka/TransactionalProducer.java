@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -39,10 +40,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One instance of a transactional producer. Each call ends with {@code NONE}, or with an error that
- * is not to be retried. It has one batch in flight for each partition.
+ * is not to be retried.
  */
 public final class TransactionalProducer {
-  /** An acknowledged batch. */
+  /** Batches that have all been acknowledged. */
   private record Write(SentTransaction transaction, long firstSentMs) {}
 
   private static final Set<Errors> LOST_MEMBERSHIP =
@@ -102,10 +103,10 @@ public final class TransactionalProducer {
     transaction = checks.begin(name, timeoutMs, mayBeFenced);
   }
 
-  /** Sends one batch, with a record for each delay. Those of zero are not scheduled. */
+  /** Sends a record for each delay. Those of zero are not scheduled. */
   public void send(TopicPartition partition, List<Integer> delaysMs, Consumer<Errors> done) {
     if (!library.enrols() || !enrolled.add(partition)) {
-      produce(partition, delaysMs, done);
+      produceAll(partition, delaysMs, done);
       return;
     }
     var request =
@@ -119,7 +120,7 @@ public final class TransactionalProducer {
             new AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic()
                 .setName(partition.topic())
                 .setPartitions(List.of(partition.partition())));
-    within(coordinator, request, _ -> produce(partition, delaysMs, done), done);
+    within(coordinator, request, () -> true, _ -> produceAll(partition, delaysMs, done), done);
   }
 
   /** Commits the end of the input in the transaction, as a member of its group or from outside. */
@@ -144,7 +145,8 @@ public final class TransactionalProducer {
                         .setName(input.partition().topic())
                         .setPartitions(List.of(offset))));
     Runnable commit =
-        () -> within(member.coordinator(), request, _ -> done.accept(Errors.NONE), done);
+        () ->
+            within(member.coordinator(), request, () -> true, _ -> done.accept(Errors.NONE), done);
     if (library.enrols()) {
       var enrolment =
           new AddOffsetsToTxnRequestData()
@@ -152,7 +154,7 @@ public final class TransactionalProducer {
               .setProducerId(producerId)
               .setProducerEpoch(epoch)
               .setGroupId(input.group());
-      within(coordinator, enrolment, _ -> commit.run(), done);
+      within(coordinator, enrolment, () -> true, _ -> commit.run(), done);
     } else {
       commit.run();
     }
@@ -224,7 +226,35 @@ public final class TransactionalProducer {
     return topic.partitionResponses().getFirst().baseOffset();
   }
 
-  private void produce(TopicPartition partition, List<Integer> delaysMs, Consumer<Errors> done) {
+  /** Cuts them into batches that are all in flight at once. kafkajs has only one at a time. */
+  private void produceAll(TopicPartition partition, List<Integer> delaysMs, Consumer<Errors> done) {
+    var write = new Write(requireNonNull(transaction), clients.realm.timeline().nowMs());
+    var unanswered = new TreeSet<Integer>();
+    int size =
+        library == Library.KAFKAJS ? delaysMs.size() : clients.dice.between(1, delaysMs.size());
+    for (int from = 0; from < delaysMs.size(); from += size) {
+      int batch = from;
+      unanswered.add(batch);
+      produce(
+          partition,
+          delaysMs.subList(from, Math.min(from + size, delaysMs.size())),
+          () -> unanswered.lower(batch) == null,
+          error -> {
+            if (error != Errors.NONE) {
+              done.accept(error);
+            } else if (unanswered.remove(batch) && unanswered.isEmpty()) {
+              lastWrites.put(new Leader(partition), write);
+              done.accept(error);
+            }
+          });
+    }
+  }
+
+  private void produce(
+      TopicPartition partition,
+      List<Integer> delaysMs,
+      BooleanSupplier inTurn,
+      Consumer<Errors> done) {
     long nowMs = clients.realm.wallClockMs();
     List<SentRecord> records =
         delaysMs.stream()
@@ -237,8 +267,8 @@ public final class TransactionalProducer {
     within(
         new Leader(partition),
         produceRequest(partition, batch).setTransactionalId(id.name()),
+        inTurn,
         answer -> {
-          lastWrites.put(new Leader(partition), new Write(requireNonNull(transaction), nowMs));
           if (records.stream().noneMatch(SentRecord::isScheduled)) {
             checks.acknowledged(records.getFirst(), baseOffsetIn(answer));
           }
@@ -247,10 +277,19 @@ public final class TransactionalProducer {
         done);
   }
 
-  /** Repeats a request of the present transaction, for as long as that goes on. */
+  /**
+   * Repeats a request of the present transaction, for as long as that goes on.
+   *
+   * @param inTurn whether all that must come before it has been acknowledged
+   */
   private void within(
-      Destination to, ApiMessage request, Consumer<Answer> ok, Consumer<Errors> failed) {
+      Destination to,
+      ApiMessage request,
+      BooleanSupplier inTurn,
+      Consumer<Answer> ok,
+      Consumer<Errors> failed) {
     SentTransaction current = requireNonNull(transaction);
+    boolean mayOvertake = !inTurn.getAsBoolean();
     client.ask(
         to,
         request,
@@ -258,18 +297,18 @@ public final class TransactionalProducer {
           if (!current.equals(transaction)) {
             return;
           }
+          boolean outOfOrder = answer.error() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
           if (answer.isOk()) {
             ok.accept(answer);
-          } else if (KafkaClient.isRetriable(answer.error())) {
+          } else if (KafkaClient.isRetriable(answer.error()) || (mayOvertake && outOfOrder)) {
             client.backOff(
                 () -> {
                   if (current.equals(transaction)) {
-                    within(to, request, ok, failed);
+                    within(to, request, inTurn, ok, failed);
                   }
                 });
           } else {
-            boolean forgotten =
-                answer.error() == Errors.UNKNOWN_PRODUCER_ID && mayBeForgottenBy(to);
+            boolean forgotten = outOfOrder && mayBeForgottenBy(to);
             if (!forgotten && !LOST_MEMBERSHIP.contains(answer.error())) {
               checks.failed(current, answer.error() + " in " + ApiKeys.forId(request.apiKey()));
             }
@@ -279,13 +318,17 @@ public final class TransactionalProducer {
         });
   }
 
-  /** A partition that is short of room forgets idle producers, but none inside a transaction. */
+  /**
+   * A partition that is short of room forgets idle producers between their transactions. An old
+   * client then resumes with whichever batch arrives first, and one that this overtook is refused.
+   * So does a later instance, which has the same producer id.
+   */
   private boolean mayBeForgottenBy(Destination partition) {
     Write last = lastWrites.get(partition);
-    return last == null
-        || (!last.transaction().equals(transaction)
-            && clients.realm.wallClockMs() - last.firstSentMs()
-                >= clients.realm.producerLimits().keptMs());
+    long idleMs = clients.realm.timeline().nowMs() - (last == null ? 0 : last.firstSentMs());
+    return library.enrols()
+        && (last == null || !last.transaction().equals(transaction))
+        && idleMs >= clients.realm.producerLimits().keptMs();
   }
 
   private void adopt(long newId, short newEpoch) {
