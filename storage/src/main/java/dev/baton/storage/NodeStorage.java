@@ -194,7 +194,11 @@ public final class NodeStorage implements AutoCloseable {
   public void watchSpace(Consumer<DiskSpace> listener) throws IOException {
     BufferedStore store = stores.current();
     var watch =
-        new SpaceWatch(disk, workers, store::unwrittenBytes, listener.andThen(this::tidyIfLow));
+        new SpaceWatch(
+            disk,
+            workers,
+            store::unwrittenBytes,
+            listener.andThen(this::tidyIfLow).andThen(journal::onDiskSpace));
     store.onWritten(watch::measure);
     watch.start();
   }

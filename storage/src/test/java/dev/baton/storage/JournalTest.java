@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.proto.JournalRecord;
+import dev.baton.storage.journal.FileJournal;
 import dev.baton.storage.simulated.MemoryDisk;
 import dev.baton.storage.simulated.TestSettings;
 import java.io.IOException;
@@ -249,6 +251,29 @@ class JournalTest {
 
     assertThat(acknowledged).isEqualTo(appended.size());
     assertThat(node.journal().isOverrun()).isFalse();
+  }
+
+  @Example
+  void withFreeSpaceACheckpointMayLastUntilTheNextIsDueAndSlowNobody() throws IOException {
+    var node = started(1);
+    long interval = 4L * TestSettings.TINY.journalFileBytes();
+    var journal = (FileJournal) node.journal();
+    journal.whenLongerThan(interval, () -> {});
+    journal.onDiskSpace(new DiskSpace(50L << 30, 100L << 30));
+    while (journal.position() <= 2 * interval) {
+      appendDurably(node, 1);
+    }
+    assertThat(acknowledged).isEqualTo(appended.size());
+    assertThat(journal.backlog()).isZero();
+
+    journal.onDiskSpace(new DiskSpace(2L << 30, 100L << 30));
+    assertThat(journal.backlog()).as("on a disk that is nearly full").isGreaterThan(1);
+
+    journal.onDiskSpace(new DiskSpace(50L << 30, 100L << 30));
+    while (acknowledged == appended.size()) {
+      appendDurably(node, 1);
+    }
+    assertThat(journal.position()).isBetween(4 * interval, 4 * interval + 400);
   }
 
   /** What a replay gave counts as acknowledged from then on. */

@@ -1,6 +1,7 @@
 package dev.baton.storage.journal;
 
 import dev.baton.core.codec.ProtoWriter;
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.port.Journal;
 import dev.baton.core.proto.JournalRecord;
@@ -70,6 +71,9 @@ public final class FileJournal implements Journal, Closeable {
 
   /** It falls only with a discard, since the journal may already be that long. */
   private long storeCheckpointBytes;
+
+  /** How far past its usual limit the disk's free space lets the journal grow. */
+  private long extraBytes;
 
   private Runnable onCheckpointDue = () -> {};
 
@@ -165,9 +169,10 @@ public final class FileJournal implements Journal, Closeable {
   @Override
   public void discardBefore(long newStart, Runnable done) {
     Invariants.check(newStart <= position, "only appended records are discarded", newStart);
+    long extraKeptBytes = extraBytes;
     Workers.Task task =
         () -> {
-          folder.discardBefore(newStart);
+          folder.discardBefore(newStart, extraKeptBytes);
           workers.onLoop(() -> discarded(newStart, done));
         };
     whenDurable(() -> workers.inBackground(task));
@@ -190,6 +195,15 @@ public final class FileJournal implements Journal, Closeable {
     checks.request(done);
   }
 
+  /**
+   * The usual limit fits into a full disk's reserve, and so slows producers unless each checkpoint
+   * ends well before the next is due. With free space, checkpoints may follow each other with no
+   * pause, and the store is used to its full speed. See journal/store-back-pressure.md.
+   */
+  public void onDiskSpace(DiskSpace space) {
+    extraBytes = Math.clamp((space.freeBytes() - 2 * space.reserveBytes()) / 4, 0, minLimitBytes);
+  }
+
   /** Runs the actions that were held back. */
   public void resume() {
     if (!held.isEmpty()) {
@@ -210,7 +224,7 @@ public final class FileJournal implements Journal, Closeable {
   }
 
   private Backlog ownBacklog() {
-    long limitBytes = Math.max(2 * checkpointBytes(), minLimitBytes);
+    long limitBytes = Math.max(2 * checkpointBytes(), minLimitBytes) + extraBytes;
     return new Backlog(
         position - startPosition, limitBytes * 5 / 8, limitBytes, limitBytes + limitBytes / 8);
   }

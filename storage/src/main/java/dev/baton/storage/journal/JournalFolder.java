@@ -134,8 +134,13 @@ final class JournalFolder {
     folder.syncNames();
   }
 
-  /** Moves the start of replay to a durable position, and frees the files wholly before it. */
-  synchronized void discardBefore(long position) throws IOException {
+  /**
+   * Moves the start of replay to a durable position, and frees the files wholly before it.
+   *
+   * @param extraKeptBytes how much more than usual may be kept for reuse, as a new file must first
+   *     be filled with zeros
+   */
+  synchronized void discardBefore(long position, long extraKeptBytes) throws IOException {
     var first = fileByPosition.floorEntry(position);
     if (first == null || position <= manifest.startPosition()) {
       return;
@@ -145,7 +150,7 @@ final class JournalFolder {
     fileByPosition.headMap(first.getKey()).clear();
     long filesInUse = manifest.lastFile() - manifest.firstFile() + 1;
     for (long number = oldFirstFile; number < manifest.firstFile(); number++) {
-      if (recycled.size() + filesInUse < MAX_KEPT_FILES) {
+      if (recycled.size() + filesInUse < MAX_KEPT_FILES + extraKeptBytes / fullFileBytes) {
         try (DiskFile file = folder.open(JournalFile.name(number))) {
           file.truncate(fullFileBytes);
           recycled.add(JournalFile.name(number));
