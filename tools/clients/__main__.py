@@ -12,7 +12,7 @@ from dataclasses import replace
 from itertools import groupby
 from pathlib import Path
 
-from clients.checker.pipelines import pipeline_flaws
+from clients.checker.pipelines import long_waits, pipeline_flaws
 from clients.checker.promises import violations
 from clients.checker.record import load
 from clients.checker.report import outcomes_table, output_waits_table, waits_table
@@ -128,12 +128,12 @@ def judge(folders: list[Path], *, judge_waits: bool, publish: bool) -> bool:
     return not any(found for _, found in judged)
 
 
-def judge_pipelines(folders: list[Path]) -> bool:
+def judge_pipelines(folders: list[Path], *, judge_waits: bool) -> bool:
     records = [load(folder) for folder in folders]
     print(f"\nWorst wait in ms, from input to output:\n\n{output_waits_table(records)}\n")
     kept = True
     for record in records:
-        found = list(pipeline_flaws(record))
+        found = [*pipeline_flaws(record), *(long_waits(record) if judge_waits else [])]
         verdict = f"{'FAIL' if found else 'PASS'} {record.name}"
         counts = f"{len(record.deliveries):,} written, {len(record.errors)} errors"
         print(f"{verdict}: {counts}", *found[:EXAMPLES_SHOWN], sep="\n    ")
@@ -172,13 +172,11 @@ def promises_are_kept(arguments: argparse.Namespace, folder: Path) -> bool:
         runner(plan, clients, folder, arguments.seed, arguments.baton)
     if not clients:
         raise RuntimeError(f"{folder} holds no record")
+    folders = [folder / client.name for client in clients]
+    judge_waits = arguments.form not in QUICK_FORMS
     if arguments.transactions:
-        return judge_pipelines([folder / client.name for client in clients])
-    return judge(
-        [folder / client.name for client in clients],
-        judge_waits=arguments.form not in QUICK_FORMS,
-        publish=arguments.publish,
-    )
+        return judge_pipelines(folders, judge_waits=judge_waits)
+    return judge(folders, judge_waits=judge_waits, publish=arguments.publish)
 
 
 def main() -> int:

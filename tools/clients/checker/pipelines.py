@@ -14,6 +14,10 @@ Copy = tuple[str, int]
 """A value and a partition of the output."""
 
 
+# Input and output each change leader, and Sarama waits 2 s for that. A request timeout is longer.
+LONGEST_CALM_WAIT_MS = 15_000
+
+
 def owed(record: Record) -> set[Copy]:
     return {
         (message.value, (message.partition + step) % PARTITIONS)
@@ -40,6 +44,15 @@ def pipeline_flaws(record: Record) -> Iterator[str]:
             yield f"an error with no fault{f', in {step.name}' if step else ''}: {error.text}"
     if not due:
         yield "it had no input"
+
+
+def long_waits(record: Record) -> Iterator[str]:
+    for got in record.deliveries:
+        if message := record.messages.get(got.value):
+            limit = message.intended + LONGEST_CALM_WAIT_MS
+            step = record.planned_step(message.intended)
+            if step and got.at > limit and record.is_calm(message.intended, limit):
+                yield f"{got.value} waited {got.at - message.intended:,} ms in {step.name}"
 
 
 def _disorder(record: Record) -> Iterator[str]:

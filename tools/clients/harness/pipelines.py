@@ -31,8 +31,8 @@ TRANSACTIONS_PER_SECOND = 5
 # Long enough for a successor to start, and shorter than any member's session.
 ZOMBIE_S = 6
 
-# For what a pipeline may yet write twice.
-LAST_LOOK_S = 3
+# For what is still on its way through a pipeline, or what it may yet write twice.
+SETTLING_S = 3
 
 
 class Witness:
@@ -112,6 +112,7 @@ class Supervisor:
 
     def make_zombies(self) -> None:
         """Each pipeline is frozen, is replaced, and wakes up. It must then be fenced."""
+        time.sleep(SETTLING_S)
         with self._lock:
             self._zombies = self.running
             for zombie in self._zombies:
@@ -159,7 +160,7 @@ def run_pipelines(
         input_ends.set()
         writing.result()
         stragglers(supervisor.running, has_caught_up)
-        time.sleep(LAST_LOOK_S)
+        time.sleep(SETTLING_S)
         run_ends.set()
         for each in others:
             each.result()

@@ -2,7 +2,7 @@
 
 import pytest
 
-from clients.checker.pipelines import pipeline_flaws
+from clients.checker.pipelines import long_waits, pipeline_flaws
 from clients.checker.record import Event, record_of
 
 INPUT: list[Event] = [
@@ -32,6 +32,16 @@ def test_each_committed_input_has_two_copies() -> None:
 def test_a_wrong_output_fails(following: str, words: str) -> None:
     (flaw,) = flaws_after("ab", following)
     assert words in flaw
+
+
+@pytest.mark.parametrize(("at", "flaws"), [(3_000, 0), (22_000, 1)])
+def test_a_planned_step_may_not_stall_the_output(at: int, flaws: int) -> None:
+    events: list[Event] = [
+        *(event | {"at": 0} for event in INPUT),
+        {"event": "step", "at": 9, "name": "move", "began": 0, "done": 1, "faulty": False},
+        {"event": "delivered", "at": at, "member": 0, "partition": 0, "offset": 0, "value": "a"},
+    ]
+    assert len(list(long_waits(record_of("pipeline", events)))) == flaws
 
 
 def test_only_a_fault_excuses_an_error() -> None:
