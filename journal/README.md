@@ -116,6 +116,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## Testing
 
 - [The simulator](simulator.md): running the production code under seeded faults.
+- [The Kafka port in the simulator](the-port-in-the-simulator.md): checking transactions from the wire down, and removing each of their rules.
 - [Light clients](light-clients.md): 40,000 producers without 40,000 stock clients.
 - [What light clients cost](cost-of-light-clients.md): their first profile.
 - [A cheaper light load](a-cheaper-light-load.md): keeping the bench from being the limit.

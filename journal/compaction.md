@@ -63,7 +63,9 @@ least one fail. These seeds ran with `Simulation.COMPACTING_SHARE` at 1:
 | 1,201 to 2,800 | After that | 15,705 | 1 |
 | 5,001 to 5,400 | The same, with offers and merged chunks of 3 kB, so that small partitions need several | 4,535 | 0 |
 
-In seed 2575 a decommission did not end, as the cluster's control partition could go only to drained nodes. It was not traced.
+In seed 2575 a decommission did not end. Compaction had no part in it, and the check was wrong. Two of five nodes were drained, and the two that stayed in service
+shared a zone. So control could only crowd that zone or have a drained majority, and a decommission waits rather than do either. The simulator
+excused each of those alone, and now counts the nodes in service by zone. The seed shows it only at "Compact topics in three of ten seeds" and its neighbours.
 
 ## Left for later
 
