@@ -2,6 +2,7 @@ package dev.baton.adopt;
 
 import dev.baton.adopt.envoy.Envoy;
 import dev.baton.adopt.envoy.Outlook;
+import dev.baton.adopt.importer.GroupImport;
 import dev.baton.adopt.importer.Importer;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaRelay;
@@ -164,6 +165,7 @@ public final class Adoption implements KafkaSide, AutoCloseable {
     private final KafkaRelay relay;
     private final StandbyPort standbyPort;
     private final Importer importer;
+    private final GroupImport groups;
 
     Parts(AdoptedKafka adopted) {
       kafka =
@@ -172,19 +174,21 @@ public final class Adoption implements KafkaSide, AutoCloseable {
               adopted.getClusterId(),
               adopted.getListener());
       survey = new KafkaSurvey(kafka);
-      var outlook = new Outlook(broker, kafka, survey, port, loop);
-      adopter.attach(outlook);
-      envoy = new Envoy(broker, adopter, kafka, outlook, port, loop);
-      envoy.start();
       relay = new KafkaRelay(kafka);
       var standbys = new Standbys(broker.scheduler());
       standbyPort = new StandbyPort(broker, standbys);
       importer = Importer.start(broker, kafka, standbys, loop);
+      groups = new GroupImport(broker, adopter, kafka, relay, importer);
+      var outlook = new Outlook(broker, kafka, survey, groups::routeOf, port, loop);
+      adopter.attach(outlook);
+      envoy = new Envoy(broker, adopter, kafka, outlook, port, loop);
+      envoy.start();
     }
 
     void close() {
       envoy.stop();
       importer.close();
+      groups.close();
       survey.close();
       kafka.close();
     }

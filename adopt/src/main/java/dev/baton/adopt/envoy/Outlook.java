@@ -16,6 +16,7 @@ import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.MovePlan;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
@@ -50,6 +51,7 @@ public final class Outlook implements Adopter.KafkaSide {
   private final KafkaCluster kafka;
   private final KafkaSurvey survey;
   private final LogComparisons logs;
+  private final Function<KafkaPartition, Optional<Route>> groupRoutes;
   private final OwnPort port;
   private final Executor loop;
   private ServerConfigs configs = ServerConfigs.UNKNOWN;
@@ -60,10 +62,16 @@ public final class Outlook implements Adopter.KafkaSide {
   private long copiedVersion;
 
   public Outlook(
-      Broker broker, KafkaCluster kafka, KafkaSurvey survey, OwnPort port, Executor loop) {
+      Broker broker,
+      KafkaCluster kafka,
+      KafkaSurvey survey,
+      Function<KafkaPartition, Optional<Route>> groupRoutes,
+      OwnPort port,
+      Executor loop) {
     this.broker = broker;
     this.kafka = kafka;
     this.survey = survey;
+    this.groupRoutes = groupRoutes;
     this.logs = new LogComparisons(broker, kafka, loop);
     this.port = port;
     this.loop = loop;
@@ -112,6 +120,10 @@ public final class Outlook implements Adopter.KafkaSide {
   public Optional<String> whyNeeded() {
     KafkaView view = kafka.view();
     return whyNotCopied()
+        .or(
+            () ->
+                Optional.of("Kafka's consumer groups are still being imported")
+                    .filter(_ -> Adoptions.hasGroupsOnKafka(broker.catalog().adoptedKafka())))
         .or(
             () ->
                 view.image().topics().topicsById().values().stream()
@@ -250,12 +262,13 @@ public final class Outlook implements Adopter.KafkaSide {
           topic == null ? null : broker.route(new PartitionId(topic.getNumber(), id.partition()));
       if (topic == null || route == null) {
         int factor = theirs.replicas().size() - theirs.adding().size();
+        Optional<Route> ofGroups = groupRoutes.apply(theirs);
         return new Comparison(
-            Route.getDefaultInstance(),
+            ofGroups.orElse(Route.getDefaultInstance()),
             theirs,
             brokers,
             factor,
-            Optional.empty(),
+            ofGroups.flatMap(_ -> objectionToCluster()),
             cuts.joinedMs(id),
             cuts.electedMs(id));
       }

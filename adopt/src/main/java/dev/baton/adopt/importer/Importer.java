@@ -70,6 +70,10 @@ public final class Importer implements AutoCloseable {
     led.clear();
   }
 
+  Context context() {
+    return context;
+  }
+
   void onRoute(PartitionId id) {
     Route route = context.logs.route(id);
     if (!closed && route != null && hasWork(route)) {

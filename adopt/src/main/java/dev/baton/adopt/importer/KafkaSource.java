@@ -21,6 +21,8 @@ interface KafkaSource {
     CONSUMER,
     /** Gets all of the leader's log. Kafka adds it to the ISR, and then waits for it. */
     FOLLOWER,
+    /** The same in the name of the first replica of one partition, which may be another node. */
+    FIRST_REPLICA,
     /** Gets all of any replica's log, as a broker does when it copies between its own disks. */
     LOCAL_COPY
   }

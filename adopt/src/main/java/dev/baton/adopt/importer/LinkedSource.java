@@ -135,12 +135,15 @@ final class LinkedSource implements KafkaSource {
       int broker, Role role, List<Wanted> wanted, int maxWaitMs, Consumer<List<Fetched>> done) {
     var request =
         new FetchRequestData().setMaxWaitMs(maxWaitMs).setMinBytes(1).setMaxBytes(MAX_ANSWER_BYTES);
-    int self = realm.self().getId();
+    int node =
+        role == Role.FIRST_REPLICA
+            ? wanted.getFirst().partition().replicas().getFirst()
+            : realm.self().getId();
     KafkaLink link =
         switch (role) {
           case CONSUMER -> consumer;
-          case FOLLOWER -> {
-            request.replicaState().setReplicaId(self).setReplicaEpoch(liveEpoch(self).orElse(-1));
+          case FOLLOWER, FIRST_REPLICA -> {
+            request.replicaState().setReplicaId(node).setReplicaEpoch(liveEpoch(node).orElse(-1));
             yield follower;
           }
           case LOCAL_COPY -> {

@@ -65,7 +65,7 @@ class ImporterTest implements LocalLogs {
     assertThat(settle()).isEqualTo(Phase.ADOPTED);
     assertThat(stored).containsExactly("a", "tail");
     assertThat(kafka.isr).isEqualTo(NODES);
-    assertThat(kafka.rolesSeen).containsExactly(Role.values());
+    assertThat(kafka.rolesSeen).containsExactly(Role.CONSUMER, Role.FOLLOWER, Role.LOCAL_COPY);
     assertThat(context.bufferedBytes).isZero();
   }
 

@@ -27,6 +27,10 @@ final class ModelKafka implements KafkaSource {
   final List<KafkaProducer> producers = new ArrayList<>();
   final Set<Role> rolesSeen = EnumSet.noneOf(Role.class);
   final Map<Integer, OptionalLong> brokerEpochs = new HashMap<>();
+
+  /** The brokers that have another log than the first, or have heard of another epoch. */
+  final Map<Integer, ModelKafka> apart = new HashMap<>();
+
   long logStart;
   long highWatermark;
 
@@ -114,13 +118,16 @@ final class ModelKafka implements KafkaSource {
   public void fetch(
       int broker, Role role, List<Wanted> wanted, int maxWaitMs, Consumer<List<Fetched>> done) {
     rolesSeen.add(role);
-    scheduler.after(1, () -> done.accept(List.of(read(role, wanted.getFirst()))));
+    scheduler.after(
+        1,
+        () -> done.accept(List.of(apart.getOrDefault(broker, this).read(role, wanted.getFirst()))));
   }
 
   @Override
   public void offset(int broker, KafkaPartition seen, Bound bound, Consumer<Optional<Long>> done) {
-    long offset = bound == Bound.START ? logStart : log.size();
-    Optional<Long> answer = Optional.of(offset).filter(_ -> seen.leaderEpoch() == heardEpoch);
+    ModelKafka asked = apart.getOrDefault(broker, this);
+    long offset = bound == Bound.START ? asked.logStart : asked.log.size();
+    Optional<Long> answer = Optional.of(offset).filter(_ -> seen.leaderEpoch() == asked.heardEpoch);
     scheduler.after(1, () -> done.accept(answer));
   }
 

@@ -1,0 +1,317 @@
+package dev.baton.adopt.importer;
+
+import static java.util.Comparator.comparingInt;
+
+import dev.baton.adopt.importer.KafkaSource.Batches;
+import dev.baton.adopt.importer.KafkaSource.Bound;
+import dev.baton.adopt.importer.KafkaSource.Fetched;
+import dev.baton.adopt.importer.KafkaSource.Refusal;
+import dev.baton.adopt.importer.KafkaSource.Role;
+import dev.baton.adopt.importer.KafkaSource.Wanted;
+import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.core.model.Gather;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Reply;
+import dev.baton.groups.proto.ImportPage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the groups of one partition of {@code __consumer_offsets}. It remembers nothing that its
+ * successor needs, as Kafka's brokers keep their logs until every shard has its groups.
+ *
+ * <pre>
+ * Kafka's leader  Kafka may elect  step
+ * a Kafka broker  its brokers      read its log, at last as the follower that the envoy has added
+ * a Baton node    its brokers      have all of them prove that they follow, read the rest, and lock
+ * a Baton node    only Baton's     the same without the lock, and then send the shards their pages
+ * </pre>
+ *
+ * A cut that cannot get to the lock is just left, and the envoy cancels it.
+ */
+final class GroupCut {
+  /** Kafka's commits wait for a follower's next fetch, and groups are closed during a retry. */
+  private static final long PAUSE_MS = 5;
+
+  private static final long MAX_PAUSE_MS = 500;
+  private static final long WARN_AFTER_MS = 5_000;
+  private static final Logger LOG = LoggerFactory.getLogger(GroupCut.class);
+
+  /** Where the groups go. */
+  interface Target {
+    /** Kafka's latest metadata. */
+    @Nullable KafkaPartition partition();
+
+    /** See {@link ImportPages#of}. */
+    List<List<ImportPage>> sort(OffsetsLog log);
+
+    void store(int shard, ImportPage page, Consumer<Reply> done);
+
+    /** Lets Kafka delete its copies. */
+    void finish(Consumer<Reply> done);
+  }
+
+  /** Where a broker's log ends, and the leader epoch of its last batch. */
+  private record LogEnd(int broker, int epoch, long offset) {}
+
+  private final Scheduler scheduler;
+  private final KafkaSource kafka;
+  private final IsrRules rules;
+  private final Target target;
+  private OffsetsLog log = new OffsetsLog(0);
+  private boolean ready;
+  private boolean stopped;
+  private int failures;
+  private String obstacle = "";
+  private long warnAtMs;
+
+  GroupCut(Scheduler scheduler, KafkaSource kafka, IsrRules rules, Target target) {
+    this.scheduler = scheduler;
+    this.kafka = kafka;
+    this.rules = rules;
+    this.target = target;
+    scheduler.soon(this::step);
+  }
+
+  /** Whether the log has been read to its end, and its groups could then have been imported. */
+  boolean isReady() {
+    return ready;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private void step() {
+    KafkaPartition seen = target.partition();
+    if (stopped) {
+      return;
+    }
+    if (seen != null && rules.isKafkas(seen.leader())) {
+      copy(seen);
+    } else if (seen != null && seen.leaderEpoch() > 0 && kafka.isBaton(seen.leader())) {
+      prove(seen);
+    } else {
+      // In epoch 0, Kafka has created it on Baton's nodes, and the envoy may yet give it back.
+      retry("no broker of Kafka leads it", this::step);
+    }
+  }
+
+  private void copy(KafkaPartition seen) {
+    Role role =
+        ready && kafka.isBaton(seen.replicas().getFirst()) ? Role.FIRST_REPLICA : Role.CONSUMER;
+    read(
+        seen,
+        seen.leader(),
+        role,
+        got -> {
+          if (log.nextOffset() < got.highWatermark() || (ready && !got.batches().isEmpty())) {
+            step();
+          } else if (ready) {
+            scheduler.after(PAUSE_MS, this::step);
+          } else {
+            sort()
+                .ifPresent(
+                    _ -> {
+                      ready = true;
+                      step();
+                    });
+          }
+        });
+  }
+
+  /**
+   * A coordinator that is cut off from Kafka's controllers goes on answering OffsetFetch, below
+   * what Baton would then acknowledge. A broker answers under the new epoch only once it has
+   * stopped that. All are asked, so nobody has to remember which of them led, or were in sync.
+   */
+  private void prove(KafkaPartition seen) {
+    List<Integer> brokers = seen.replicas().stream().filter(rules::isKafkas).toList();
+    var ends = new ArrayList<LogEnd>();
+    var gather = new Gather();
+    brokers.forEach(it -> askForEnd(seen, it, gather.part(end -> end.ifPresent(ends::add))));
+    gather.then(
+        () -> {
+          if (ends.size() < Math.max(brokers.size(), 1)) {
+            retry(
+                "not all of Kafka's brokers " + brokers + " have given their logs' ends",
+                this::step);
+          } else {
+            readTail(
+                seen,
+                Collections.max(
+                    ends, comparingInt(LogEnd::epoch).thenComparingLong(LogEnd::offset)));
+          }
+        });
+  }
+
+  private void askForEnd(KafkaPartition seen, int broker, Consumer<Optional<LogEnd>> done) {
+    kafka.offset(
+        broker,
+        seen,
+        Bound.END,
+        end -> {
+          if (end.orElse(0L) == 0) {
+            done.accept(end.map(_ -> new LogEnd(broker, -1, 0)));
+          } else {
+            fetch(
+                broker,
+                Role.LOCAL_COPY,
+                new Wanted(seen, end.orElseThrow() - 1, -1, 0),
+                last ->
+                    done.accept(
+                        epochOf(last).map(it -> new LogEnd(broker, it, end.orElseThrow()))));
+          }
+        });
+  }
+
+  private static Optional<Integer> epochOf(Fetched last) {
+    return last instanceof Batches got && !got.batches().isEmpty()
+        ? Optional.of(got.batches().getLast().getLeaderEpoch())
+        : Optional.empty();
+  }
+
+  /** It reads even at the end, to hear whether an earlier leader gave it more than this log has. */
+  private void readTail(KafkaPartition seen, LogEnd best) {
+    read(
+        seen,
+        best.broker(),
+        Role.LOCAL_COPY,
+        got -> {
+          if (log.nextOffset() < best.offset() && got.batches().isEmpty()) {
+            retry("the end of Kafka's log cannot be read", this::step);
+          } else if (log.nextOffset() < best.offset()) {
+            readTail(seen, best);
+          } else if (log.hasOpenTransaction()) {
+            retry("a transaction with offsets is open in Kafka", this::step);
+          } else {
+            sort().ifPresent(pages -> lock(seen, pages));
+          }
+        });
+  }
+
+  private void lock(KafkaPartition seen, List<List<ImportPage>> pages) {
+    List<Integer> isr = rules.lockedIsr(seen);
+    Runnable refused = () -> retry("Kafka's brokers cannot be taken out of its ISR", this::step);
+    if (rules.electable(seen).noneMatch(rules::isKafkas)) {
+      store(pages);
+    } else if (isr.isEmpty()) {
+      refused.run();
+    } else {
+      kafka.setIsr(
+          seen,
+          isr,
+          locked -> {
+            if (locked) {
+              store(pages);
+            } else {
+              refused.run();
+            }
+          });
+    }
+  }
+
+  private void store(List<List<ImportPage>> pages) {
+    failures = 0;
+    var gather = new Gather();
+    for (int shard = 0; shard < pages.size(); shard++) {
+      gather.partStarted();
+      store(shard, pages.get(shard), gather::partDone);
+    }
+    gather.then(() -> persist(target::finish, () -> {}));
+  }
+
+  private void store(int shard, List<ImportPage> pages, Runnable done) {
+    if (pages.isEmpty()) {
+      done.run();
+    } else {
+      persist(
+          answer -> target.store(shard, pages.getFirst(), answer),
+          () -> store(shard, pages.subList(1, pages.size()), done));
+    }
+  }
+
+  private void persist(Consumer<Consumer<Reply>> call, Runnable done) {
+    if (!stopped) {
+      call.accept(
+          Replies.then(
+              _ -> done.run(),
+              it -> retry(it.getStatus() + " " + it.getReason(), () -> persist(call, done))));
+    }
+  }
+
+  /** Each key's last value cannot be taken back, so after a truncation all is read again. */
+  private void read(KafkaPartition seen, int broker, Role role, Consumer<Batches> then) {
+    fetch(
+        broker,
+        role,
+        log.next(seen),
+        fetched -> {
+          if (fetched instanceof Batches got) {
+            add(got, then);
+          } else if (fetched == Refusal.TRY_AGAIN) {
+            retry("Kafka's broker " + broker + " does not give its log", this::step);
+          } else {
+            kafka.offset(
+                broker,
+                seen,
+                Bound.START,
+                start -> {
+                  log = new OffsetsLog(start.orElse(0L));
+                  ready = false;
+                  retry("Kafka's log has been truncated", this::step);
+                });
+          }
+        });
+  }
+
+  private void fetch(int broker, Role role, Wanted wanted, Consumer<Fetched> done) {
+    kafka.fetch(broker, role, List.of(wanted), 0, all -> done.accept(all.getFirst()));
+  }
+
+  /** Kafka's classes throw all kinds of exceptions at bad records, which must not stop the node. */
+  private void add(Batches got, Consumer<Batches> then) {
+    try {
+      got.batches().forEach(log::add);
+    } catch (RuntimeException e) {
+      giveWay(e);
+      return;
+    }
+    failures = ready ? 0 : failures;
+    then.accept(got);
+  }
+
+  /** Without pages, it has arranged the next step itself. */
+  private Optional<List<List<ImportPage>>> sort() {
+    try {
+      return Optional.of(target.sort(log));
+    } catch (RuntimeException e) {
+      giveWay(e);
+      return Optional.empty();
+    }
+  }
+
+  private void giveWay(RuntimeException cause) {
+    ready = false;
+    retry(String.valueOf(cause.getMessage()), this::step);
+  }
+
+  /** Warns once of a cause that lasts. */
+  private void retry(String cause, Runnable again) {
+    if (!cause.equals(obstacle)) {
+      obstacle = cause;
+      warnAtMs = scheduler.nowMs() + WARN_AFTER_MS;
+    } else if (scheduler.nowMs() >= warnAtMs) {
+      warnAtMs = Long.MAX_VALUE;
+      LOG.warn("Cannot take the groups of {}: {}", target, cause);
+    }
+    scheduler.after(Math.min(++failures * PAUSE_MS, MAX_PAUSE_MS), again);
+  }
+}

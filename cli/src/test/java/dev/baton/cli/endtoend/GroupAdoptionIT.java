@@ -1,0 +1,184 @@
+package dev.baton.cli.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.cli.local.NodeListing;
+import dev.baton.cli.local.RealmFolder;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Real nodes take the groups of a real Apache Kafka. It takes minutes, so it runs on request. */
+@EnabledIfSystemProperty(named = "baton.adoption", matches = "true")
+@Execution(ExecutionMode.SAME_THREAD)
+class GroupAdoptionIT {
+  private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
+  private static final int SESSION_MS = 10_000;
+
+  @RegisterExtension final TestRealm realm = new TestRealm();
+  @RegisterExtension final TestKafka kafka = new TestKafka();
+  private final AdoptedKafka adopted = new AdoptedKafka(kafka, realm);
+
+  @Test
+  void groupsCommitThroughTheReleaseAndDoNotRebalance() throws Exception {
+    start();
+    String session = "session.timeout.ms";
+    try (var commits = risingCommits(16);
+        var kcat =
+            Program.start(
+                "kcat",
+                "-E",
+                "-b",
+                kafka.bootstrap(),
+                "-X",
+                session + "=" + SESSION_MS,
+                "-G",
+                "kcat",
+                ORDERS.topic())) {
+      commits.addGroupWithMember("classic", Map.of(session, "" + SESSION_MS));
+      commits.addGroupWithMember(
+          "static", Map.of(session, "" + SESSION_MS, "group.instance.id", "one"));
+      commits.addGroupWithMember("modern", Map.of("group.protocol", "consumer"));
+      Program.await("kcat joins", () -> kcat.err().contains("assigned"));
+      commits.awaitProgress("Before any move");
+      adopted.move("start", "--from", "kafka", "--to", "new", "--hold");
+      commits.awaitProgress("In the hold");
+      assertThat(offsetPartitions())
+          .allMatch(it -> TestKafka.BROKERS.containsAll(it.replicaNodes()));
+
+      realm.baton("move", "release");
+      Program.await("Kafka keeps no group", () -> !any(GroupAdoptionIT::isOnKafka));
+      commits.awaitProgress("After the release");
+      commits.addGroupWithMember("late static", Map.of("group.instance.id", "one"));
+      commits.addGroupWithMember("late modern", Map.of("group.protocol", "consumer"));
+      commits.awaitProgress("With new members");
+      realm.baton("retire", "kafka", "--wait", "--timeout", "1m");
+      // A member whose heartbeats do not arrive learns of it only once its session has ended.
+      Thread.sleep(SESSION_MS * 3L / 2);
+      commits.awaitProgress("After the retirement");
+      kafka.killAll();
+      commits.awaitProgress("Without Kafka");
+
+      assertThat(commits.revocations()).isZero();
+      assertThat(kcat.err()).containsOnlyOnce("rebalanced");
+      assertLastOffsets(commits.stop());
+    }
+    realm.assertUnharmed();
+  }
+
+  @Test
+  void theImportGoesOnAfterCrashesInMidCut() throws Exception {
+    start("offsets.topic.num.partitions=100");
+    Predicate<MetadataResponsePartition> closed =
+        it -> isOnKafka(it) && it.leaderId() >= 0 && !TestKafka.BROKERS.contains(it.leaderId());
+    Predicate<MetadataResponsePartition> locked =
+        it -> Collections.disjoint(it.isrNodes(), TestKafka.BROKERS);
+    try (var commits = risingCommits(40)) {
+      adopted.move("start", "--from", "kafka", "--to", "new", "--hold");
+      commits.awaitProgress("In the hold");
+      var folder = new RealmFolder(realm.dir());
+      assertThat(NodeListing.of(folder, folder.nodes())).hasSize(3);
+      var struck = new TreeSet<Integer>();
+      boolean struckAfterLock = false;
+      var fresh = closed.and(it -> !struck.contains(it.partitionIndex()));
+      Object[] restart = {Program.BATON, "local", "start", realm.dir(), 1001, 1002, 1003};
+      Object[] next = {Program.BATON, "move", "release", "--local", realm.dir()};
+      for (var step : List.of(locked, locked.negate(), locked)) {
+        // The cuts go on before the command has returned.
+        try (var _ = Program.start(next)) {
+          awaitAny(fresh.and(step));
+          var nodes =
+              NodeListing.of(folder, folder.nodes()).stream()
+                  .map(it -> ProcessHandle.of(it.pid()).orElseThrow())
+                  .toList();
+          nodes.forEach(ProcessHandle::destroyForcibly);
+        }
+        offsetPartitions().stream().filter(closed).forEach(it -> struck.add(it.partitionIndex()));
+        System.out.println("Partitions that were closed during a crash: " + struck);
+        struckAfterLock |= any(closed.and(locked));
+        next = restart;
+      }
+      assertThat(struckAfterLock).as("a crash fell between a lock and the import's end").isTrue();
+      try (var command = Program.start(restart)) {
+        awaitAny(fresh);
+        kafka.signal(1, "KILL");
+        command.awaitSuccess();
+      }
+      kafka.startStopped();
+
+      realm.baton("retire", "kafka", "--wait", "--timeout", "2m");
+      commits.awaitProgress("After the crashes");
+      kafka.killAll();
+      assertLastOffsets(commits.stop());
+    }
+  }
+
+  private void start(String... configs) throws Exception {
+    kafka.up(configs);
+    kafka.admin().createTopics(List.of(new NewTopic(ORDERS.topic(), 1, (short) 3))).all().get();
+    kafka.adoptBy(realm, 3);
+  }
+
+  /** A name of one character is its own hash, so these lie in the partitions that are cut first. */
+  private RisingCommits risingCommits(int groups) {
+    var commits = new RisingCommits(kafka.bootstrap(), ORDERS);
+    for (int index = 0; index < groups; index++) {
+      commits.addGroup(Character.toString(200 + index));
+    }
+    return commits;
+  }
+
+  private void assertLastOffsets(Map<String, Long> expected) throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", realm.bootstrap("new")))) {
+      assertThat(admin.listGroups().all().get())
+          .extracting(GroupListing::groupId)
+          .containsAll(expected.keySet());
+      for (var group : expected.entrySet()) {
+        var offsets =
+            admin.listConsumerGroupOffsets(group.getKey()).partitionsToOffsetAndMetadata();
+        assertThat(offsets.get().get(ORDERS).offset()).isEqualTo(group.getValue());
+      }
+    }
+  }
+
+  /** A step of a cut is over sooner than {@link Program#await} looks again. */
+  private void awaitAny(Predicate<MetadataResponsePartition> such) throws Exception {
+    Program.await(
+        "a cut is at that step",
+        () -> {
+          for (int looks = 0; looks < 1_000; looks++) {
+            if (any(such)) {
+              return true;
+            }
+          }
+          assertThat(any(GroupAdoptionIT::isOnKafka)).as("cuts remain").isTrue();
+          return false;
+        });
+  }
+
+  private boolean any(Predicate<MetadataResponsePartition> such) throws IOException {
+    return offsetPartitions().stream().anyMatch(such);
+  }
+
+  private List<MetadataResponsePartition> offsetPartitions() throws IOException {
+    return kafka.metadata(0).topics().find(Topic.GROUP_METADATA_TOPIC_NAME).partitions();
+  }
+
+  private static boolean isOnKafka(MetadataResponsePartition partition) {
+    return !Collections.disjoint(partition.replicaNodes(), TestKafka.BROKERS);
+  }
+}
