@@ -23,7 +23,8 @@ import org.apache.kafka.common.security.scram.ScramLoginModule;
 
 /**
  * The Kafka users that a secured local realm starts with: {@code admin}, a super user, and {@code
- * client}, whom ACLs let use any topic and group. Each has USER.password and USER.properties.
+ * client}, whom ACLs let use any topic, group and transactional id. Each has USER.password and
+ * USER.properties.
  */
 final class RealmUsers {
   private static final String SUPER_USER = "admin";
@@ -48,7 +49,14 @@ final class RealmUsers {
       save(admin, realm.path().resolve(SUPER_USER + ".properties"));
       admin.put("bootstrap.servers", LocalNode.bootstrap(nodes));
       try (var kafka = AdminClient.create(admin)) {
-        kafka.createAcls(List.of(any(ResourceType.TOPIC), any(ResourceType.GROUP))).all().get();
+        kafka
+            .createAcls(
+                List.of(
+                    any(ResourceType.TOPIC),
+                    any(ResourceType.GROUP),
+                    any(ResourceType.TRANSACTIONAL_ID)))
+            .all()
+            .get();
       }
       save(client, realm.security().clientProperties());
     } catch (AdminException | ExecutionException e) {
