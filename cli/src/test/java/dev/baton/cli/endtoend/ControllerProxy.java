@@ -8,11 +8,19 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.RequestHeader;
 
 /** Stands before Kafka's controllers, and can keep one broker from reading their metadata log. */
@@ -23,6 +31,10 @@ final class ControllerProxy implements AutoCloseable {
   private final CompletableFuture<Void> healed = new CompletableFuture<>();
   private volatile boolean armed;
   private volatile boolean deaf;
+
+  private final AtomicReference<Trap> trap = new AtomicReference<>();
+
+  private record Trap(BiPredicate<RequestHeader, String> matches, Runnable action) {}
 
   private interface Pump {
     void run() throws IOException;
@@ -55,9 +67,27 @@ final class ControllerProxy implements AutoCloseable {
         .formatted(voters, kafka.address(node), own);
   }
 
+  /** The same for Baton, whose nodes go back to these addresses whenever they lose a controller. */
+  Map<String, String> properties() {
+    return Map.of(
+        "bootstrap.controllers",
+        TestKafka.BROKERS.stream().map(this::address).collect(Collectors.joining(",")));
+  }
+
   /** The broker then learns of nothing after it has added Baton's node to the ISR. */
   void deafenAtNextIsrChange() {
     armed = true;
+  }
+
+  /**
+   * Runs the action once, when a request has left its sender and has yet to reach the controller.
+   *
+   * @param matches gets the request's header, and its body as text
+   */
+  Future<?> beforeNext(BiPredicate<RequestHeader, String> matches, Callable<?> action) {
+    var task = new FutureTask<>(action);
+    trap.set(new Trap(matches, task));
+    return task;
   }
 
   void heal() {
@@ -97,11 +127,23 @@ final class ControllerProxy implements AutoCloseable {
           server,
           request -> {
             RequestHeader header = RequestHeader.parse(request);
+            springTrap(header, request);
             isBrokersFeed.set(header.clientId().equals("raft-client-" + broker));
             if (armed && header.apiKey() == ApiKeys.ALTER_PARTITION) {
               deaf = true;
             }
           });
+    }
+  }
+
+  private void springTrap(RequestHeader header, ByteBuffer request) {
+    Trap set = trap.get();
+    if (set != null) {
+      ApiMessage body = header.apiKey().messageType.newRequest();
+      body.read(new ByteBufferAccessor(request), header.apiVersion());
+      if (set.matches().test(header, body.toString()) && trap.compareAndSet(set, null)) {
+        set.action().run();
+      }
     }
   }
 

@@ -71,7 +71,7 @@ final class TestKafka implements AfterEachCallback {
       throws IOException, InterruptedException {
     var properties = new HashMap<>(login);
     properties.put("bootstrap.servers", bootstrap());
-    properties.put("bootstrap.controllers", addresses(controllerPort(0)));
+    properties.putIfAbsent("bootstrap.controllers", addresses(controllerPort(0)));
     var spec =
         new ClusterSpec(
             "new",
