@@ -33,6 +33,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Seeks and repeats](seeks-and-repeats.md): when a lower commit is stored.
 - [Late commits](late-commits.md): fencing a commit that is read after its client has left.
 - [The transaction coordinator](transaction-coordinator.md): one entry decides, and offsets wait in their group's shard.
+- [Transactional clients](transactional-clients.md): the Kafka port's part, and five faults that stock pipelines showed in moves.
 - [Transactions in the fold](transactions-in-the-fold.md): what a data partition keeps, and what plain batches pay.
 - [Aborts are found in the records](aborts-in-the-records.md): no index to copy, verify or lose.
 - [Late leaves](late-leaves.md): a KIP-848 leave that arrives after its member is back.
