@@ -50,6 +50,10 @@ final class ReleasedHistoryIsRight implements Witness {
 
   @Override
   public void stored(Member by, PartitionId key, Batch batch, boolean isNew) {
+    if (key.isManifests()) {
+      // Each node writes its own, so no earlier member has a better copy.
+      return;
+    }
     chain(key.owner()).lastOffsets.merge(key, batch.getBaseOffset(), Math::max);
     if (isNew && Garbling.isGarbled(batch)) {
       garbled.add(new Copy(by, key, batch.getBaseOffset()));
