@@ -230,9 +230,8 @@ record Comparison(
     if (batonLeads() && !missing.isEmpty()) {
       return new Step.SetIsr(join(kafka.isr(), missing));
     }
-    return kafka.leader() != route.getLeader() && kafka.isr().contains(route.getLeader())
-        ? new Step.Elect()
-        : REST;
+    if (kafka.leader() != route.getLeader() && kafka.isr().contains(route.getLeader())) { return new Step.Elect(); }
+return route.hasUpstream() && !route.getUpstream().getWish().getOnBaton() ? new Step.Wait("too few of its replicas on Kafka have caught up with Baton") : REST;
   }
 
   /** The leader comes first. */
