@@ -230,8 +230,12 @@ record Comparison(
     if (batonLeads() && !missing.isEmpty()) {
       return new Step.SetIsr(join(kafka.isr(), missing));
     }
-    if (kafka.leader() != route.getLeader() && kafka.isr().contains(route.getLeader())) { return new Step.Elect(); }
-return route.hasUpstream() && !route.getUpstream().getWish().getOnBaton() ? new Step.Wait("too few of its replicas on Kafka have caught up with Baton") : REST;
+    if (kafka.leader() != route.getLeader() && kafka.isr().contains(route.getLeader())) {
+      return new Step.Elect();
+    }
+    return route.hasUpstream() && !route.getUpstream().getWish().getOnBaton()
+        ? new Step.Wait("too few of its replicas on Kafka have caught up with Baton")
+        : REST;
   }
 
   /** The leader comes first. */

@@ -203,7 +203,10 @@ class ComparisonTest {
   @Test
   void aPartitionGoesBackOnlyOnceTheImporterHasPutKafkaInTheIsr() {
     adopted();
-    wish.setOnBaton(false); assertThat(next()).isInstanceOf(Step.Wait.class); upstream.setPhase(RETURNED); assertThat(next()).isInstanceOf(Step.Wait.class);
+    wish.setOnBaton(false);
+    assertThat(next()).isInstanceOf(Step.Wait.class);
+    upstream.setPhase(RETURNED);
+    assertThat(next()).isInstanceOf(Step.Wait.class);
     isr = List.of(12, 1, 2);
     expectReassignment(1, 2, 0);
     replicas = List.of(1, 2, 0, 11, 12, 13);

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 public final class AdoptOption {
   /**
    * On, a live Kafka cluster can be moved to Baton with no restart of any application. It is off as
-   * groups cannot be moved yet, so Kafka could never be retired. Turn it on once all that
+   * neither side can yet be recovered from a loss in mid-move. Turn it on once all that
    * journal/adopting-kafka.md lists as missing is built.
    */
   private static final boolean IS_AVAILABLE = false;
