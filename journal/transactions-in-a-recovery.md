@@ -31,6 +31,7 @@ All of these were only reasoned about.
 ## Evidence
 
 `scripts/simulate --kind torn` runs transactional applications through backups of different moments, wiped disks, lost journals and abandoned clusters. It has no other faults meanwhile.
+Seeds 1 to 170 passed, and with the first patch one of the first three failed.
 
 On real processes, librdkafka ran 366 transactions over a plain and a compacted topic, aborted every second one, and left one more open. Two nodes then lost their journals, and the third went back to after the 40th.
 After `recover` a `read_committed` consumer got exactly the committed records and the right table, once on each store.

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.model.CleanupPolicy;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer.Event;
@@ -145,9 +146,11 @@ class CompactionSafetyStoriesTest extends CompactionStories {
     assertThat(append(Compact.newBuilder().setSwap(swap))).isEqualTo(Status.REFUSED);
   }
 
-  @Test
-  void aMemberKeepsTheInputsUntilItsOwnJournalHasTheSwap() {
-    begin(3, 0);
+  /** At the later level the wait for the manifest's flush would hide the lack of this one. */
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.COMPACTION, FeatureLevel.LATEST})
+  void aMemberKeepsTheInputsUntilItsOwnJournalHasTheSwap(int level) {
+    begin(3, 0, booting -> booting.foundAt(level));
     write("a", "a");
     Machine slow = follower(0);
     BooleanSupplier swapIsSent = sent(appending(it -> it.getCompact().hasSwap()));

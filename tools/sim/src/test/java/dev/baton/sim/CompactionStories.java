@@ -12,7 +12,9 @@ import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Compact;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Member;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Wires;
 import dev.baton.sim.world.Witness;
 import java.util.HashMap;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** The stage and common steps of stories about a compacted topic. */
@@ -32,7 +35,11 @@ abstract class CompactionStories extends OperatorStories {
   final SortedMap<Long, Compact> steps = new TreeMap<>();
 
   void begin(int oldNodes, int newNodes) {
-    start(oldNodes, newNodes);
+    begin(oldNodes, newNodes, _ -> {});
+  }
+
+  void begin(int oldNodes, int newNodes, Consumer<Realm> beforeBoot) {
+    start(Layout.of(oldNodes, newNodes), 1, beforeBoot);
     keyed = new KeyedTopics(scenario);
     realm.addWitness(
         new Witness() {
