@@ -103,6 +103,7 @@ class AdoptedLogsIT {
     kafka.up();
     create(TRIMMED, Map.of());
     create(EMPTIED, Map.of());
+    create(LEDGER, Map.of());
     assertThat(List.of(send(TRIMMED, 0), send(TRIMMED, 3), send(EMPTIED, 0)))
         .containsExactly(0L, 3L, 0L);
     kafka.admin().deleteRecords(Map.of(EMPTIED, RecordsToDelete.beforeOffset(3))).all().get();
@@ -113,6 +114,7 @@ class AdoptedLogsIT {
     assertThat(List.of(send(TRIMMED, 3), send(TRIMMED, 0), send(TRIMMED, 6)))
         .containsExactly(3L, 0L, 6L);
     assertThat(send(EMPTIED, 3)).isEqualTo(3);
+    assertThat(send(LEDGER, 30)).as("a producer that Kafka no longer lists goes on").isZero();
     try (var producer = producer(Map.of())) {
       var later = new ProducerRecord<String, String>(EMPTIED.topic(), "Kafka would never get it");
       later
@@ -288,10 +290,11 @@ class AdoptedLogsIT {
                 .setName(partition.topic())
                 .setPartitionData(List.of(batch)));
     var offset = new AtomicLong();
+    // Like a real producer, it retries on its connection, which shows that no earlier batch waits.
+    try (var client = new RawClient(both.leaderAddress(partition))) {
     Program.await(
         "the leader takes the batch",
         () -> {
-          try (var client = new RawClient(both.leaderAddress(partition))) {
             var answer =
                 ((ProduceResponseData) client.call(RawClient.Request.of(request, 9)))
                     .responses()
@@ -303,8 +306,8 @@ class AdoptedLogsIT {
                 .isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
             offset.set(answer.baseOffset());
             return answer.errorCode() == Errors.NONE.code();
-          }
         });
+    }
     return offset.get();
   }
 }
