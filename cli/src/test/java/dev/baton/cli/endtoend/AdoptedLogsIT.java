@@ -292,9 +292,9 @@ class AdoptedLogsIT {
     var offset = new AtomicLong();
     // Like a real producer, it retries on its connection, which shows that no earlier batch waits.
     try (var client = new RawClient(both.leaderAddress(partition))) {
-    Program.await(
-        "the leader takes the batch",
-        () -> {
+      Program.await(
+          "the leader takes the batch",
+          () -> {
             var answer =
                 ((ProduceResponseData) client.call(RawClient.Request.of(request, 9)))
                     .responses()
@@ -306,7 +306,7 @@ class AdoptedLogsIT {
                 .isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
             offset.set(answer.baseOffset());
             return answer.errorCode() == Errors.NONE.code();
-        });
+          });
     }
     return offset.get();
   }
