@@ -114,6 +114,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [After `retire`, a kept Java 4.0 or 4.1 admin client's `listOffsets` hung for 60 s](java-40-admin-lost-after-retire.md)
 - [A Java admin client that purged records was never sent on in a move](java-41-delete-records-stranded.md)
 - [Three gaps in how a node copes without the catalog](joining-gaps-in-a-cut.md)
+- [Java's commit can overtake its own records](java-commit-overtakes-sends.md)
 - [kafka-go reported "Rebalance In Progress" in planned steps](kafka-go-sync-refused.md)
 - [A drain gave up on kafka-python 2.0.2 before it had followed](kafka-python-202-never-sent-on.md)
 - [A kafkajs retry rewound a committed offset](kafkajs-retry-rewinds-commit.md)
