@@ -106,6 +106,26 @@ class SilentNodeTest extends OnFakeRealm {
     assertThat(write(client, 0, LibrariesTest.inSecondEpoch(2)).errorCode()).isEqualTo((short) 6);
   }
 
+  @ParameterizedTest
+  @CsvSource({"500, false, 6", "1100, false, 0", "1100, true, 6", "2000, false, 6"})
+  void aFailoverSoonAfterAnotherRefusesOnlyTheClientsOfItsTopics(
+      int laterMs, boolean ofItsTopic, short code) throws IOException {
+    realm.createTopic("other", 2);
+    realm.stopClock();
+    introduce(client, "librdkafka", "2.14.1");
+    write(client, 0, idempotentBatch(0));
+    failOver(true);
+    assertThat(write(client, 0, idempotentBatch(1)).errorCode()).isEqualTo((short) 6);
+    realm.skipMs(laterMs);
+    assertThat(write(client, 0, idempotentBatch(1)).errorCode()).isZero();
+
+    String topic = ofItsTopic ? TOPIC : "other";
+    realm.move(topic, 1);
+    failOver(true, topic);
+
+    assertThat(write(client, 0, idempotentBatch(2)).errorCode()).isEqualTo(code);
+  }
+
   @Test
   void aProducerThatShowsAGapIsLedThroughTheStepsOnANewConnectionToo() throws Exception {
     realm.stopClock();
@@ -224,13 +244,17 @@ class SilentNodeTest extends OnFakeRealm {
   }
 
   private void failOver(boolean silent) {
+    failOver(silent, TOPIC);
+  }
+
+  private void failOver(boolean silent, String topic) {
     realm.run(
         () -> {
           realm.fresh.serving = false;
           realm.old.silentNodes = silent ? Set.of(2) : Set.of();
         });
     realm.skipMs(2); // The list of brokers is kept for a millisecond.
-    realm.reroute(TOPIC, 1, route -> route.setLeader(1).setLeaderEpoch(6));
+    realm.reroute(topic, 1, route -> route.setLeader(1).setLeaderEpoch(6));
     // Timers run in order, so by then the node has acted.
     var acted = new CompletableFuture<Boolean>();
     realm.run(() -> realm.after(200, () -> acted.complete(true)));

@@ -39,6 +39,9 @@ public final class PeerLatencyProbes {
   /** The largest record takes a little less on a link of 100 Mbit/s. */
   private static final long PATIENCE_FOR_AN_ENVELOPE_MS = 1_500;
 
+  /** On a congested network, the queue of one burst can take half of this to drain. */
+  private static final long PATIENCE_IN_CONGESTION_MS = 10_000;
+
   /** What is known of one incarnation. */
   private static final class Peer {
     final Link link;
@@ -47,6 +50,7 @@ public final class PeerLatencyProbes {
     final RoundTrips trips = new RoundTrips();
     long heardSequence;
     long heardParts;
+    long lateSinceMs = Long.MAX_VALUE;
     @Nullable Suspect accusation;
 
     Peer(Link link, Member incarnation) {
@@ -153,6 +157,10 @@ public final class PeerLatencyProbes {
         peer.suspicion.onUpSince(peer.link.changedAtMs);
       }
       peer.trips.sample(nowMs);
+      peer.lateSinceMs =
+          peer.trips.recentRoundTripMs() < Evidence.FALLING_BEHIND_MS
+              ? Long.MAX_VALUE
+              : Math.min(peer.lateSinceMs, nowMs);
     }
     for (Peer peer : probed.values()) {
       long limitMs =
@@ -226,6 +234,13 @@ public final class PeerLatencyProbes {
     }
     // Inherited leaders that fill its loop or its network would fill the next heir's too.
     if (stands.getHeir() && cause != Suspect.Cause.DISK && !Starvation.isShortOfCpu(stands)) {
+      return false;
+    }
+    // The budget covers only this node's neighbours. But an evacuated node's clients reconnect and
+    // refresh their metadata all over the realm, which would choke the next link somewhere else.
+    if (cause == Suspect.Cause.LINK
+        && peer.lateSinceMs > scheduler.nowMs() - PATIENCE_IN_CONGESTION_MS
+        && directory.slowNodes().isNetworkCongestedBeside(node)) {
       return false;
     }
     boolean heirsPacketsQueue =

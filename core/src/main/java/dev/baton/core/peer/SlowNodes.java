@@ -1,5 +1,7 @@
 package dev.baton.core.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeInfo;
@@ -33,10 +35,16 @@ public final class SlowNodes {
   /** A link that is this far behind is full, and forwarding clients' requests would keep it so. */
   private static final int CHOKED_MS = 700;
 
+  /** So many slow links in that time show a network that is near its limit everywhere. */
+  private static final int SLOW_LINKS_IN_CONGESTION = 2;
+
+  private static final long CONGESTION_MS = 60_000;
+
   private final NodeDirectory directory;
   private final Scheduler scheduler;
   private final Observer observer;
   private final Map<Integer, Long> changedAtMs = new HashMap<>();
+  private final Map<Integer, Long> linkFoundSlowAtMs = new HashMap<>();
   private Map<Integer, Suspect> slow = Map.of();
 
   SlowNodes(NodeDirectory directory, Scheduler scheduler, Observer observer) {
@@ -63,6 +71,15 @@ public final class SlowNodes {
         && accusation.getCause() == Suspect.Cause.LINK
         && accusation.getWaitMs() >= CHOKED_MS
         && !accusation.getOnProbation();
+  }
+
+  /** Whether several nodes of the realm, other than this one, have lately had slow links. */
+  public boolean isNetworkCongestedBeside(int node) {
+    long sinceMs = scheduler.nowMs() - CONGESTION_MS;
+    return linkFoundSlowAtMs.entrySet().stream()
+            .filter(it -> it.getKey() != node && it.getValue() > sinceMs)
+            .count()
+        >= SLOW_LINKS_IN_CONGESTION;
   }
 
   public Set<Integer> all() {
@@ -113,6 +130,9 @@ public final class SlowNodes {
     for (int node : slow.keySet()) {
       if (!before.containsKey(node)) {
         changedAtMs.put(node, scheduler.nowMs());
+        if (requireNonNull(slow.get(node)).getCause() == Suspect.Cause.LINK) {
+          linkFoundSlowAtMs.put(node, scheduler.nowMs());
+        }
         observer.warn("node " + node + " is slow, and is to lead nothing: " + reason(node));
       }
     }

@@ -3,6 +3,7 @@ package dev.baton.kafka.clients;
 import static dev.baton.kafka.clients.ClientProfile.NEVER;
 
 import dev.baton.core.proto.ClientRecord;
+import java.util.Collections;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,13 @@ public final class ClientUsage {
       topics.add(topic);
     }
     lastTopic = topic;
+  }
+
+  /** True too if it has used more topics than are kept. */
+  public boolean mayUseAny(IntHashSet wanted) {
+    return topics == null
+        ? wanted.contains(lastTopic)
+        : topics.size() == MAX_TOPICS || !Collections.disjoint(wanted, topics);
   }
 
   public void wrote(int topic, int records, long nowMs) {

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.agrona.collections.IntHashSet;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,10 @@ import org.slf4j.LoggerFactory;
  * <p>That frees consumers, and producers that drop a broker once it is unlisted. Java's producer
  * needs a {@link Rebootstrap} too. Producers without idempotence are left alone, since a refusal
  * can reorder their batches.
+ *
+ * <p>Every node does this at once, so to refuse all clients is a retry storm in the whole realm. In
+ * a large one that chokes further nodes, each of which would set off the next storm. So after one,
+ * only clients of the failed-over topics are refused for a while. See journal/overload.md.
  */
 public final class ForcedRefresh {
   /** By then Java has given up on the silent node by itself. */
@@ -37,6 +42,12 @@ public final class ForcedRefresh {
 
   /** Batches that were sent behind the refused one are refused too, or each would be a gap. */
   private static final long REFUSING_MS = 30;
+
+  /** Nodes that fall silent together, as a zone's do, are noticed within this time. */
+  private static final long TOGETHER_MS = 1_000;
+
+  /** A larger realm has more faults, and each concerns a smaller share of its clients. */
+  private static final long REST_MS_PER_BROKER = 250;
 
   private static final Logger LOG = LoggerFactory.getLogger(ForcedRefresh.class);
 
@@ -50,6 +61,7 @@ public final class ForcedRefresh {
   private final Map<Client, Long> refusingSinceMs = new HashMap<>();
 
   private Scheduler.Timer end = () -> {};
+  private long refusedAllAtMs = ClientProfile.NEVER;
 
   public ForcedRefresh(
       Mirror mirror,
@@ -112,10 +124,16 @@ public final class ForcedRefresh {
     LOG.info("Node {} is silent, so clients are told to look for new leaders", node);
     silentNodes.add(node);
     rebootstrap.add(node, failedOver);
+    var topics = new IntHashSet();
+    failedOver.forEach(partition -> topics.add(partition.topic()));
+    boolean refusesAll = takeTurnToRefuseAll();
     for (Client client : clients.all()) {
       ClientProfile profile = client.profile();
       Client.Resident fetcher = client.resident();
       boolean needsRebootstrap = rebootstrap.enrol(client);
+      if (!refusesAll && !profile.usage().mayUseAny(topics)) {
+        continue;
+      }
       if (fetcher != null && profile.has(FETCHES_PAST_SILENT_BROKER)) {
         refusingSinceMs.put(client, ClientProfile.NEVER);
         fetcher.hurry();
@@ -126,6 +144,14 @@ public final class ForcedRefresh {
     }
     end.cancel();
     end = scheduler.after(OUTAGE_MS, this::end);
+  }
+
+  private boolean takeTurnToRefuseAll() {
+    long nowMs = scheduler.nowMs();
+    if (nowMs - refusedAllAtMs >= TOGETHER_MS + REST_MS_PER_BROKER * mirror.brokers().size()) {
+      refusedAllAtMs = nowMs;
+    }
+    return nowMs - refusedAllAtMs < TOGETHER_MS;
   }
 
   private boolean isDue(Client client) {

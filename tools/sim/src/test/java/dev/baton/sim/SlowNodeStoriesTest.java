@@ -144,6 +144,23 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void whenLinksChokeOneAfterAnotherOnlyOneThatStaysChokedLosesItsLeads() {
+    startBusy(6, 0, PARTITIONS);
+    var judged = new ArrayList<Boolean>();
+    for (Machine machine : realm.cluster(OLD).subList(0, 3)) {
+      trickleFrom(machine, 4_000);
+      judged.add(realm.timeline().runUntil(() -> leads(machine) == 0, 4_000));
+      scenario.runFor(8_000);
+      scenario.runUntil("all are well", () -> !isAnySlow());
+    }
+    assertThat(judged).containsExactly(true, true, false);
+
+    Machine choked = realm.cluster(OLD).getLast();
+    trickleFrom(choked, 20_000);
+    assertThat(realm.timeline().runUntil(() -> leads(choked) == 0, 13_000)).isTrue();
+  }
+
+  @Test
   void aLeaderThatHearsOfItsSlownessTooLateIsDeposed() {
     startBusy(3, 0, PARTITIONS);
     Machine slow = leader();
