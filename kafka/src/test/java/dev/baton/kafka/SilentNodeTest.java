@@ -126,6 +126,23 @@ class SilentNodeTest extends OnFakeRealm {
     assertThat(write(client, 0, idempotentBatch(2)).errorCode()).isEqualTo(code);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 6", "false, 0"})
+  void soDoesAFailoverFromANodeThatIsOnlyChoked(boolean ofItsTopic, short code) throws IOException {
+    realm.createTopic("other", 2);
+    realm.stopClock();
+    introduce(client, "librdkafka", "2.14.1");
+    var request = Samples.produce(0, idempotentBatch(0));
+    request.topicData().iterator().next().setName(ofItsTopic ? TOPIC : "other");
+    client.call(request, BY_NAME, ProduceResponseData.class);
+    realm.run(() -> realm.fresh.shedding = true);
+
+    failOver(true);
+
+    assertThat(Samples.only(client.call(request, BY_NAME, ProduceResponseData.class)).errorCode())
+        .isEqualTo(code);
+  }
+
   @Test
   void aProducerThatShowsAGapIsLedThroughTheStepsOnANewConnectionToo() throws Exception {
     realm.stopClock();

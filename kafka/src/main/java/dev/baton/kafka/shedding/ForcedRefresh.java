@@ -126,7 +126,9 @@ public final class ForcedRefresh {
     rebootstrap.add(node, failedOver);
     var topics = new IntHashSet();
     failedOver.forEach(partition -> topics.add(partition.topic()));
-    boolean refusesAll = takeTurnToRefuseAll();
+    // A slow node that is still up closes its clients' connections itself, if a little later.
+    boolean isUp = mirror.sheddingBrokers().stream().anyMatch(it -> it.getId() == node);
+    boolean refusesAll = !isUp && takeTurnToRefuseAll();
     for (Client client : clients.all()) {
       ClientProfile profile = client.profile();
       Client.Resident fetcher = client.resident();
