@@ -1,6 +1,6 @@
 # Northwind's counts, at four rates
 
-[Performance](../docs/performance.md#northwind) has the figures. This is what the runs taught, on 150 nodes and 80 load hosts.
+[A later entry](the-full-rate.md) has newer runs. This is what the runs taught, on 150 nodes and 80 load hosts.
 
 ## From `tenth` to the full size
 
@@ -60,3 +60,35 @@ On fewer cores, release 0.1.0 waited 7 and 10 s in the two planned moves at 300,
 - Scheduled messages were read up to 108 ms early, where the load allowed 100. ICMP timestamps put the stock clients' host 10 to 118 ms behind the other machines.
 
 A next run needs a retention of several minutes. [A later entry](judging-large-runs.md) reproduces the steady violations, and the bench now measures the skew.
+
+## The figures
+
+Sixty untrained nodes of 8 cores move to ninety, with 24,000 partitions, 40,000 light producers and 8,100 groups on 80 more hosts. Stock Java
+clients send another 1,000 messages a second, behind a backlog and with a lagging group. Each column is one run, of
+commit 30835d8f, and several machines lost over a tenth of their cores in both. The options are those of [`tenth`](tenth-on-real-machines.md#before-040), without
+`--scale`, and with `--assign-percent 0`, `--scheduled-percent 2` and a retention of 30 s.
+
+| Messages a second | 300,000 | 500,000 |
+|---|---|---|
+| No event | 3.2 | 56 |
+| A move | 2.2, and all had changed cluster after 70 s | 47, after 241 s |
+| A move back | 4.0, after 125 s | Not run |
+| A move with faults | 31, after 96 s | Not run |
+| The source is retired and switched off | 2.5 | Not run |
+| An upgrade by zones | 9.1. **It did not finish** | Not run |
+| Messages acknowledged, and failed | 161 million, 0 | 179 million, 0 |
+| Rebalances | 0 | 0 |
+| Failed commits | None until the faults, and about 8,900 from then on | About 5,900 |
+
+**At 900,000 and 1.5 million a second the source fell behind in the warm-up, and no move was started.** The tunnels that
+were looked at were nearly full, while the replicating threads were half idle. Another server might carry more here.
+
+- The faults were a retry storm, the target's controller killed, a node starved of CPU, a power loss on each side, and the
+  link cut for 10 s, all within a minute. The move finished by itself. The storm alone made writes wait 17 s, and the 31 s
+  are of deliveries around the power losses.
+- At 500,000, congested nodes' leaders congested their heirs, and the move's limit was raised by hand.
+- The upgrade would not stop its first zone while three nodes in the others were slow.
+- **Neither run passed the bench's checks.** One of the 80 load hosts gave no report in each, and is left out above. It had
+  been counting violations at a steady rate. At 300,000 retention overtook one more host's consumer, after a wait of 30 s,
+  and [that gives just such a count](judging-large-runs.md), though the lost reports cannot confirm it. The bench also saw scheduled
+  messages just over 100 ms early, on machines whose clocks were up to 118 ms apart. It found no other fault.

@@ -22,6 +22,10 @@ That was not enough. With 5,600 clients on real machines, two were taken for str
 So a client whose host has arrived counts only once it has missed a second try. Until then it is forwarded, and holds up the release. The price is that a client with a bad certificate
 among good neighbours halts the move one try later, after 10 s and its own timeout.
 
+That was not enough either. [At the full size](the-full-rate.md), admin clients missed both tries, probably as they had no further call for that node. A client now counts as arrived once any node of the cluster
+has heard it, and that node has heard its host (`ClientSearch`). This misses a client that distrusts one node's certificate, while a neighbour on its host accepts it.
+A slow consumer of one partition can still be taken for stranded.
+
 ## On real processes
 
 `scripts/clients faults --steps dropped-move` or `rejected-move`, at 10 messages a second, with the firewall up for 50 s. Each is one run, on three shared cores.

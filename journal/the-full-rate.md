@@ -4,3 +4,36 @@
 Do 60 nodes carry 1.5 million messages a second, and move them to 90 within 3 s? What grows with the realm and not with a node's share: the controllers' rounds, 33 group shards, each node's peers?
 
 No smaller cluster has those counts. It takes one machine of 5 cores for each node, and 100 load hosts of 4, which keeps each under half of a machine's packets.
+
+**Answer.** No. [Performance](../docs/performance.md#northwind) has the figures. The three runs took 570 core-hours.
+
+## The machines
+
+A server that does nothing ran on 60 machines at once for 20 s, with 25,000 requests and 7,500 fetches a second each, and replication's bytes to four peers.
+
+| Servers, and senders | p50 | p99 | Longest, at the median sender |
+|---|--:|--:|--:|
+| 6 and 40 | 11 ms | 69 ms | 122 ms |
+| 60 and 100 | 24 ms | 1.7 s | 3.8 s |
+
+Only 7 of the 60 streams to peers finished. That proves little, as that program's sender stops reading once it is behind. Six of the 60 machines lost over a fifth of their CPU.
+They were not replaced, and other machines were the starved ones a few minutes later. So a large realm always has a few nodes whose networks stall, and the question is what Baton then does.
+
+## What Baton did
+
+- **On 60 nodes it emptied eleven**, as their networks were slow. Their heirs led up to 629 partitions for 400, and many nodes took in 90 to 110 MB/s for 61.
+- **120 nodes carried the rate, with a worst wait of about 1 s at the median host, until the move had run for 15 s.** Then some 260 verdicts on links came and went in five minutes, most after 5 s.
+  Most nodes had a third of their CPU idle, and round trips of 20 ms to clients. A typical long wait was 15 to 40 s behind earlier batches, each of which was refused several times.
+  Each such verdict made every node of the realm refuse a request of every client, so that it would look for new leaders. That is a retry storm of Baton's own, about once a second.
+- **The move stood still for 45 s, and again later, for clients that were not stranded.** Most were the bench's admin clients. It went on with `--accept clients`. [The rule](stranded-clients.md) has changed.
+- **`move start`, `move back` and `retire` timed out in five tries of nine.** A node gave a request 10 s, and one that succeeded took 11.9 s at the command line. Such requests now get 45 s.
+  We did not trace where the time goes. The list of clients is the first suspect: it has 100 a page for each node, and each page waits for the slowest node.
+- **At 600,000 the last 350 partitions took 100 s**, where the rest had moved at 250 a second. They may all have waited for one target that had no headroom. This is not traced.
+- **A zone's drain did not end.** Whenever a node of another zone was found slow, the draining nodes led again.
+- At 600,000 the first minute was the worst before the faults, with no event in it. Nine nodes were found slow in it or in the warm-up.
+
+## Our own mistakes
+
+- The two clusters of the second run shared their machines, so a move added to each machine's load instead of relieving it. With separate machines it would pass 256, above which this network delays first packets.
+- The run at 600,000 idled for over a minute, as our script did not notice that `move start` had failed. Its faults came only when 95% had moved.
+- The bench takes `DUPLICATE_SEQUENCE_NUMBER` for success, as Java does, and then rejects its offset. It should keep the code, and require the message to be read once.
