@@ -228,8 +228,7 @@ public final class AdminClient {
       }
       Response answer;
       try {
-        long waitMs = Math.min(search.remainingMs(), MAX_ANSWER_WAIT_MS);
-
+        long waitMs = Math.min(search.remainingMs(), MAX_ANSWER_WAIT_MS) + route.extraMs();
         answer = HttpCall.send(node, access.tls(), route, access.secret(), body, waitMs);
       } catch (IOException e) {
         search.failed(node, e);

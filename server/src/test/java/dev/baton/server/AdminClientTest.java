@@ -48,6 +48,16 @@ class AdminClientTest {
   }
 
   @Test
+  void aMoveStartsThoughItsChecksOutlastAnOrdinaryRequest() throws AdminException {
+    var move = new MoveRequest("old", "new", List.of(), 0, 0);
+    first.startMs = 21_000;
+
+    client(first.port).startMove(move);
+
+    assertThat(first.asked).containsExactly(move);
+  }
+
+  @Test
   void everyAddressOfANameIsTried() throws AdminException {
     var client =
         new AdminClient(

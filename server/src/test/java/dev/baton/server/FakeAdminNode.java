@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A real admin port, before an operator that notes what it is asked and answers as it is told. */
@@ -45,6 +46,7 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   final FakeAudit audit = new FakeAudit();
   final List<Object> asked = new CopyOnWriteArrayList<>();
   final int port;
+  volatile long startMs;
   volatile Reply reply = Replies.OK;
   volatile Optional<MoveStatus> move = Optional.empty();
   volatile Optional<String> whyNotReady = Optional.empty();
@@ -105,7 +107,7 @@ final class FakeAdminNode implements Operator, AutoCloseable {
 
   @Override
   public void startMove(MoveRequest request, Consumer<Reply> done) {
-    answer(request, done);
+    var _ = loop.schedule(() -> answer(request, done), startMs, TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** One connection to the admin port, which carries one request and its answer. */
 final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
@@ -33,6 +34,7 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
   private final String remoteHost;
   private final Sender sender;
   private final FirstByte firstByte;
+  private final LongConsumer prolong;
   private boolean asked;
 
   AdminConnection(
@@ -40,7 +42,9 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
       RateLimitedLog warnings,
       String remoteHost,
       Sender sender,
-      FirstByte firstByte) {
+      FirstByte firstByte,
+      LongConsumer prolong) {
+    this.prolong = prolong;
     this.firstByte = firstByte;
     this.sender = sender;
     this.gate = gate;
@@ -70,6 +74,9 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
       response.headers().set(HttpHeaderNames.ALLOW, route.method);
       send(context, response);
     } else {
+      if (route.extraMs() > 0) {
+        prolong.accept(route.extraMs());
+      }
       byte[] body = ByteBufUtil.getBytes(request.content());
       Runnable ask =
           () -> {

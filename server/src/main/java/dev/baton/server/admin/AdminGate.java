@@ -4,7 +4,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Sender;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class AdminGate {
   private static final Logger LOG = LoggerFactory.getLogger(AdminGate.class);
-  private static final long TIMEOUT_SECONDS = 10;
+  private static final long TIMEOUT_MS = 10_000;
   private static final Answer TOO_LATE = Answer.of(Replies.of(Status.OUTCOME_UNKNOWN));
 
   private final Function<String, Optional<Caller>> holders;
@@ -56,7 +56,8 @@ public final class AdminGate {
   CompletableFuture<Answer> ask(
       Optional<Caller> caller, String host, Sender sender, AdminRoute route, byte[] body) {
     var answer =
-        new CompletableFuture<Answer>().completeOnTimeout(TOO_LATE, TIMEOUT_SECONDS, SECONDS);
+        new CompletableFuture<Answer>()
+            .completeOnTimeout(TOO_LATE, TIMEOUT_MS + route.extraMs(), MILLISECONDS);
     boolean byOperator = caller.isPresent() && caller.get().role() == Caller.Role.OPERATOR;
     var request =
         new AdminApi.Request(route, body, byOperator, () -> !answer.isDone() && sender.isWaiting());

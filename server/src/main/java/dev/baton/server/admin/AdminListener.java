@@ -18,7 +18,9 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +57,12 @@ public final class AdminListener {
       return;
     }
     connections++;
-    var _ = Sockets.closeAfter(channel, MAX_CONNECTION_MS);
+    Future<?> closing = Sockets.closeAfter(channel, MAX_CONNECTION_MS);
+    LongConsumer prolong =
+        extraMs -> {
+          closing.cancel(false);
+          var _ = Sockets.closeAfter(channel, MAX_CONNECTION_MS + extraMs);
+        };
     channel.closeFuture().addListener(_ -> connections--);
     encryption.accepted(channel);
     var socket = (Socket) ((UnixChannel) channel).fd();
@@ -67,7 +74,7 @@ public final class AdminListener {
                 && !stalls.anySince(arrivedAfterMs)
                 && !firstByte.wentUnanswered();
     String host = channel.remoteAddress().getHostString();
-    var connection = new AdminConnection(gate, warnings, host, sender, firstByte);
+    var connection = new AdminConnection(gate, warnings, host, sender, firstByte, prolong);
     var wholeRequests =
         new HttpObjectAggregator(MAX_BODY_BYTES, /* closeOnExpectationFailed= */ true) {
           @Override

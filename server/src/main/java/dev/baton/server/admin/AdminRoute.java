@@ -82,6 +82,26 @@ public enum AdminRoute {
     return isChange() && this != ADVANCE_UPGRADE;
   }
 
+  /**
+   * How much longer than others this request may take. These check every partition or client first,
+   * which takes over 10 s in a busy realm of 150 nodes.
+   */
+  public long extraMs() {
+    return switch (this) {
+      case PLAN_MOVE,
+          START_MOVE,
+          PLAN_MOVE_BACK,
+          MOVE_BACK,
+          RELEASE_MOVE,
+          RETIRE,
+          DRAIN,
+          DECOMMISSION,
+          START_UPGRADE ->
+          35_000;
+      default -> 0;
+    };
+  }
+
   boolean hasBody() {
     return method.equals("POST");
   }
