@@ -62,3 +62,40 @@ In the first storm at 60,000, the sources' protocol loops ran on 3.9 cores and w
 Kafka answers a creation before it has made the files, which the first write to the wide topic then waits for. Creating 500 topics took 557 ms against 224.
 With 8,000 topics, Baton listed them in 385 ms, created one in 157 and deleted one in 1,446. Kafka had not listed them when its run was stopped, after 200 s in all.
 The worst ratio is reading many commits, for which each partition is asked. It has not been improved.
+
+## Retries that lost their place
+
+The slowest writes of a storm still all ended with it. A reconnected producer kept its age only if each retry was read within 100 ms of an answer. But in a storm the client loops waited for a CPU
+about as long as they ran, and the load was late too. So retries probably went to the end of the queue, one after another.
+
+Six nodes with no move carried `counts` at scale 0.4, on 20 cores of an AMD EPYC that they shared with the load. A storm came every 7 s, and the settings took turns in one run.
+Two nodes at times refused connections there, at 14,000.
+
+| Setting | Worst wait in four storms, s |
+|---|---|
+| As it was | 3.4, 2.7, 2.4, 2.6 |
+| **Within a second, and the age counts from the handshake** (kept) | 2.4, 2.0, 2.3, 2.4 |
+| 96 units queued for the protocol loop by each client loop, not 512 | 3.1, 2.5, 2.8, 2.8 |
+| and loops read their sockets after 2 ms of tasks | 4.1, 4.9, 2.6, 2.7 |
+| and within 500 ms, from the handshake | 4.7, 3.6, 2.8, 2.6 |
+| and fetches spaced by twice the writes' wait at the port | 4.5, 3.3, 2.5, 2.3 |
+| and new connections ahead of all others | 3.2, 2.9, 2.9, 2.8 |
+| Only that spacing of fetches | 3.0, 3.2, 3.1, 3.0 |
+
+The same at scale 0.33 and 36,000 a second, on 18 cores. That run failed a check of the bench, which was not recorded. It was given only 10 s to drain.
+
+| Setting | Worst wait in four storms, s |
+|---|---|
+| As kept | 1.9, 2.3, 2.0, 2.4 |
+| For 9 requests, not 16 | 2.9, 2.0, 2.1, 2.8 |
+| For none | 2.6, 2.4, 2.6, 2.9 |
+| 2,048 units | 2.7, 2.3, 2.6, 2.4 |
+| The store's threads at nice 19 | 2.4, 2.0, 2.6, 2.8 |
+| and the client loops at nice 5 | 2.4, 1.9, 2.5, 3.1 |
+
+`stress --scale 0.4` waited 3.7 s before and 3.3 after, in one run each on two machines, so it still misses 3 s.
+
+**Wrong guesses.** That shorter turns would speed up serial retries. And that priorities would do: with the optimizing compilers and the stores at low ones, the first storm of `stress`
+cost 3.3 s, with every branch compiled 3.7, and with both 3.8.
+
+The counts behind `move wait` took 6% of the sources' loops in that storm. A large realm now makes them up to five times less often, which was not measured by itself.

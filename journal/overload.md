@@ -169,3 +169,52 @@ about a tenth of a core more than the others, also with no move.
 **Is the run at 60,000 a second worse than before?** It waited 3.2 s, where the release of level 5 had waited 1.0 s on another machine. So both ran on one machine, once each,
 while the end-to-end tests took 10 to 18 of its cores. The first storm cost that release 4.2 s, this build 3.5 s, and this build with the usual inlining 3.7 s.
 That shows no regression, but it is no quiet comparison.
+
+## No regression at 60,000 a second
+
+That job had waited 0.99, 3.2 and 8.3 s in three releases, each on its own machine. Two builds then ran once each on one 32-core AMD EPYC virtual machine, in this order.
+
+| Build | Worst wait, s | The first storm, s | Elections | Stolen CPU, s |
+|---|--:|--:|--:|--:|
+| b584e5a4 | 6.7 | 5.7 | 54 | 278 |
+| 1e013a32 | 38.4 | 4.4 | 5,407 | 7 |
+
+**Wrong guess.** That the copy's pace fills the page cache. Dirty pages stayed under 60 MB in the first 25 s of that run, and through two whole moves at scale 0.4.
+In those moves the device's flushes went from 0.2 ms to between 3 and 11 while the sources deleted their files. The stores' threads waited mostly in `unlink`, as that file system discards at once.
+All fifteen nodes share the disk, so discards are the suspect. That is not proved, and nothing was changed.
+
+At scale 0.4, 230 of one run's 231 errors were `NotCoordinatorException`, of which the bench names only the first: an `assign` consumer's asynchronous commit. The other was
+`CoordinatorLoadInProgressException`, for a KIP-848 member of a churning group, and was not traced. Where we saw what `retire` waited for, it was a stock consumer that had been taken for stranded.
+
+## Leaders that go round
+
+Six real nodes, each 70 to 80% busy, [handed leaders to each other throughout](tenth-on-real-machines.md#with-fewer-packets). A taker needed 15% of room in its latest report, which covers a third
+of a second, and the controller looked twenty times a second. So it always found a lull.
+
+Now each node averages its cluster's reports over 5 s (`AverageHeadroom`), and a taker needs 25 points more than the giver. A relieved node gets nothing back while its average shows no room.
+Asking the same of the ordinary balancer was not built: a loop's load grows more slowly than its leaders do, so a node that came back would never get its share.
+
+## One choked link chokes the next
+
+At 1.5 million messages a second, 120 real nodes began a move to 150 with waits of about 1 s. After one storm, producers waited 20 to 120 s for five minutes.
+
+| Count | |
+|---|--:|
+| Verdicts, of which nine in ten were of a link over 1.2 s behind | 251 |
+| Different nodes among them | 159 |
+| Times that the whole realm took a node for silent | 238 |
+| Metadata requests, or 45,000 for each of those | 10.8 million |
+| Retries, of which the two storms themselves made 0.84 million | 52 million |
+
+A choked node counts as silent, and every node then refused one request of every Java client (`ForcedRefresh`). So each verdict was a retry storm in the whole realm, which choked the next link.
+A producer retries one batch at a time, and was refused again before it had caught up. `ReactionBudget` allows one rescue at a time, but for each neighbourhood, and a large realm has dozens.
+
+| Option | Verdict |
+|---|---|
+| For a node that is still up, refuse only the connections that use its topics | Kept |
+| For one that is really silent, refuse all, and then rest from that for 250 ms for each broker | Kept |
+| After two verdicts on links in a minute, anywhere in the realm, the next needs 10 s of lateness | Kept. It is the only bound where all clients share one topic |
+| A longer probation | Not built. Most verdicts were a node's first, and its heirs would be overloaded for longer |
+| Forward a producer that has just been refused | Not built. In the traces, repeated refusals mostly came from one node, and not from leaders that moved |
+
+Only `SilentNodeTest` and `SlowNodeStoriesTest` show each rule by itself. The simulator has no Kafka port, so it could not have shown the loop.

@@ -33,3 +33,28 @@ disk, and its node stood aside. Now `whenDurable` follows the real sync alone. O
 at 8/16 and copies stop at 9/16, so they yield before live writes do. For the journal it starts a quarter of an interval after a checkpoint is due.
 
 Group shards are never held, so only their own budgets limit what they add to a journal whose checkpoint is stuck.
+
+## A checkpoint had too little time
+
+In runs that fell behind with idle cores, the stores' threads were the busy ones. A checkpoint starts at 128 MiB of journal, and must write and sync as much. With a limit of 256 MiB, the port
+went below a node's share of the reference load about 92 MiB later, which is 1.5 s. So the store could be busy only 70% of the time, and one slow write stalled the clients.
+
+| Option | Verdict |
+|---|---|
+| Rarer checkpoints | Not built. Every restart would replay more, at about 80 MB a second on real machines |
+| A higher limit on every disk | It would not fit a full disk's reserve |
+| **256 MiB more while the disk has free space** | Kept. Only a store that is behind uses it |
+
+`scripts/measure share --rate 130000 --warm-up 18s`, timed for 12 s, on a 32-core AMD EPYC virtual machine, in this order:
+
+| Limit, MiB | Acknowledgement p50, ms | p99 | Worst wait | The stores' CPU for a message, µs |
+|--:|--:|--:|--:|--:|
+| 256 | 101 | 1,372 | 3,905 | 15.4 |
+| 512 | 48 | 108 | 299 | 8.0 |
+| 256 | 34 | 178 | 375 | 7.8 |
+| 512 | 52 | 112 | 290 | 7.9 |
+
+The first row is no fair comparison. It was that machine's first run, and its page cache was probably memory that had never been touched. The median rose, with the protocol loop at 98%.
+
+**Not settled.** A narrower window of write-back, and sending indexes through it, ran on a machine that lost a tenth of its CPU, and showed nothing clear. An fsync for each file in place of `syncfs` fell seconds behind.
+`segments` still has one writer, which limits a node next.
