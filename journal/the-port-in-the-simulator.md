@@ -55,6 +55,7 @@ Now an instance may stand still inside one, a node may die with its last message
   The check excuses it only for an old client's first writes to a partition in a transaction, after the time for which a producer is kept.
 
 Seeds 1,001 to 1,600 had 49,845 commits and 24,969 aborts, with one batch in flight, and none failed. They took 902 s on two threads of a busy machine.
+Seeds 4,001 to 5,544 had 125,426 commits, with several batches in flight and fetch sessions, and none failed.
 
 ## On real processes
 
