@@ -1,0 +1,98 @@
+# Adopting a Kafka cluster
+
+## The problem
+
+Every real user's first move starts from Apache Kafka, and no application may restart. So Baton's nodes register with the KRaft
+controller as brokers, and [take each partition by an election](adopting-a-partition.md). Something must speak for those nodes, copy
+Kafka's metadata, and turn `move start --from kafka` into reassignments. That is the **envoy**, in the module `adopt`.
+
+The runbook works on Kafka 4.4.0 and 3.9.1. `--adopt` is still refused, in `AdoptOption`, for [what is missing](#what-is-missing).
+
+## Choices
+
+The rivals in this table were reasoned about, and not built.
+
+| Question | Choice | Rival, and why not |
+|---|---|---|
+| Who remembers a cut's progress? | Nobody. The next step is a pure function of the route and Kafka's metadata (`Comparison`) | A job with logged steps is a third state, which can disagree with both sides after a crash |
+| What fences a deposed envoy? | Nothing, as no step can do harm. None takes Kafka's brokers out of an ISR, puts them into that of a partition that has had a writer, or drops them before the release | Reassignments and elections carry no epoch, so a lease could not stop a late one |
+| Who locks the ISR? | The partition's leader. Kafka's controller orders the lock against the envoy's cancel | Through the envoy, writes stay closed for two more hops |
+| Who reads Kafka's metadata log? | Every node, under no replica id, and only below the high watermark | Under its own id, a node could be counted as a voter. A controller also sends what has not committed |
+| Is Kafka a cluster in the catalog? | No. The move has a flag, and `KafkaMove` reads sides and phases from the route | All that visits each cluster, such as a revocation, would wait for a control partition that does not exist |
+| What if a new envoy has read less than the last? | The catalog has the metadata offset, raised before each change | It would take a new topic for a deleted one |
+| Where do topics' defaults come from? | DescribeConfigs at each broker and controller. Topics are created only after them | The metadata log lacks `log.retention.hours` from a broker's file, so Baton would expire records after seven days |
+| Who is a super user? | The operator repeats `super.users` in the properties, or the plan refuses | Kafka shows that it is set, but not its value |
+| When do nodes register? | At the first `move start`. They unregister once all has gone back | At `init`, clients would be sent to Baton before any plan had passed |
+| When does the envoy stop? | Ten minutes after a retired Kafka falls silent. The properties are then erased | At `retire`, Kafka would fence Baton's nodes and tell its clients that no partition has a leader |
+
+## The pace of cuts
+
+The first version began 50 cuts a second, up to 100 at once, over one connection to the controller.
+The load was `baton bench --planned --partitions 200 --rate 300`, with two stock producers and two groups, moved to Baton, back, and to Baton again.
+Three brokers of Kafka 4.4, three nodes and the bench shared four cores, which they used up. So these figures show a collapse, and not what a cut costs.
+
+| Version | Worst wait | Cancelled cuts | Election to lock: median, most | First move | CPU stolen |
+|---|---|---|---|---|---|
+| The first ("Keep clients with the leader that an adopted Kafka names") | 11.6 s | 60 | 0.42, 8.9 s | over 86 s | 27% |
+| A connection for each node and kind of step, batched steps, and 4 to 100 at once | 3.7 s | 0 | 0.28, 0.85 s | 31 s | 0.1% |
+| And Kafka's leader named in refusals | 2.6 s | 0 | 0.31, 0.86 s | 18 s | 0.3% |
+| **And the importer's batching** | 2.9, 2.8 s | 0, 0 | 0.29, 0.94 s; 0.25, 0.81 s | 22, 23 s | 0.3% |
+| The same with always 100 at once, run in turn with the row above | 4.8, 7.3, 4.8 s | 8, 14, 4 | 0.51 to 0.65, 2.1 s | 10, 13, 9 s | 0.2% |
+
+The first three rows are single runs, and the first had much less CPU. So the connections' own gain is not known. They are needed anyway:
+the controller reads a connection's next request only after it has committed the last, and each change of a node's cordon is a commit.
+
+The number at once grows by one for each cut that closes writes for at most 250 ms, and halves when one takes over 500 ms (`Cuts`).
+That halves the worst wait, and doubles the length of a first move, when all code is cold. In those runs the worst wait is on the way back, which has only a fixed rate.
+
+## Wrong guesses
+
+- **A node needs no rack in Kafka.** Baton's leader hints had a rack, and Kafka's metadata had none. Java's consumer logged "invalid full fetch
+  response" and stalled for 4.5 s. The likely cause is that it keys fetches by the whole node, and sessions by its id. Nodes now register with their racks.
+- **Baton can send clients to its new leader at once.** The epoch is Kafka's and has not risen yet, so the hint is ignored. A producer
+  was refused for 7.2 s after a node's restart. The old leader now forwards until Kafka names the new one, and no wait of that test on 4.4 was over 2.1 s.
+- **A refusal is enough on the way back.** Kafka led a partition for 2 s while the producer went on asking Baton.
+- **A cancel restores what was.** It elects the first of Kafka's replicas, which may lack the old leader's `acks=1` writes. So a cut puts the leader first among them.
+  This came from reading Kafka's code, and it changes the preferred leader of a partition that was not on it.
+- **A route with no upstream is released.** `recover` makes such routes too, and Kafka would then have deleted the only copy. It is now refused until Kafka is retired.
+
+## Tests
+
+    scripts/mvn -pl cli -am -Pend-to-end verify -Dit.test=AdoptionIT -Dbaton.adoption=true
+
+That needs about eight minutes after the unit tests, so CI skips it. `KAFKA_VERSION=3.9.1` chooses another Kafka.
+One test keeps the old leader from reading the metadata log. With the epoch left out of the proof, it fails with both sides taking writes.
+
+The whole runbook ran once on each version, under `baton bench --planned` with 48 partitions, 500 messages a second and four groups of two: a quarter held,
+back, everything, the report, the release and `retire`. Kafka was then killed, and all was read back from Baton.
+
+| Kafka | Messages | Violations | Rebalances | Worst wait | Client errors |
+|---|---|---|---|---|---|
+| 4.4.0, both group protocols | 42,412 | 0 | 0 | 1.7 s | 4 asynchronous commits, at the groups' cut |
+| 3.9.1, classic groups | 38,723 | 0 | 0 | 1.6 s | the same |
+
+Those errors fail the bench.
+
+## What is missing
+
+Faults:
+
+- `recover` and `abandon` are refused until Kafka is retired. So a partition that loses most of its disks stays down, and a Kafka that is lost for good cannot be retired.
+- Until `retire`, Baton relays Metadata, so clients stall while all of Kafka's brokers are down, even for released partitions.
+- A cut stays closed if all of Kafka's replicas leave the ISR after the election and the epoch rises again before the proof. So does a new partition that Kafka
+  has placed only on Baton's nodes, if its leader changes before it is mended.
+- After an unclean election, a partition takes no more writes on Baton and fails the report. Nothing gives out the records that only Baton has, or lets it move again.
+- A topic, user or ACL that is changed at Kafka's brokers after `retire` is accepted there, and never reaches Baton.
+
+The plan and the report:
+
+- Transactional producers are refused only by the plan. One that first writes to a partition after it is not noticed.
+- The plan does not list Kafka's clients, and does not check heaps or try the placement. The health gate and `--max-wait` show in the status, but hold back no cut.
+  `retire kafka` does not ask whether clients still depend on Kafka's addresses.
+- Every listener of Kafka must have the protocol of Baton's one port. PLAIN is refused, as its passwords cannot be copied. Groups' configs are not copied.
+- The report compares with one of Kafka's replicas, one partition at a time, through the node that was asked. It says of a partition that has gone back that it has always been on Kafka.
+- The properties lie in the catalog in clear text, with any password that is not given through a config provider.
+- The way back needs a pace that follows its waits.
+
+Not run: TLS, `depot`, librdkafka, Streams, Connect, the signpost at Kafka's addresses, dedicated controllers, more than four nodes, an upgrade or decommission during
+a hold, and the erasing of the properties. CI has no test with real Kafka. The manual needs its page, and someone who did not write this must check clients' records under faults.
