@@ -55,3 +55,15 @@ A record passes two topics and two transactions. Every committed input was in th
 
 With no precaution, kafkajs and Sarama 1.45 and 1.50 passed four moves. Eleven pipelines and a second realm shared the cores then, and moves cost kafkajs up to 10 s.
 Streams' idle restore consumers never notice a close, so each drain waited its full 90 s for them.
+
+## What plain messages pay
+
+One node carried 10,000 one-record requests a second from 300 light producers, beside other work on the machine. This is its CPU for a message in µs, without the compilers,
+in five alternating runs of 15 s. The later build has all of this release's changes, and ran first in the last two pairs.
+
+| Build | Runs | Mean |
+|---|---|---|
+| 0.5.0 | 85.2, 89.4, 87.3, 85.6, 83.8 | 86.3 |
+| With transactions | 93.9, 94.2, 86.7, 84.6, 82.5 | 88.4 |
+
+That is 2.5% more, and the pairs range from 2% less to 10% more. So it does not prove the limit of 3%.
