@@ -1,5 +1,7 @@
 package dev.baton.adopt.importer;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.adopt.BothSides;
@@ -92,13 +94,15 @@ class GroupCutTest implements GroupCut.Target {
     assertThat(settle()).isEmpty();
   }
 
-  @Test
-  void theLogOfTheLatestLeaderWinsOverALongerOneThatWasRead() {
-    commit(kafka, 2);
-    commit(kafka, 3);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theLogOfTheLatestLeaderReplacesWhatWasReadFromAnEarlierOne(int lostCommits) {
+    for (int lost = 0; lost < lostCommits; lost++) {
+      commit(kafka, 2 + lost);
+    }
     settle();
     ModelKafka successor = brokerApart(101);
-    successor.log.subList(1, 3).clear();
+    successor.log.subList(1, 1 + lostCommits).clear();
     kafka.elect(101);
     successor.heardEpoch = kafka.leaderEpoch;
     commit(successor, 9);

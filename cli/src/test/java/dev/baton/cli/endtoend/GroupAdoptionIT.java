@@ -1,5 +1,9 @@
 package dev.baton.cli.endtoend;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.cli.local.NodeListing;
@@ -29,6 +33,10 @@ class GroupAdoptionIT {
   private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
   private static final int SESSION_MS = 10_000;
 
+  /** Kafka 3.9 has KIP-848 only as a preview, which is off by default. */
+  private static final String NEWEST_PROTOCOL =
+      System.getenv().getOrDefault("KAFKA_VERSION", "").startsWith("3.") ? "classic" : "consumer";
+
   @RegisterExtension final TestRealm realm = new TestRealm();
   @RegisterExtension final TestKafka kafka = new TestKafka();
   private final AdoptedKafka adopted = new AdoptedKafka(kafka, realm);
@@ -52,7 +60,7 @@ class GroupAdoptionIT {
       commits.addGroupWithMember("classic", Map.of(session, "" + SESSION_MS));
       commits.addGroupWithMember(
           "static", Map.of(session, "" + SESSION_MS, "group.instance.id", "one"));
-      commits.addGroupWithMember("modern", Map.of("group.protocol", "consumer"));
+      commits.addGroupWithMember("modern", Map.of("group.protocol", NEWEST_PROTOCOL));
       Program.await("kcat joins", () -> kcat.err().contains("assigned"));
       commits.awaitProgress("Before any move");
       adopted.move("start", "--from", "kafka", "--to", "new", "--hold");
@@ -64,7 +72,7 @@ class GroupAdoptionIT {
       Program.await("Kafka keeps no group", () -> !any(GroupAdoptionIT::isOnKafka));
       commits.awaitProgress("After the release");
       commits.addGroupWithMember("late static", Map.of("group.instance.id", "one"));
-      commits.addGroupWithMember("late modern", Map.of("group.protocol", "consumer"));
+      commits.addGroupWithMember("late modern", Map.of("group.protocol", NEWEST_PROTOCOL));
       commits.awaitProgress("With new members");
       realm.baton("retire", "kafka", "--wait", "--timeout", "1m");
       // A member whose heartbeats do not arrive learns of it only once its session has ended.
@@ -125,6 +133,42 @@ class GroupAdoptionIT {
       kafka.killAll();
       assertLastOffsets(commits.stop());
     }
+  }
+
+  @Test
+  void aHundredThousandOffsetsArrive() throws Exception {
+    int partitions = 500;
+    int groups = 200;
+    start();
+    kafka.admin().createTopics(List.of(new NewTopic("wide", partitions, (short) 3))).all().get();
+    IntFunction<Map<TopicPartition, OffsetAndMetadata>> offsetsOf =
+        group ->
+            IntStream.range(0, partitions)
+                .boxed()
+                .collect(
+                    Collectors.toMap(
+                        it -> new TopicPartition("wide", it),
+                        it -> new OffsetAndMetadata((long) group * partitions + it, "at " + it)));
+    for (int group = 0; group < groups; group++) {
+      kafka.admin().alterConsumerGroupOffsets("g" + group, offsetsOf.apply(group)).all().get();
+    }
+    adopted.move("start", "--from", "kafka", "--to", "new", "--hold");
+    try (var commits = risingCommits(8)) {
+      commits.awaitProgress("In the hold");
+      realm.baton("move", "release");
+      realm.baton("retire", "kafka", "--wait", "--timeout", "2m");
+      commits.awaitProgress("After the release");
+      commits.stop();
+    }
+    kafka.killAll();
+
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", realm.bootstrap("new")))) {
+      for (int group = 0; group < groups; group++) {
+        assertThat(admin.listConsumerGroupOffsets("g" + group).partitionsToOffsetAndMetadata().get())
+            .isEqualTo(offsetsOf.apply(group));
+      }
+    }
+    realm.assertUnharmed();
   }
 
   private void start(String... configs) throws Exception {
