@@ -128,20 +128,24 @@ final class GroupCut {
   }
 
   /**
-   * A coordinator that is cut off from Kafka's controllers goes on answering OffsetFetch, below
-   * what Baton would then acknowledge. A broker answers under the new epoch only once it has
-   * stopped that. All are asked, so nobody has to remember which of them led, or were in sync.
+   * A broker gives its log's end under the new epoch only once that is final. Its coordinator
+   * resigns some time later, and until then would answer OffsetFetch below what Baton acknowledges.
+   * All are asked, so nobody has to remember which of them led, or were in sync.
    */
   private void prove(KafkaPartition seen) {
     List<Integer> brokers = seen.replicas().stream().filter(rules::isKafkas).toList();
     var ends = new ArrayList<LogEnd>();
+    var resigned = new ArrayList<Boolean>();
     var gather = new Gather();
+    brokers.forEach(it -> kafka.hasResigned(it, seen, gather.part(resigned::add)));
     brokers.forEach(it -> askForEnd(seen, it, gather.part(end -> end.ifPresent(ends::add))));
     gather.then(
         () -> {
-          if (ends.size() < Math.max(brokers.size(), 1)) {
+          if (ends.size() < Math.max(brokers.size(), 1) || resigned.contains(false)) {
             retry(
-                "not all of Kafka's brokers " + brokers + " have given their logs' ends",
+                "not all of Kafka's brokers "
+                    + brokers
+                    + " have resigned, and given their logs' ends",
                 this::step);
           } else {
             readTail(

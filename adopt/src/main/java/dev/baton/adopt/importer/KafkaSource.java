@@ -74,6 +74,9 @@ interface KafkaSource {
   /** Any replica answers, but only while it is in the partition's leader epoch. */
   void offset(int broker, KafkaPartition partition, Bound bound, Consumer<Optional<Long>> done);
 
+  /** Whether the broker has ceased to coordinate the groups of that part of its offsets topic. */
+  void hasResigned(int broker, KafkaPartition partition, Consumer<Boolean> done);
+
   /** Those that the partition's leader remembers. */
   void producers(KafkaPartition partition, Consumer<Optional<List<KafkaProducer>>> done);
 

@@ -26,6 +26,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -36,6 +38,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.DescribeGroupsRequest;
 import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -219,6 +222,20 @@ final class LinkedSource implements KafkaSource {
       }
     }
     return found;
+  }
+
+  /** A name of one character is its own hash, so that group would lie in the partition. */
+  @Override
+  public void hasResigned(int broker, KafkaPartition partition, Consumer<Boolean> done) {
+    var request =
+        new DescribeGroupsRequestData().setGroups(List.of(Character.toString(partition.index())));
+    ask(
+        questions,
+        broker,
+        new DescribeGroupsRequest.Builder(request),
+        answer ->
+            Errors.forCode(((DescribeGroupsResponseData) answer).groups().getFirst().errorCode()),
+        error -> done.accept(error.equals(Optional.of(Errors.NOT_COORDINATOR))));
   }
 
   @Override

@@ -1,7 +1,5 @@
 package dev.baton.adopt.importer;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.adopt.BothSides;
@@ -22,6 +20,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One cut against a model of Kafka. The test plays the envoy and the shards. */
 class GroupCutTest implements GroupCut.Target {
@@ -58,7 +58,18 @@ class GroupCutTest implements GroupCut.Target {
   }
 
   @Test
-  void nothingIsImportedWhileAnyBrokerMayStillCoordinate() {
+  void nothingIsImportedUntilTheOldCoordinatorHasResigned() {
+    kafka.slowToResign = true;
+    kafka.elect(1);
+    assertThat(settle()).isEmpty();
+
+    kafka.slowToResign = false;
+
+    assertThat(settle()).containsExactly("g=1");
+  }
+
+  @Test
+  void nothingIsImportedUntilEveryBrokerHasHeardOfTheElection() {
     ModelKafka deaf = brokerApart(102);
     kafka.elect(1);
     assertThat(settle()).isEmpty();

@@ -42,6 +42,7 @@ final class ModelKafka implements KafkaSource {
   List<Integer> replicas = BROKERS;
   List<Integer> isr = BROKERS;
   List<Integer> elr = List.of();
+  boolean slowToResign;
   boolean unclean;
   boolean controllerAnswers = true;
 
@@ -129,6 +130,11 @@ final class ModelKafka implements KafkaSource {
     long offset = bound == Bound.START ? asked.logStart : asked.log.size();
     Optional<Long> answer = Optional.of(offset).filter(_ -> seen.leaderEpoch() == asked.heardEpoch);
     scheduler.after(1, () -> done.accept(answer));
+  }
+
+  @Override
+  public void hasResigned(int broker, KafkaPartition partition, Consumer<Boolean> done) {
+    scheduler.after(1, () -> done.accept(!slowToResign || broker != BROKERS.getFirst()));
   }
 
   @Override

@@ -1,9 +1,5 @@
 package dev.baton.cli.endtoend;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.cli.local.NodeListing;
@@ -13,10 +9,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -164,7 +164,8 @@ class GroupAdoptionIT {
 
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", realm.bootstrap("new")))) {
       for (int group = 0; group < groups; group++) {
-        assertThat(admin.listConsumerGroupOffsets("g" + group).partitionsToOffsetAndMetadata().get())
+        assertThat(
+                admin.listConsumerGroupOffsets("g" + group).partitionsToOffsetAndMetadata().get())
             .isEqualTo(offsetsOf.apply(group));
       }
     }
