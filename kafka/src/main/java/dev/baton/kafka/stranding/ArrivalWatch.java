@@ -10,6 +10,7 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.StrandedClients;
 import dev.baton.kafka.roster.Roster;
+import dev.baton.kafka.stranding.ClientSearch.Question;
 import dev.baton.kafka.stranding.SentClients.Expected;
 import dev.baton.kafka.wire.Client;
 import java.util.ArrayList;
@@ -33,17 +34,6 @@ public final class ArrivalWatch implements AutoCloseable {
   private static final int TICKS_PER_REPEAT = 4;
 
   private static final Logger LOG = LoggerFactory.getLogger(ArrivalWatch.class);
-
-  /** One client, of which some nodes are being asked. */
-  private static final class Search {
-    final Expected expected;
-    int unanswered;
-
-    Search(Expected expected, int nodes) {
-      this.expected = expected;
-      this.unanswered = nodes;
-    }
-  }
 
   private final Broker broker;
   private final Roster roster;
@@ -83,23 +73,19 @@ public final class ArrivalWatch implements AutoCloseable {
   private void tick() {
     long nowMs = broker.scheduler().nowMs();
     boolean repeats = ticks++ % TICKS_PER_REPEAT == 0;
-    Map<Integer, List<Search>> searches = new HashMap<>();
+    Map<Integer, List<Question>> questions = new HashMap<>();
     Map<Integer, List<Integer>> clusters = new HashMap<>();
     for (Expected expected : sent.due(nowMs)) {
       if (!isStillNeeded(expected.verdict())) {
         sent.arrived(expected, nowMs);
       } else if (repeats || !expected.overdue()) {
-        // A client that follows in its own time may have had no work for that very node yet.
-        Detour verdict = expected.verdict();
-        List<Integer> nodes =
-            verdict.getDismissed() || verdict.getState() == Detour.State.MISSING
-                ? List.of(verdict.getNode())
-                : clusters.computeIfAbsent(verdict.getNode(), this::brokersBeside);
-        var search = new Search(expected, nodes.size());
-        nodes.forEach(node -> searches.computeIfAbsent(node, _ -> new ArrayList<>()).add(search));
+        int node = expected.verdict().getNode();
+        new ClientSearch(expected, () -> clusters.computeIfAbsent(node, this::brokersBeside))
+            .questions()
+            .forEach(it -> questions.computeIfAbsent(it.node(), _ -> new ArrayList<>()).add(it));
       }
     }
-    searches.forEach((node, own) -> ask(node, own, nowMs));
+    questions.forEach((node, own) -> ask(node, own, nowMs));
     if (repeats) {
       sent.forgetOld(roster::isConnected, nowMs);
     }
@@ -123,22 +109,21 @@ public final class ArrivalWatch implements AutoCloseable {
         .toList();
   }
 
-  private void ask(int node, List<Search> searches, long askedAtMs) {
-
+  private void ask(int node, List<Question> questions, long askedAtMs) {
     if (!beingAsked.add(node)) {
       return;
     }
     var question = ClientInquiry.Sightings.newBuilder();
-    searches.forEach(it -> question.addClients(it.expected.verdict().getClient()));
+    questions.forEach(it -> question.addClients(it.key()));
     broker.askClientPort(
         node,
         ClientInquiry.newBuilder().setSightings(question).build(),
         answer -> {
           beingAsked.remove(node);
-          if (answer.getQuietMsCount() == searches.size()) {
-            judge(searches, answer);
+          if (answer.getQuietMsCount() == questions.size()) {
+            judge(questions, answer);
           } else {
-            searches.forEach(it -> giveUpOn(node, it.expected, askedAtMs));
+            questions.forEach(it -> giveUpOn(node, it.search().expected, askedAtMs));
           }
         });
   }
@@ -150,14 +135,16 @@ public final class ArrivalWatch implements AutoCloseable {
     }
   }
 
-  private void judge(List<Search> searches, ClientFinding answer) {
+  private void judge(List<Question> questions, ClientFinding answer) {
     long nowMs = broker.scheduler().nowMs();
-    for (int i = 0; i < searches.size(); i++) {
-      Search search = searches.get(i);
-      if (answer.getQuietMs(i) <= nowMs - search.expected.sinceMs() + Client.SIGHTING_MS) {
-        sent.arrived(search.expected, nowMs);
-      } else if (--search.unanswered == 0) {
-        sent.missed(search.expected, nowMs);
+    for (int i = 0; i < questions.size(); i++) {
+      Question question = questions.get(i);
+      Expected expected = question.search().expected;
+      boolean heard = answer.getQuietMs(i) <= nowMs - expected.sinceMs() + Client.SIGHTING_MS;
+      switch (question.search().answer(question, heard)) {
+        case ARRIVED -> sent.arrived(expected, nowMs);
+        case MISSING -> sent.missed(expected, nowMs);
+        case OPEN -> {}
       }
     }
   }

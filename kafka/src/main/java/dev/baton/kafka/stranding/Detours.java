@@ -81,11 +81,7 @@ public final class Detours {
     if (name != null && isAbroad(route.getLeader())) {
       long gapMs = dismissed ? 0 : Math.min(client.profile().usage().writeGapMs(), LONGEST_GAP_MS);
       sent.expect(
-          name.key(),
-          route,
-          dismissed,
-          SentClients.DIALLING_MS + 2 * gapMs,
-          mirror.scheduler().nowMs());
+          name, route, dismissed, SentClients.DIALLING_MS + 2 * gapMs, mirror.scheduler().nowMs());
     }
   }
 

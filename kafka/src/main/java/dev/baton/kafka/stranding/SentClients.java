@@ -120,13 +120,14 @@ public final class SentClients {
    * @param dismissed whether it has been made to go, and will not just follow in its own time
    * @param patienceMs how long it may take from a lookup to that node
    */
-  void expect(long client, Route route, boolean dismissed, long patienceMs, long nowMs) {
+  void expect(KnownClient client, Route route, boolean dismissed, long patienceMs, long nowMs) {
     int node = route.getLeader();
-    Expected known = expected.get(new Trip(client, node));
+    Expected known = expected.get(new Trip(client.key(), node));
     if (known == null || (dismissed && !known.verdict().getDismissed())) {
       Detour.Builder verdict =
           Detour.newBuilder()
-              .setClient(client)
+              .setClient(client.key())
+              .setHost(client.hostKey())
               .setNode(node)
               .setPartition(route.getPartition())
               .setVia(cluster)

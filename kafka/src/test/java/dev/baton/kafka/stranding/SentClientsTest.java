@@ -21,7 +21,7 @@ class SentClientsTest {
 
   @BeforeEach
   void goMissing() {
-    sent.expect(client.key(), ROUTE, true, SentClients.DIALLING_MS, 0);
+    sent.expect(client, ROUTE, true, SentClients.DIALLING_MS, 0);
     missAt(1_000);
   }
 
