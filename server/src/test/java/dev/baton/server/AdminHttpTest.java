@@ -79,6 +79,14 @@ class AdminHttpTest {
   }
 
   @Test
+  void adoptingKafkaIsRefused() throws IOException {
+    assertThat(send("POST /v1/init", AUTHORIZED, "{\"adopt\": {}}"))
+        .startsWith("HTTP/1.1 400")
+        .contains("adopt is not available in this release");
+    assertThat(node.asked).isEmpty();
+  }
+
+  @Test
   void otherMistakesGetTheirOwnCodes() throws IOException {
     assertThat(send("GET /v1/nothing", AUTHORIZED, "")).startsWith("HTTP/1.1 404");
     assertThat(send("GET /v1/init", AUTHORIZED, ""))

@@ -152,7 +152,8 @@ public final class LocalRealm implements AutoCloseable {
     ports.close();
   }
 
-  private synchronized List<LocalNode> create(ClusterSpec spec) throws IOException {
+  /** Writes the cluster's folders if it is new, and starts nothing. */
+  public synchronized List<LocalNode> create(ClusterSpec spec) throws IOException {
     requireNotAbandoned();
     Files.createDirectories(folder.path());
     try (var _ = folder.lock()) {

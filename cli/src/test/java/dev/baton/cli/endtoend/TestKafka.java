@@ -3,6 +3,7 @@ package dev.baton.cli.endtoend;
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.local.ClusterSpec;
 import dev.baton.cli.local.JvmOptions;
+import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.RealmFolder;
 import java.io.IOException;
@@ -83,6 +84,12 @@ final class TestKafka implements AfterEachCallback {
             TestPorts.nextBlock(),
             JvmOptions.sharing(nodes, 512L << 20));
     try (var local = new LocalRealm(new RealmFolder(realm.dir()))) {
+      for (LocalNode node : local.create(spec)) {
+        Files.writeString(
+            node.folder().resolve(LocalNode.JVM_OPTIONS),
+            "-Dbaton.adoption=true\n",
+            StandardOpenOption.APPEND);
+      }
       local.up(spec, client -> client.initToAdopt(properties), Deadline.after(Program.PATIENCE));
     }
   }

@@ -21,6 +21,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.server.monitor.Document;
 import dev.baton.server.monitor.Monitor;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,6 +40,13 @@ public final class AdminApi {
   record Request(AdminRoute route, byte[] body, boolean byOperator, Sender sender) {}
 
   private static final byte[] NO_FIELDS = {'{', '}'};
+
+  /**
+   * On, a new realm can take over a live Kafka cluster. It is off as neither side can yet be
+   * recovered from a loss in mid-move, so only the adoption tests start their nodes with it. Remove
+   * it once all that journal/adopting-kafka.md lists as missing is built.
+   */
+  private static final boolean MAY_ADOPT = Boolean.getBoolean("baton.adoption");
 
   private final Executor protocolLoop;
   private final Operator operator;
@@ -123,8 +131,11 @@ public final class AdminApi {
         var fields =
             new RequestFields(body.length > 0 ? body : NO_FIELDS, "autoCreateTopics", "adopt");
         boolean autoCreateTopics = fields.flag("autoCreateTopics");
-        yield fields
-            .texts("adopt")
+        Optional<Map<String, String>> adopt = fields.texts("adopt");
+        if (adopt.isPresent() && !MAY_ADOPT) {
+          throw new IllegalArgumentException("adopt is not available in this release");
+        }
+        yield adopt
             .map(
                 properties ->
                     change(
