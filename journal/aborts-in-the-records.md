@@ -41,3 +41,8 @@ It made 129,824 such reads and 409 swaps, and no reader got a wrong record.
 - The story that checks the search passed with a scan that stopped too early. Every node began at the same offsets, and later reads used the finished scan. Each now begins elsewhere.
 - Ports are told the offset below which aborts may lie. At first it fell to zero once compaction had removed them all, and the port heard that before it heard to drop its cached batches. It now never falls.
 - A write-off can take an abort's marker out of a span. A scan cannot tell that from a lost commit, so it hides what was open at the gap.
+
+## The design as built
+
+A partition's **stable offset** is where its oldest open transaction begins (`TransactionTable`). A marker takes an offset only where its transaction has records.
+The state lists the latest aborted transactions, and those that reach across chunks. For the rest it notes one span in each chunk, in whose batches' headers a fetch finds them (`Aborts`, `AbortSearch`).

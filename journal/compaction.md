@@ -72,3 +72,29 @@ excused each of those alone, and now counts the nodes in service by zone. The se
 - Transactions must end the window at the last stable offset, in `Window.cleanable`, and give the cleaner the aborted ranges, in `Selection`.
 - With no log left, a replaced slot could revive a deleted key. [Manifests](manifests.md) have since ended that.
 - A fault that the leader's and the checker's code share is not caught.
+
+## The entries and rules of a pass
+
+| Entry | Effect |
+|---|---|
+| `Cut` | Closes the open chunk, or splits the one at which the map of new keys became full |
+| `Clean` | Fixes the pass's end, the tombstones that may go and the checker. Reserves slots |
+| `Offer` | Names up to about 64 MiB of new chunks, with their digests. They are not history yet |
+| `Swap` | Replaces their inputs, and reserves slots for the next offer |
+| `Mark` | Notes when records were first cleaned, from which `delete.retention.ms` counts |
+
+| Rule | Otherwise |
+|---|---|
+| A slot is written once, after its reservation commits | A deposed leader serves other bytes from it |
+| A swap waits until every member, and in a hold most standbys, have flushed and verified the offer | All delete the inputs, and one disk has the only copy |
+| No pass runs while there are planned or former members. `Open`, `Plan`, `Seal`, `WriteOff` and a `Trim` of its inputs end it | `abandon` finds chunks that are no longer listed, or new members lack the offer |
+| A node frees inputs only once its own journal has the swap, and no slot that its state has yet to finish with (`Sweeper`) | A crash or `recover` finds neither inputs nor offer |
+| Before it frees any, its store has a snapshot that lists the rest (`Manifests`) | `recover` with no journal revives deleted keys, misses losses and doubles retries |
+| Inputs must match their digests, and a second member repeats the selection (`Checker`) | One flipped bit drops a live key everywhere |
+| Chunks are swapped oldest first | A value outlives its tombstone |
+| A replica serves only while it was lately known to be current, also after the policy has changed (`ReadLeases`) | One that was away serves a value whose tombstone has gone |
+| The last record stays, and no empty batch is sent | Consumers never reach the end, or repeat records |
+| Each swap confirms the topic's config with the catalog | A cut-off cluster compacts a topic that is now `delete` |
+| An offer may use half of a full disk's reserve | Nothing can free that disk |
+
+A node maps keys for one pass as a leader and one as a checker at a time, at the pace that live writes leave room for.

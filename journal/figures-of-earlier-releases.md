@@ -98,3 +98,7 @@ SERVER_CORES=10-15 scripts/measure idle
 
 Add `--on kafka` for Kafka. Upgrades, failures and Kafka's move on one machine were
 [measured on the first release](figures-of-the-first-release.md).
+
+## A move on a busy host
+
+On an earlier build, the move of `depot` waited 2.5 s when the machine lost 8 of its 32 cores to its host.

@@ -73,3 +73,11 @@ If others have joined meanwhile, Kafka's coordinator hands the partitions on wit
 | A report counts as a revocation only after one was asked for (**chosen**) | 0 of 511 | 3.3 s |
 
 The interval only hides the race, until a client needs over a second. With automatic commits on, Java takes partitions up later, and it showed in 2 of 1,276.
+
+## The design as built
+
+A request can lie unread at a paused node while its client carries on elsewhere. So each stored commit names its
+connection and generation, and another commit, a reset or a deletion replaces it only if it cannot be older. It must
+come by the same connection, belong to a later generation, or be known to have been sent later. Few admin clients
+repeat a reset or a deletion, so their node does, once it has seen that they still wait. Any other gets a retriable
+error, so a living client tries again. `Committers` has the exact rules.

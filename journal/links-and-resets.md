@@ -25,3 +25,18 @@ that every append that asks for an answer gets one.
 
 A reset at every gap was wrong too. Under heavy loss and reordering, each reset's traffic made more than one new gap, and three
 seeds in 100,000 drowned in them. Gaps now reset a link once for each heartbeat.
+
+## The design as built
+
+A node sends frequent heartbeats only to the nodes that it depends on, and a controller to all (`HeartbeatTimer`). So
+those that must act on a silent node miss it first. Until the rest do, their `status` and Metadata show it as up.
+
+A peer is down when its connection closes, when it restarts, or when either side misses heartbeats. The members of the
+partitions that it led then stand for election, with a pre-vote. A leader without a quorum steps down. A new leader
+announces its route to every node (`RouteTable`). A node that it may not have reached asks the others, and one that a
+route names but that no longer leads stops serving that partition (`StaleRoutes`).
+
+Each node tells the others which of its neighbours it cannot reach. A leader that stays cut from a member or a planned
+node hands over to a member that reaches them all (`Handoff`), and a call goes round a broken link through such a member
+(`Calls`). If no member reaches all planned nodes, the handoff goes ahead with a majority of them, and the others count as down.
+A second process with the id of a node that is up is ignored.

@@ -58,3 +58,13 @@ window, and `recover` gave up a record that its disk held.
 - That a node's status would show the trouble. On real processes the command asked a blank node, which said "0 partitions, 0 unavailable".
 - That producers would sort themselves out. Past lost batches they got a sequence error after 10 s, which librdkafka takes as fatal. A batch that the connection
   shows to be the producer's oldest now resumes its sequence. Taking any batch would let one overtake its predecessor, which would then be dropped as a retry.
+
+## The design as built
+
+`recover` needs every node up, so that no unheard node has a better copy. It first raises the floors above every leg
+that the lost disks can know of, so that they cannot serve if they turn up. Every counter, offsets included, then leaps
+past what those disks can have reached (`RecoveredState`). The leap goes by the middle of the nodes' clocks, so it passes earlier ones that no disk
+knows of. The catalog remembers the highest, so it passes the others whatever the clocks say. A recovered catalog may have forgotten any
+partition, so each new one starts with a leap too (`RecoveryJumps`).
+
+Before a partition goes on, coordinators abort what is undecided there (`TransactionLosses`). Aborts beyond the best log are found in the batches' headers (`StoredTransactions`).

@@ -70,3 +70,20 @@ shapes gave 237, 249, 201 and 150 a second, then 239, 198, 164 and 171, and 113,
 277 to 326, 192 to 220, 163 to 246 and 123 to 145. At most the last shape gains, by a fifth, so the beat stays.
 
 **Not tried.** An old client's offset waits for a write, a proof and another write. AddOffsetsToTxn could be answered after a proof alone.
+
+## The rules, and what each prevents
+
+| Rule | Otherwise |
+|---|---|
+| No write is acknowledged before its enrolment commits | The commit omits that partition |
+| Markers go once the decision has committed, and it is kept until they all have | The next coordinator aborts the other half |
+| A marker ends only the transaction that it names, and the next waits for it (`MarkerWaits`) | A repeat ends the next one, or a batch joins the last |
+| A participant asks about what stays open. It is enrolled if that is current, and else aborts unless a marker is owed (`NodeRequests`) | A port's crash stops `read_committed` readers for good |
+| "Abort" and "fenced" need a quorum's proof | A deposed coordinator aborts what its successor has committed |
+| A request must be known to be newer than the last, unless its epoch shows that (`RequestOrder`) | A paused node's old EndTxn commits half of the next transaction |
+| A group member is validated in the step that logs its offset. OffsetFetch asks the coordinator about pending ones | Two members process the same input |
+| Offsets keep their place in the order of commits, and pass later coordinators' fences | A move drops them, or a repeated marker rewinds |
+| Only the coordinator times out, in time that passes only while it runs (`ServedClock`) | A cut tears a commit, or a wrong clock aborts one |
+| Markers pass full disks and budgets. An open transaction's records never expire, and its producer is not forgotten | A commit is partial, or a retry is stored twice |
+| A fetch takes its stable offset and its aborts from a state that covers its batches (`Reader`, `Watchers`) | A store or a port that is ahead of that state shows uncommitted records |
+| Compaction stops at the stable offset, and drops aborted batches and markers before it maps keys (`CommittedBatches`) | A write that aborts erases the committed value |

@@ -76,3 +76,10 @@ Each patch `revival-*` in `tools/sim/mutants` removes one. Of the 15 stories in 
 - A side that restarts over 16 times before they meet may go unnoticed, and so may a snapshot that has lost only the last second.
 - If each side has abandoned or retired the other, neither stops. They ignore each other, and `status` says so.
 - A replica whose floor was lost with a recovered control stays on its disk, unused.
+
+## The design as built
+
+Members that all go back to snapshots are a quorum, and their log forks. So control and the catalog note each election after a restart on a
+**timeline**. A node's **lineage** is those timelines and its catalog's count of nodes, and two nodes compare lineages before any other message (`LineageGate`).
+A restart among entries that the other node knows to have committed proves a fork. So does a later catalog with fewer nodes.
+[The side that went back stops](../docs/operations.md#if-two-pasts-meet). A retired or removed node may ask questions, but nothing that it reports is believed (`DepartedSenders`).
