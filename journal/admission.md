@@ -38,3 +38,9 @@ of a turn, so it has a smaller bound.
 With 2,000 connections the bound cost about a fifth of the rate and gained nothing, probably because long turns batch better. It was kept for
 what it does with 9,000. There a connection's share is about five requests a second, which the other topic's producers exceed. They are then held
 back like the flood, so their wait is a miss. A node with more cores has larger shares, and is yet to be measured.
+
+## The order of service
+
+An overloaded node lets requests wait in their sockets, and serves replication first. Writes, commits and other requests queue apart.
+The oldest goes first, up to 64 units for a connection in each round, and an eighth of the work goes to the quietest. A quiet client can still wait for a flood's first round. A new connection's first 16 requests keep its place in the queue. A request is one **unit of work**, and one more for each 2 KiB and each 64
+fields. Metadata for all topics is one more for each 32.

@@ -37,3 +37,10 @@ The gain is shown only in the simulator. On real machines the rule fired for mac
 
 In a simulated move of 24,000 partitions the source's controller used 10 times the CPU of an ordinary node, since each step of the move called for a round. Those rounds are now
 eight times rarer, which leaves 4.5 times. Its node also leads fewer partitions, and so does that of a busy group shard, which is now weighed like any partition.
+
+## Seats while nodes are drained
+
+No move, repair or decommission gives a drained node a seat, so they wait if only drained nodes could take one. They
+also wait rather than give another zone more than its share of a partition's seats, or than leave drained nodes with most of
+them. A new partition names a drained node only if its zone has no other, and only if the other
+members make a quorum.

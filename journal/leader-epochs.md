@@ -66,3 +66,11 @@ The rivals are the commits "Try showing Java every leader epoch, as Kafka does" 
 - kafkajs, kafka-go, Sarama and kafka-python validate nothing, and skip after a restore as on Kafka.
 
 **Tests.** `LeaderEpochStoriesTest` and `LeaderEpochsTest`.
+
+## Epochs in commits
+
+An offset is read without its leader epoch while its partition has not reached that or has ended it earlier, so offsets can be copied from
+another cluster. Where it may be a position in a deleted topic of the same name, its commit gets
+`INVALID_COMMIT_OFFSET_SIZE`. In a topic whose [epochs start above a deleted one's](../docs/kafka-compatibility.md#leader-epochs), that is any epoch below its first,
+but for a 0 from the Go libraries, which send that for none. Otherwise it is a
+higher one: a member's if any topic was deleted before this one was created, and anyone's if idempotent producers wrote to a deleted topic of this name. To set an offset there, leave the epoch out.

@@ -18,3 +18,9 @@ librdkafka repeats commits in planned moves too, so for all but kafkajs a lower 
 the commit was stored, so its node cannot send it again, and `commitSync` waits for up to 10 s. A kafkajs that has been caught repeating still stops at a seek in the next 10 s.
 
 **Tests.** `SeekBackTest`. `LateRequestTest.aMemberSeeksBackJustAfterAChangeOfCoordinator`, for librdkafka's first 3 s, is expected to fail.
+
+## Resets, and consumers outside a group
+
+A reset by Java's admin client or Kafka's tools always applies. Other libraries' `assign` consumers and admin clients are refused for those 10 s. But unless their last commit was
+forwarded, the first one without a leader epoch on a new connection, or after a failure, applies. That is not so for a consumer
+on librdkafka 1 that has reconnected within 3 minutes of a change of coordinator.

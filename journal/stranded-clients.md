@@ -51,3 +51,13 @@ No other client lost or doubled a message. The first run was of an earlier build
 ## What is left
 
 With dropped packets, each try costs a client its own connection timeout. A false leader would cut that short for Java and librdkafka, together with a way to make them refresh.
+
+## The design as built
+
+A firewall, a wrong advertised name or an untrusted certificate can keep a client from the target. So the source asks the target after each client that it sends on.
+One that has not arrived about 2 s after looking up its leaders is given the source's addresses for the target's nodes, and is forwarded. So is the rest of its host, if none of that has arrived.
+
+A client that works in this way is **stranded**, if its whole host is missing or its second try fails too. The move then starts no handoff, `move wait` waits, and the plan, status, page and report name it. `move release` and `retire` are refused, unless you add `--accept clients`.
+They also wait up to 40 s for a connected client that was sent on and may still be dialling. A client stops counting once it has exited, or has been idle for 40 s.
+
+Every 10 to 50 s, a stranded client is sent to one target node again. Once it arrives, the move goes on by itself. kafkajs tries only at its own metadata refresh.

@@ -72,3 +72,14 @@ Each scenario ran once, with six nodes, the bench and a sweep all on three cores
 - Classic groups, logins, ACLs, compression, full send buffers and a node's orderly stop. Logins and recompression still have threads of their own.
 - The port's rules for plain producers' order and for rejoins now run in the simulator, but no simulated client leans on them yet.
 - No run is long enough for an epoch to overflow, and nothing checks that a transaction's scheduled message is never early.
+
+## What each invariant checks
+
+| Invariant | Fails if |
+|---|---|
+| `TransactionsAreAtomic` | A transaction's answer, markers, offsets and scheduled messages disagree on its outcome |
+| `NothingEndsUnasked` | One commits unasked, or fails before its timeout though nobody has fenced it |
+| `InputsCountOnce` | Two commit the same input, or a group's offset falls |
+| `ReadersSeeOnlyCommits` | Any node gives a `read_committed` reader an open or aborted record, or hides a committed one |
+| `OneKafkaLog` | Nodes store different batches, or a record twice |
+| `Progress` | One stays open after the faults have ended |

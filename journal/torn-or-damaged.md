@@ -25,3 +25,10 @@ background when a file is prepared, never in a commit.
 
 **On damage we do not guess.** The disk's id names the journal's folder, so one atomic write of `identity` both sets
 the journal aside and makes the node a blank disk, a case that the protocol already handles.
+
+## When damage is looked for
+
+Damage is found when records are read, by `baton verify`, and by each node's own check. Both read the journal too, and
+have it written anew if it is damaged. After one reading it is passed over for a second for each 8 MB of it. The node's
+check reads the whole store at 8 MB/s, or as much faster as it takes to get round in `scrub.period.hours`, a week by default, and then rests
+for an hour. After a restart it goes on where it had come.
