@@ -28,10 +28,13 @@ final class Port {
 
   private static final Logger LOG = LoggerFactory.getLogger(Port.class);
 
-  /** A failed attempt may have had no socket, and closing its stand-in would throw. */
+  /**
+   * A failed attempt may have had no socket, and closing its stand-in would throw. A closed port's
+   * descriptor may be another socket's by now.
+   */
   private static final ChannelFutureListener CLOSE_IF_BOUND =
       attempt -> {
-        if (attempt.isSuccess()) {
+        if (attempt.isSuccess() && attempt.channel().isOpen()) {
           closeBehindBacklog((UnixChannel) attempt.channel());
         }
       };

@@ -1,6 +1,7 @@
 package dev.baton.kafka;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -17,6 +18,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +79,48 @@ class PortTest extends OnFakeRealm {
 
       realm.await(() -> taken.get() == 1);
     } finally {
+      port.close();
+      loops.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
+    }
+  }
+
+  /** Linux gives a new socket the lowest free descriptor, so one of these gets the port's. */
+  @Test
+  void aSecondPauseLeavesAloneTheSocketThatHasItsDescriptorNow() throws Exception {
+    var loops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+    var server =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EpollServerSocketChannel.class)
+            .childHandler(new ChannelInboundHandlerAdapter());
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var port = new Port(realm.old, server, anyPort);
+    var others = new ArrayList<ServerSocketChannel>();
+    try {
+      realm.run(() -> realm.old.starved = true);
+      realm.run(port::pause);
+      loops.submit(() -> {}).sync();
+      while (others.size() < 32) {
+        var other = ServerSocketChannel.open().bind(anyPort);
+        others.add(other);
+        other.configureBlocking(false);
+      }
+      for (var other : others) {
+        SocketChannel.open(other.getLocalAddress()).close();
+      }
+
+      realm.run(port::pause);
+      loops.submit(() -> {}).sync();
+
+      for (var other : others) {
+        try (var waiting = other.accept()) {
+          assertThat(waiting).isNotNull();
+        }
+      }
+    } finally {
+      for (var other : others) {
+        other.close();
+      }
       port.close();
       loops.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
     }
