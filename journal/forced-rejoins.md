@@ -44,3 +44,16 @@ kafkajs skipped 1 and 4, and kafka-go 1. In an upgrade from level 5, whose nodes
 Each refusal waited 200 ms for the pause, so a rejoin took 12 s. The last release had that wait too.
 
 **Tests.** `RejoinTest` and `StartingPointTest`. `oneThatBeganAtTheEndOfOlderRecordsGoesOnFromThere` is expected to fail.
+
+## The design as built
+
+kafkajs, kafka-go and a Sarama member that commits nothing follow a coordinator only by rejoining their group, and kafkajs a leader too.
+They then forget their positions, and go on from their commits. So the old node forwards them:
+
+| What | Until |
+|---|---|
+| A member that has a partition with no commit, or has reconnected since it joined | It has commits on all of them, or the node is drained, slow or asked to `retire` |
+| kafkajs's fetches, with up to 400 ms more wait | Its own metadata refresh, by default every 5 minutes, or the same |
+
+A rejoin within 2 minutes of a change, or of being sent on, is no rebalance: the generation and the assignments stay, unless the topics' partitions have changed.
+From just before it, consumers of that address, user and client id get no records for 1 s, or up to 4 s if several rejoin.

@@ -67,3 +67,11 @@ The `recover-*` and `slow-*` jobs need less CPU, disk or packets for each node, 
 Shares are of what the nodes used just before, so the jobs bite at any scale. Batching hides much of that: half the CPU made waits 1.7 s and left no backlog.
 On four shared cores, before this release's changes to overload, half the disk gave a wait of 24 s and 1,028 elections, and half the packets 10 s and 171.
 "The load that fits" is measured with one message in flight for each producer. Larger batches carry more, so the time that a backlog is allowed errs on the long side.
+
+## What stays unexplained
+
+Two checks of [the run at the full rate](../docs/performance.md#northwind) did not pass. Three older findings are [not explained for certain](judging-large-runs.md):
+
+- Two earlier runs on 150 machines each had a load host that counted violations, and whose report was lost. The same signs were reproduced by letting retention overtake the bench's own consumers, which is no loss of data. That it was the cause is an inference.
+- With 150 nodes on one saturated machine, `verify` once called a partition damaged. Its output was not kept, and some 200 further verifications found no damage.
+- On that machine, the build of those two runs once had a stock consumer jump 11 offsets. Retention may have overtaken it too, but the evidence was not kept.

@@ -218,3 +218,7 @@ A producer retries one batch at a time, and was refused again before it had caug
 | Forward a producer that has just been refused | Not built. In the traces, repeated refusals mostly came from one node, and not from leaders that moved |
 
 Only `SilentNodeTest` and `SlowNodeStoriesTest` show each rule by itself. The simulator has no Kafka port, so it could not have shown the loop.
+
+## Worst waits with too few resources
+
+The worst wait was [3.6 to 8.3 s under retry storms](../docs/performance.md#moves-under-storms) (`stress`), and at least 114 s at 150,000 messages a second on one machine. In [single runs](overload.md#on-real-processes) of an earlier build it was 4.7 s with one slow CPU and 6.9 s with one slow disk. On real machines [a tenth of the reference load](../docs/performance.md#tenth) waited 3.5 s in a move and 5.0 s in an upgrade.

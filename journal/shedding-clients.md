@@ -233,3 +233,31 @@ A vacated node closed all its untold connections within 2.5 s of losing its last
 connections that is 3,000 refreshes a second from each node. Idle connections can go from the start of the move, if the partition that they last wrote to has
 left. Tracking all of a connection's partitions would cost a set on the produce path, and a producer that has lost another one has had a hint anyway.
 The rates, a 60th and then a tenth of the connections a second, are set by a move's length and by the 25 s of a stop. They were not tuned at full counts.
+
+## The design as built
+
+A node that is being drained or moved away from also closes the connections that
+[still depend on it](../docs/migration.md#what-retire-checks), but a producer's only if it is Java, librdkafka, kafka-python,
+aiokafka without idempotence, or franz-go with acknowledgements. A connection that has written with `acks=0` ends with a reset, so that its next write fails and is repeated.
+
+A node closes its clients if it reaches no other node of its cluster, leads nothing and reaches no cluster's majority, or has almost no CPU.
+But a retry can make a producer lose, repeat or reorder messages if it has no idempotence, or is kafkajs or Sarama before 1.50. **For 10 s of a cut that drops packets, such a
+producer is neither closed nor refused, and its writes wait.** Other producers that a close troubles are kept for 1 s. A node that has lost a partition and cannot
+reach its new leader refuses its fetches within about 2 s, so that clients look for that leader.
+
+For 10 s after a change of leader, a producer's first batch to the new leader waits 100 ms, and then until the old
+leader has confirmed that it has passed on all that has reached it under that client id. Give each producer its own, or
+another's slow upload can hold it for 2 s for each partition. librdkafka sends each partition in a request of its own, so with a low
+`max.in.flight` some of these waits add up: to 1 s on 180 partitions with 5 in flight, and **to 7 s with one**.
+
+Java, librdkafka, kafka-python and other libraries that name themselves turn to a new leader with batches in flight. While such a producer is still
+connected, the old leader confirms only after 250 ms and, for Java, a round trip of up to 500 ms. If that node stalls or is cut off, the producer
+**waits up to 10 s** for it. After that the old leader's batches are refused, as on Kafka, and a retry comes out of order. Other libraries wait for
+2 s at most, and not for a node that is down.
+
+Java reorders batches that cross a close, so it is throttled first, and closed after a silence of 250 ms and twice the round trip of its handshake, up
+to 1.5 s. Batches can still cross the close if the round trip is longer than that silence, or if the producer starts a burst just as a leaving node
+closes it for having been idle or paused for 10 s.
+
+kafka-python drops the answers that it reads together with a close, and would store their batches again. So it is sent a stray byte, which makes it close
+the connection itself if it awaits no answer. One that stays silent is closed after 125 s, past its default delivery timeout.
