@@ -28,3 +28,20 @@ id in every route.
 - Repair alone seemed enough. After one restart and one freeze, a single node led all 40 partitions of a test, and a node that
   had been replaced came back to no seats at all. The balancer was added for that.
 - A retired cluster's move could be left paused, with nobody able to resume it. Retirement now ends the pause.
+
+## The controller's duties
+
+| Duty | Rule |
+|---|---|
+| Placement | Members are spread over zones and hosts, and then by seats and bytes (`Loads`), on disks where they fit (`DiskLedger`). The controller polls for sizes (`DiskPoller`). Each node shares its partitions with a few peers: enough to divide its leaders when it goes, and few enough that messages to each are batched |
+| Repair | A member that stays down is replaced. Its history is copied once it has had time to return (`StandIns`) |
+| Upgrading | The seats of nodes that are to restart are lent to spare nodes, which take only new entries (`SeatLoans`) |
+| Balance | Seats and leaders go from the busiest nodes to the idlest. A node that stays full gives some leaders to those that have had clearly more room (`LeaderOffload`) |
+| Moving | The pace rises from a gentle start (`MovePace`). A node whose writes wait, or a target with no headroom, slows only the handoffs that touch it (`NodePaces`) |
+
+## Changes that come late
+
+A change can lie at a paused node while its sender gives up and does something else. So the asked node reads its version
+of the catalog, and then checks that the sender is still waiting: its end acknowledges a byte (`ClientLivenessCheck`), the socket is
+open, and no loop has stalled (`Sender`). The leader refuses the change if its subject has changed since that version, and answers a repeat as it did the first
+(`CatalogService`). After such a refusal the asked node starts again.

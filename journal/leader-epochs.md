@@ -74,3 +74,9 @@ another cluster. Where it may be a position in a deleted topic of the same name,
 `INVALID_COMMIT_OFFSET_SIZE`. In a topic whose [epochs start above a deleted one's](../docs/kafka-compatibility.md#leader-epochs), that is any epoch below its first,
 but for a 0 from the Go libraries, which send that for none. Otherwise it is a
 higher one: a member's if any topic was deleted before this one was created, and anyone's if idempotent producers wrote to a deleted topic of this name. To set an offset there, leave the epoch out.
+
+## The design as built
+
+librdkafka can deliver records twice if a fetch overtakes its validation. So it is given the highest possible offset for an epoch that neither event has followed.
+
+A partition remembers the ends of its last 64 epochs that had records. An older epoch is said to last until the next that it remembers.
