@@ -75,6 +75,8 @@ Those errors fail the bench.
 
 ## What is missing
 
+[Groups](adopting-groups.md#what-is-missing) have their own list.
+
 Faults:
 
 - `recover` and `abandon` are refused until Kafka is retired. So a partition that loses most of its disks stays down, and a Kafka that is lost for good cannot be retired.
