@@ -15,6 +15,9 @@ page that shows 24,000 partitions must not hold up the one thread that runs the 
 | Groups and topics at `/v1/metrics`, behind a secret | Labels on `/metrics` | That path needs no secret because it holds no names, and existing scrapers would have got up to 100 times the series |
 | A topic's bytes written are its histories' growth between scrapes | A count in the produce path | No message pays. The price is up to one scrape's worth of error at a change of leader |
 | Retention used, as a ratio by chunk | Seconds until a record is lost | A limit in bytes has no deadline without a rate. The ratio covers both limits, and is 1 exactly when the chunk may go |
+| Each client loop has its own counters of answers, which a scrape sums | Shared counters | No thread writes another's. Counting a fetch took 9 to 13 ns of CPU and allocated nothing, in eight rounds of a plain loop on a busy machine |
+| An answer counts once for each distinct error | Once for each partition | One wide fetch would look like thousands of failures |
+| Error codes in Kafka's generated classes are found by reflection | Parsing the answer again for Kafka's `errorCounts` | That allocated 5 MB for a Metadata answer of 24,000 partitions, against 8 kB |
 
 ## Wrong guesses
 
@@ -25,3 +28,5 @@ page that shows 24,000 partitions must not hold up the one thread that runs the 
 - **That a sample of unavailable partitions is zero in a healthy move.** A few are always sealed. The example alert subtracts them.
 - **That one p99 over all nodes would show slow writes.** With two of a target's three nodes paused, the third had a p99 of 3 s and the realm
   one of 30 ms: producers that wait send few batches. The page and the alert now go node by node.
+- **That reflection would be cheap beside encoding.** On that Metadata answer it took 2.6 to 4.7 ms of CPU, encoding 1.3 to 5.9 ms, and
+  parsing again 2.4 to 5.7 ms. So Metadata has a plain loop of its own, which took 0.05 to 0.06 ms.

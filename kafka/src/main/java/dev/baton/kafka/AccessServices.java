@@ -3,6 +3,7 @@ package dev.baton.kafka;
 import dev.baton.kafka.access.AccessGate;
 import dev.baton.kafka.login.SaslApi;
 import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Api;
@@ -21,6 +22,7 @@ final class AccessServices {
   private final Mirror mirror;
   private final Map<ApiKeys, Api> apis;
   private final Clients clients;
+  private final LoopCounters counters;
   private Runnable stop = () -> {};
   private BooleanSupplier holdsLease = () -> true;
 
@@ -29,12 +31,14 @@ final class AccessServices {
       Mirror mirror,
       Map<ApiKeys, Api> apis,
       Clients clients,
+      LoopCounters counters,
       MetadataCache metadataCache,
       Optional<SaslSettings> sasl,
       Executor loop) {
     this.mirror = mirror;
     this.apis = apis;
     this.clients = clients;
+    this.counters = counters;
     if (sasl.isPresent()) {
       protect(
           new AccessGate(mirror, clients, metadataCache, sasl.get().leaseMs()), sasl.get(), loop);
@@ -58,7 +62,7 @@ final class AccessServices {
   }
 
   private void protect(AccessGate gate, SaslSettings settings, Executor loop) {
-    var logins = new SaslApi(mirror, settings, gate, loop);
+    var logins = new SaslApi(mirror, settings, gate, counters, loop);
     apis.put(
         ApiKeys.SASL_HANDSHAKE, Api.of(0, 1, SaslHandshakeRequestData.class, logins::handshake));
     apis.put(

@@ -14,6 +14,7 @@ import dev.baton.kafka.group.GroupHandler;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.metadata.ApiVersionsApi;
 import dev.baton.kafka.metadata.MetadataApi;
+import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.ordering.ProducerTraffic;
 import dev.baton.kafka.ordering.UnreadWrites;
@@ -79,6 +80,7 @@ final class ClientServices implements AutoCloseable {
 
   private final Mirror mirror;
   private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
+  private final LoopCounters counters = new LoopCounters();
   private final Clients clients;
   private final MetadataCache metadataCache;
   private final Leaders leaders;
@@ -134,12 +136,13 @@ final class ClientServices implements AutoCloseable {
     addCoordinatorApis();
     shared.adopted().ifPresent(kafka -> new AdoptedApis(mirror, kafka).wrap(apis));
     // This comes last, because it guards the APIs that the table has by now.
-    this.access = new AccessServices(mirror, apis, clients, metadataCache, shared.sasl(), loop);
+    this.access =
+        new AccessServices(mirror, apis, clients, counters, metadataCache, shared.sasl(), loop);
     shedder.start();
   }
 
   Acceptor.Handlers handlers() {
-    return new Acceptor.Handlers(mirror, apis(), clients);
+    return new Acceptor.Handlers(mirror, apis(), clients, counters);
   }
 
   private Map<ApiKeys, Api> apis() {

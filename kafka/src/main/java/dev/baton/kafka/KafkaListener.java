@@ -7,6 +7,7 @@ import dev.baton.core.model.Invariants;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.metrics.PortCounts;
 import dev.baton.kafka.socket.Platform;
 import dev.baton.kafka.socket.TlsPort;
 import io.netty.bootstrap.ServerBootstrap;
@@ -76,6 +77,11 @@ public final class KafkaListener implements AutoCloseable {
   /** Answered on the protocol loop. */
   public void addStats(NodeStats.Builder stats, Runnable done) {
     service.addStats(stats, done);
+  }
+
+  /** Any thread may ask. */
+  public PortCounts counts() {
+    return service.acceptor().counts();
   }
 
   /** Why every client is turned away, if that is so. */

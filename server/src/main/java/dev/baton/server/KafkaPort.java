@@ -5,6 +5,7 @@ import dev.baton.core.proto.NodeStats;
 import dev.baton.kafka.KafkaListener;
 import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.metrics.PortCounts;
 import dev.baton.kafka.socket.TlsPort;
 import dev.baton.server.net.Address;
 import dev.baton.server.net.ProtocolLoop;
@@ -122,6 +123,12 @@ final class KafkaPort {
   /** For the protocol loop. */
   Optional<String> whyRefusing() {
     return Optional.ofNullable(listener).flatMap(KafkaListener::whyRefusing);
+  }
+
+  /** Any thread may ask. */
+  PortCounts counts() {
+    KafkaListener open = listener;
+    return open == null ? PortCounts.NONE : open.counts();
   }
 
   void close() {

@@ -190,6 +190,7 @@ final class RunningNode implements AutoCloseable {
         new TransferClient(
             loop, transferLoop.next(), secret, security.on(Port.PEER), config.peerConnectFrom());
     var meters = new Meters();
+    meters.setKafkaPort(kafka::counts);
     meters.addLoop("protocol", loop::takeLongestTurnNanos);
     if (config.clientThreads() > 0) {
       meters.addLoop("clients", () -> longestTurnNanos(clientLoops));

@@ -1,6 +1,7 @@
 package dev.baton.kafka.fetch;
 
 import dev.baton.kafka.fetch.FetchAnswer.Share;
+import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.wire.OutgoingRecords;
 import dev.baton.kafka.wire.Response;
@@ -60,6 +61,16 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
       out.endStruct();
     }
     out.endWithEndpoints();
+  }
+
+  @Override
+  public void reportTo(LoopCounters counters) {
+    long bytes = 0;
+    for (int i = 0; i < shares.size(); i++) {
+      counters.noteError(shares.get(i).error);
+      bytes += shares.get(i).bytes;
+    }
+    counters.countFetch(bytes);
   }
 
   @Override

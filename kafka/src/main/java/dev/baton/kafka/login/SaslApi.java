@@ -6,6 +6,7 @@ import dev.baton.kafka.access.AccessGate;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.memory.Limits;
+import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ConnectionPhase;
@@ -36,13 +37,16 @@ public final class SaslApi implements AutoCloseable {
   private final Mirror mirror;
   private final SaslSettings settings;
   private final AccessGate gate;
+  private final LoopCounters counters;
   private final LoginWorkers workers;
   private final RefusalLog log = new RefusalLog(SaslApi.class);
 
-  public SaslApi(Mirror mirror, SaslSettings settings, AccessGate gate, Executor loop) {
+  public SaslApi(
+      Mirror mirror, SaslSettings settings, AccessGate gate, LoopCounters counters, Executor loop) {
     this.mirror = mirror;
     this.settings = settings;
     this.gate = gate;
+    this.counters = counters;
     this.workers = new LoginWorkers(loop);
   }
 
@@ -64,6 +68,7 @@ public final class SaslApi implements AutoCloseable {
     }
     var response = new SaslHandshakeResponseData().setMechanisms(settings.mechanisms());
     if (!settings.mechanisms().contains(request.mechanism())) {
+      counters.countFailedLogin();
       client.closeAfterAnswers();
       exchange.answer(response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()));
       return;
@@ -208,6 +213,7 @@ public final class SaslApi implements AutoCloseable {
     /** An unknown name stays out of the log, since it may be a password in the wrong field. */
     private void fail(Exchange exchange) {
       over = true;
+      counters.countFailedLogin();
       String who = claim == null ? "a name without such a credential" : claim.user();
       log.warn("Refused the " + mechanism + " login of " + who + " by " + client.describe());
       var refusal =

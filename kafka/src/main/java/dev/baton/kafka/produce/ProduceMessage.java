@@ -4,6 +4,7 @@ import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.RequestReader;
 import dev.baton.kafka.wire.Response;
@@ -94,6 +95,13 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Response {
     }
     out.writeInt(throttleMs);
     out.endWithEndpoints();
+  }
+
+  @Override
+  public void reportTo(LoopCounters counters) {
+    for (int i = 0; i < writes.size(); i++) {
+      counters.noteError(writes.get(i).error);
+    }
   }
 
   /** Every write has had its outcome by now, so the core no longer refers to its batch. */

@@ -4,6 +4,8 @@ import dev.baton.groups.request.Moment;
 import dev.baton.kafka.memory.ConnectionQuotas;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.memory.NodeRoom;
+import dev.baton.kafka.metrics.LoopCounters;
+import dev.baton.kafka.metrics.PortCounts;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.socket.ClientStream;
 import dev.baton.kafka.socket.Stalls;
@@ -26,7 +28,8 @@ public final class Acceptor {
   }
 
   /** What serves the connections of one client loop. */
-  public record Handlers(Mirror mirror, Map<ApiKeys, Api> apis, Clients clients) {}
+  public record Handlers(
+      Mirror mirror, Map<ApiKeys, Api> apis, Clients clients, LoopCounters counters) {}
 
   private final Optional<TlsPort> tls;
   private final AcceptTime acceptTime;
@@ -55,6 +58,11 @@ public final class Acceptor {
                   : Limits.QUEUED_WORK / shares;
           loops.add(ClientLoop.of(loop, own, queuedWork, shares, room, random));
         });
+  }
+
+  /** Any thread may ask. */
+  public PortCounts counts() {
+    return PortCounts.sumOf(loops.stream().map(ClientLoop::counters).toList());
   }
 
   public long deferredRequests() {

@@ -3,6 +3,7 @@ package dev.baton.kafka.wire;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.socket.ClientStream;
 import dev.baton.kafka.wire.Admission.Kind;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's requests in flight, whose answers it writes in the order in which they began. */
@@ -135,6 +136,7 @@ final class AnswerQueue {
         } else {
           RequestCodec.encode(exchange.header(), layout, socket.outgoing(bytes));
         }
+        count(exchange.header(), response);
         if (large) {
           socket.flush();
           connection.countUnsent();
@@ -148,5 +150,14 @@ final class AnswerQueue {
     }
     loop.forAnswerRoom().leave(resumeAnswers);
     return true;
+  }
+
+  private void count(Header request, Object response) {
+    if (response instanceof Response own) {
+      own.reportTo(loop.counters());
+    } else {
+      loop.counters().noteErrorsIn((ApiMessage) response);
+    }
+    loop.counters().countAnswer(request.apiKey());
   }
 }

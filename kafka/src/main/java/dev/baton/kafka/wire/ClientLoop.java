@@ -3,6 +3,7 @@ package dev.baton.kafka.wire;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.memory.NodeRoom;
 import dev.baton.kafka.memory.SharedBytes;
+import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.TaskQueue;
 import java.util.Map;
@@ -20,6 +21,7 @@ record ClientLoop(
     RandomGenerator random,
     Map<ApiKeys, Api> apis,
     Clients clients,
+    LoopCounters counters,
     NodeRoom room,
     TaskQueue toHandlers,
     TaskQueue toSockets,
@@ -57,6 +59,7 @@ record ClientLoop(
         random,
         handlers.apis(),
         handlers.clients(),
+        handlers.counters(),
         room,
         toHandlers,
         toSockets(loop),

@@ -1,5 +1,7 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.kafka.metrics.LoopCounters;
+
 /**
  * An answer that lays itself out. Produce and Fetch do, since Kafka's classes would build and size
  * a tree of objects for every record. It is written on the client's loop, so it must no longer
@@ -10,6 +12,9 @@ public interface Response {
   int maxBytes();
 
   void writeTo(ResponseWriter out, short version);
+
+  /** Notes its errors, and counts what it carries, once it has been written. */
+  default void reportTo(LoopCounters counters) {}
 
   /** Runs on the client's loop, once the response has been written or is no longer wanted. */
   default void release() {}

@@ -3,6 +3,7 @@ package dev.baton.server.monitor;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.port.Observer.Timing;
 import dev.baton.core.proto.NodeStats;
+import dev.baton.kafka.metrics.PortCounts;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** A node's running counts. Any thread may read them, even while the protocol loop is stuck. */
 @SuppressWarnings("EnumOrdinal")
@@ -21,6 +23,7 @@ public final class Meters {
   private final AtomicLong copiedBytes = new AtomicLong();
 
   private final Map<String, LongSupplier> longestTurnNanos = new LinkedHashMap<>();
+  private Supplier<PortCounts> kafkaPort = () -> PortCounts.NONE;
 
   public Meters() {
     for (Timing timing : Timing.values()) {
@@ -38,6 +41,15 @@ public final class Meters {
    */
   public void addLoop(String name, LongSupplier takeLongestTurnNanos) {
     longestTurnNanos.put(name, takeLongestTurnNanos);
+  }
+
+  /** Call it before the metrics are set up. */
+  public void setKafkaPort(Supplier<PortCounts> counts) {
+    kafkaPort = counts;
+  }
+
+  PortCounts kafkaPort() {
+    return kafkaPort.get();
   }
 
   Map<String, LongSupplier> longestTurnNanos() {

@@ -7,6 +7,7 @@ import dev.baton.core.port.Observer.Timing;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeStats;
+import dev.baton.kafka.metrics.PortCounts;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -16,6 +17,7 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
@@ -45,9 +47,12 @@ final class Metrics {
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Meters meters;
   private @Nullable Reading reading;
+  private PortCounts port = PortCounts.NONE;
 
   Metrics(NodeInfo self, Path dataDir, Meters meters, DoubleSupplier certificateExpiry) {
+    this.meters = meters;
     Gauge.builder("baton.node.info", () -> 1)
         .description("Who this node is")
         .tags("node", String.valueOf(self.getId()), "baton_cluster", self.getCluster())
@@ -64,8 +69,9 @@ final class Metrics {
                     .description("The longest turn of an event loop since the last scrape")
                     .tag("loop", loop)
                     .register(registry));
-    addHistograms(meters);
-    addCounters(meters);
+    addHistograms();
+    addCounters();
+    addPortCounters();
     addNodeGauges();
     addRealmGauges();
     List.of(
@@ -80,10 +86,11 @@ final class Metrics {
   /** With no reading, the node counts as not ready, and its other gauges are NaN. */
   String scrape(@Nullable Reading latest) {
     reading = latest;
+    port = meters.kafkaPort();
     return registry.scrape();
   }
 
-  private void addHistograms(Meters meters) {
+  private void addHistograms() {
     for (Timing timing : Timing.values()) {
       Histogram counts = meters.of(timing);
       switch (timing) {
@@ -102,7 +109,7 @@ final class Metrics {
     histogram("journal_sync", "One write and fsync of the journal", meters.journalSyncs());
   }
 
-  private void addCounters(Meters meters) {
+  private void addCounters() {
     for (Event event : Event.values()) {
       FunctionCounter.builder("baton.events", meters, each -> each.of(event))
           .description("Steps of the protocol")
@@ -121,6 +128,27 @@ final class Metrics {
             _ -> reading == null ? 0 : reading.stats().getDeferredRequests())
         .description("Times that a connection had to wait for its turn")
         .register(registry);
+  }
+
+  private void addPortCounters() {
+    FunctionCounter.builder("baton.fetches", meters, _ -> port.fetches())
+        .description("Consumers' fetches that were answered")
+        .register(registry);
+    FunctionCounter.builder("baton.fetched.bytes", meters, _ -> port.fetchedBytes())
+        .description("Bytes of batches sent to consumers")
+        .register(registry);
+    FunctionCounter.builder("baton.failed.logins", meters, _ -> port.failedLogins())
+        .description("SASL logins refused for their credentials or mechanism")
+        .register(registry);
+    CounterWithCallback.builder()
+        .name("baton_responses_total")
+        .help("Answers to Kafka requests, once under each error that they hold, or under NONE")
+        .labelNames("api", "error")
+        .callback(
+            series ->
+                port.answers()
+                    .forEach((of, count) -> series.call((double) count, of.api(), of.error())))
+        .register(registry.getPrometheusRegistry());
   }
 
   private static double cpuSeconds() {
