@@ -38,7 +38,8 @@ import java.util.stream.Stream;
  * </pre>
  */
 public final class Drainer {
-  private record Lead(Leadership term, long nextTryMs) {}
+  /** One that {@code isPaced} waits for its turn, so that clients move a few at a time. */
+  private record Lead(Leadership term, long nextTryMs, boolean isPaced) {}
 
   private static final long TURN_MS = 20;
   private static final long IDLE_TURN_MS = 100;
@@ -94,7 +95,7 @@ public final class Drainer {
         replicas.all().stream().sorted(Comparator.comparing(it -> !it.id().isData())).toList()) {
       Leadership term = replica.leadership();
       if (term != null) {
-        onLeading(replica, term);
+        putFirst(replica, term, true);
       }
     }
     var placer = new Placer(host.cluster(), host.directory());
@@ -126,16 +127,24 @@ public final class Drainer {
             it -> it.getUnreleased() && TemporaryMembers.hasQuorumThatStays(host.directory(), it));
   }
 
+  /**
+   * A drained node wins the elections in which its log is the longest. It hands those on at once,
+   * while their clients are looking for a leader anyway, or each fault would begin its drain anew.
+   */
   public void onLeading(Replica replica, Leadership term) {
     if (drain() != Drain.UNDRAINED) {
-      led.putFirst(replica, new Lead(term, Long.MIN_VALUE));
-      term.whenEnded(
-          () -> {
-            led.remove(replica);
-            withoutHeir.remove(replica);
-            ledAtMs = host.scheduler().nowMs();
-          });
+      putFirst(replica, term, false);
     }
+  }
+
+  private void putFirst(Replica replica, Leadership term, boolean isPaced) {
+    led.putFirst(replica, new Lead(term, Long.MIN_VALUE, isPaced));
+    term.whenEnded(
+        () -> {
+          led.remove(replica);
+          withoutHeir.remove(replica);
+          ledAtMs = host.scheduler().nowMs();
+        });
   }
 
   private void turn(Placer placer, long perTurn) {
@@ -148,13 +157,16 @@ public final class Drainer {
     }
     long nowMs = host.scheduler().nowMs();
     long pauseMs = isStopping() ? TURN_MS : UNHURRIED_TURN_MS;
-    for (int i = 0;
-        i < perTurn && !led.isEmpty() && led.firstEntry().getValue().nextTryMs() <= nowMs;
-        i++) {
+    long paced = 0;
+    while (paced < perTurn && !led.isEmpty() && led.firstEntry().getValue().nextTryMs() <= nowMs) {
       Replica replica = led.firstEntry().getKey();
-      Leadership term = led.firstEntry().getValue().term();
-      led.putLast(replica, new Lead(term, nowMs + RETRY_MS));
-      term.handOverTo(chooseHeir(replica, placer));
+      Lead lead = led.firstEntry().getValue();
+      led.putLast(replica, new Lead(lead.term(), nowMs + RETRY_MS, true));
+      lead.term().handOverTo(chooseHeir(replica, placer));
+      if (!lead.isPaced()) {
+        continue;
+      }
+      paced++;
       if (replica.id().topic() == PartitionId.GROUPS_TOPIC && !isStopping()) {
         pauseMs = AFTER_A_SHARD_MS;
         break;

@@ -49,6 +49,9 @@ final class Election {
   /** How much longer a slow member waits for its turn, and each later rival to depose one. */
   private static final long SLOW_TURN_MS = 500;
 
+  /** A drained member is idle, and with only its rank to wait for it would outrun the busy ones. */
+  private static final long DRAINED_TURN_MS = 300;
+
   private static final long ABSTAIN_MS = 2_000;
 
   /** A node that is up has heard of a start by then. */
@@ -73,6 +76,7 @@ final class Election {
   private Scheduler.@Nullable Timer turn;
   private long retryMs = FIRST_RETRY_MS;
   private long abstainsUntilMs;
+  private boolean hasStoodForDrained;
 
   Election(Replica replica) {
     this.replica = replica;
@@ -198,8 +202,11 @@ final class Election {
     if (order == 0) {
       order = Long.compare(request.getLastIndex(), persistent.log().lastIndex());
     }
-    boolean granted =
+    boolean deserved =
         request.getPreVote() ? preVote(from, request, order) : vote(from, request, order);
+    boolean standsInstead =
+        deserved && request.getPreVote() && order == 0 && mayStandInsteadOf(from.getNode());
+    boolean granted = deserved && !standsInstead;
     PeerMessage reply =
         replica.address(
             PeerMessage.newBuilder()
@@ -209,9 +216,20 @@ final class Election {
                         .setPreVote(request.getPreVote())
                         .setGranted(granted)));
     host.journal().whenDurable(() -> host.peers().send(from, reply));
-    if (order < 0 && leader == null && campaign == null && isPrompt(host.node())) {
+    hasStoodForDrained |= standsInstead;
+    if (standsInstead || (order < 0 && leader == null && campaign == null && isPrompt(host.node()))) {
       stand();
     }
+  }
+
+  /**
+   * A drained winner would hand over again, and its clients would move twice. It is refused only
+   * once in an election, as it may reach voters that this node does not.
+   */
+  private boolean mayStandInsteadOf(int candidate) {
+    return !hasStoodForDrained
+        && host.directory().isDraining(candidate)
+        && successors().contains(host.node());
   }
 
   void onReply(Member from, VoteReply reply) {
@@ -265,7 +283,9 @@ final class Election {
     cancelTurn();
     if (replica.mayTakePart()) {
       long jitterMs = host.random().nextLong(delayMs / 2 + 1);
-      long placeMs = isPrompt(host.node()) ? rank(host.node()) * RANK_DELAY_MS : SLOW_TURN_MS;
+      long drainedMs = host.directory().isDraining(host.node()) ? DRAINED_TURN_MS : 0;
+      long placeMs =
+          isPrompt(host.node()) ? rank(host.node()) * RANK_DELAY_MS + drainedMs : SLOW_TURN_MS;
       turn = host.scheduler().after(delayMs + jitterMs + placeMs, this::stand);
     }
   }
@@ -286,12 +306,13 @@ final class Election {
   /**
    * Many partitions have the same members in the same order, so each turns its followers round by a
    * hash of its id. They then share a dead leader's work. One that is full of connections comes
-   * last, as it would refuse the partition's clients.
+   * last, as it would refuse the partition's clients, but for one that is drained.
    */
   private List<Integer> line() {
     var line = new ArrayList<>(Routes.nodes(persistent.leg()));
     Collections.rotate(line.subList(1, line.size()), Hashing.hash(replica.id().packed()));
     line.sort(Comparator.comparing(node -> host.directory().headroom(node).connections() == 0));
+    line.sort(Comparator.comparing(host.directory()::isDraining));
     return line;
   }
 
@@ -384,6 +405,7 @@ final class Election {
     leader = newLeader;
     if (newLeader != null) {
       retryMs = FIRST_RETRY_MS;
+      hasStoodForDrained = false;
       replica.noteChange();
     }
   }

@@ -17,6 +17,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.route.RouteTable;
 import dev.baton.core.state.TopicTable;
 import dev.baton.sim.client.NodeAdmin;
+import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
@@ -89,6 +90,50 @@ class DrainStoriesTest extends MaintenanceStories {
 
     // Each alone would have handed over 40 by now.
     assertThat(count(Event.RENEWED) - renewed).isBetween(30L, 70L);
+  }
+
+  /** The drained member finds the leader silent with the other, before it, or after it. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 400", "400, 0", "1500, 0"})
+  void aDrainedNodeLeavesElectionsToAMemberWithTheSameLog(int drainedCutMs, int heirCutMs) {
+    start(3, 0, 90);
+    Machine silent = leader();
+    Machine drained = follower(0);
+    Machine heir = follower(1);
+    drain(drained);
+    awaitSafeToStop(drained);
+
+    realm.timeline().afterMs(drainedCutMs, () -> wires.cut(List.of(silent), List.of(drained)));
+    realm.timeline().afterMs(heirCutMs, () -> wires.cut(List.of(silent), List.of(heir)));
+
+    assertThat(realm.timeline().runUntil(() -> ownLeads(drained) > 0, 5_000)).isFalse();
+    assertThat(ownLeads(heir)).isEqualTo(90);
+  }
+
+  @Test
+  void aDrainedNodeThatMustWinElectionsHandsThemOnAtOnce() {
+    start(3, 0, 300);
+    Machine failing = leader();
+    Machine drained = follower(0);
+    Machine heir = follower(1);
+    drain(drained);
+    awaitSafeToStop(drained);
+
+    wires.cutOneWay(List.of(failing), List.of(heir));
+    scenario.clients().partitions().forEach(it -> new Producer(scenario.clients(), it).produce(1));
+    scenario.runFor(100);
+    failing.kill();
+    scenario.runUntil("its longer logs win", () -> ownLeads(drained) > 0);
+
+    // At the pace of its drain it would take over a second.
+    assertThat(realm.timeline().runUntil(() -> ownLeads(heir) == 300, 400)).isTrue();
+  }
+
+  private long ownLeads(Machine machine) {
+    return scenario.clients().partitions().stream()
+        .map(machine.process().broker()::route)
+        .filter(route -> route != null && route.getLeader() == machine.id())
+        .count();
   }
 
   @Test
