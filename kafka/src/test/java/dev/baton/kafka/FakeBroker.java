@@ -92,6 +92,8 @@ final class FakeBroker implements Broker, Broker.Topics {
   /** While it is set, replies to calls wait here. */
   List<Runnable> heldReplies;
 
+  ClientPort clientPort;
+
   Consumer<Consumer<Reply>> confirmation = done -> done.accept(Replies.OK);
 
   private Consumer<String> rejoinListener = _ -> {};
@@ -119,6 +121,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public NodeInfo self() {
     return self;
+  }
+
+  @Override
+  public void setClientPort(ClientPort port) {
+    clientPort = port;
   }
 
   @Override

@@ -17,31 +17,34 @@ import dev.baton.kafka.wire.Clients;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One page of this node's clients. It passes from one client loop to the next, and ends on the
  * protocol loop. Each adds its part a slice at a time, between requests.
  */
 public final class Listing {
-  private record Suspect(RejoinCheck.Member member, ClientRecord.Builder record) {}
+  /** A {@code suspect} is a group member that may skip records, unless its commits clear it. */
+  private record Row(ClientRecord.Builder record, RejoinCheck.@Nullable Member suspect) {}
 
   private final Roster roster;
   private final ClientInquiry.Listing asked;
   private final Map<Long, ClientRisk> sentOn;
-  private final long until;
-  private final ClientFinding.Builder page = ClientFinding.newBuilder();
-  private final List<Suspect> suspects = new ArrayList<>();
+
+  /** By their clients' positions. */
+  private final NavigableMap<Long, List<Row>> rows = new TreeMap<>();
+
+  private long until = POSITIONS;
 
   /** {@code sentOn} has the risks of the clients that have been sent to another cluster. */
   public Listing(Roster roster, ClientInquiry.Listing asked, Map<Long, ClientRisk> sentOn) {
     this.sentOn = sentOn;
     this.roster = roster;
     this.asked = asked;
-    // Positions are hashes, so a share of them holds about that share of the clients.
-    long span = POSITIONS / Math.max(1, Math.ceilDiv(roster.size(), Math.max(1, asked.getLimit())));
-    until = Math.min(asked.getFrom() + span + 1, POSITIONS);
-    page.setUntil(until % POSITIONS);
   }
 
   public void addConnections(Clients clients, Scheduler loop, Runnable done) {
@@ -55,18 +58,29 @@ public final class Listing {
         departed.iterator(),
         entry -> {
           if (spans(entry.name())) {
-            page.addRecords(entry.lastRecord(loop.nowMs()).toByteString());
+            keep(new Row(entry.lastRecord(loop.nowMs()).toBuilder(), null));
           }
         },
-        () ->
-            check.findSafe(
-                suspects.stream().map(Suspect::member).toList(),
-                safe ->
-                    Slices.run(
-                        loop,
-                        suspects.iterator(),
-                        it -> keep(safe.contains(it.member()) ? cleared(it.record()) : it.record()),
-                        () -> done.accept(page.build()))));
+        () -> conclude(check, loop, done));
+  }
+
+  private void conclude(RejoinCheck check, Scheduler loop, Consumer<ClientFinding> done) {
+    List<Row> all = rows.values().stream().flatMap(List::stream).toList();
+    var page = ClientFinding.newBuilder().setUntil(until % POSITIONS);
+    check.findSafe(
+        all.stream().flatMap(row -> Stream.ofNullable(row.suspect())).toList(),
+        safe ->
+            Slices.run(
+                loop,
+                all.iterator(),
+                row -> {
+                  boolean isSafe = row.suspect() != null && safe.contains(row.suspect());
+                  ClientRecord.Builder record = isSafe ? cleared(row.record()) : row.record();
+                  if (isWanted(record)) {
+                    page.addRecords(record.build().toByteString());
+                  }
+                },
+                () -> done.accept(page.build())));
   }
 
   private void add(Client client, long nowMs) {
@@ -81,16 +95,28 @@ public final class Listing {
     }
     if (record.getRisksList().contains(ClientRisk.SKIPS_AT_REJOIN)) {
       ClientUsage usage = client.profile().usage();
-      suspects.add(new Suspect(new RejoinCheck.Member(usage.group(), usage.memberId()), record));
+      keep(new Row(record, new RejoinCheck.Member(usage.group(), usage.memberId())));
     } else {
-      keep(record);
+      keep(new Row(record, null));
     }
   }
 
-  private void keep(ClientRecord.Builder record) {
-    if (!asked.getOnlyAtRisk() || record.getRisksCount() > 0 || record.getFragileFetch()) {
-      page.addRecords(record.build().toByteString());
+  /**
+   * Only listed clients count towards the limit. Every page walks all connections and waits for the
+   * realm's slowest node, so thousands of safe clients must not add pages to a list of risks.
+   */
+  private void keep(Row row) {
+    if (isWanted(row.record())) {
+      long position = ClientStatus.positionOf(row.record().getClient());
+      rows.computeIfAbsent(position, _ -> new ArrayList<>(1)).add(row);
+      if (rows.size() > Math.max(1, asked.getLimit())) {
+        until = rows.pollLastEntry().getKey();
+      }
     }
+  }
+
+  private boolean isWanted(ClientRecord.Builder record) {
+    return !asked.getOnlyAtRisk() || record.getRisksCount() > 0 || record.getFragileFetch();
   }
 
   private static ClientRecord.Builder cleared(ClientRecord.Builder record) {

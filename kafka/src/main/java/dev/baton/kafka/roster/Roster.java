@@ -123,10 +123,6 @@ public final class Roster implements Clients.Register {
     return client != null && client.connections > 0;
   }
 
-  synchronized int size() {
-    return entries.size();
-  }
-
   synchronized List<Entry> departed() {
     return List.copyOf(departed);
   }
