@@ -57,7 +57,8 @@ class ClientListingTest extends OnFakeRealm {
     for (boolean onlyAtRisk : List.of(true, false)) {
       List<List<String>> pages = pages(onlyAtRisk);
       assertThat(pages).map(List::size).containsExactly(8, 8, 4);
-      assertThat(pages.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(expected);
+      assertThat(pages.stream().flatMap(List::stream))
+          .containsExactlyInAnyOrderElementsOf(expected);
     }
   }
 

@@ -14,6 +14,7 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import java.util.ArrayDeque;
@@ -43,6 +44,9 @@ public final class Mover {
 
   /** Each costs a look at every node, and none uses up the pace. */
   private static final int MAX_UNPLACED_IN_A_STEP = 100;
+
+  /** How long the end of a move waits for a congested target, if others could take its seats. */
+  private static final int LONGEST_TAIL_SECONDS = 10;
 
   private final Host host;
   private final PlacementClient placementClient;
@@ -203,6 +207,9 @@ public final class Mover {
         && unplaced < MAX_UNPLACED_IN_A_STEP) {
       Survey.Item next = left.next();
       if (next == null) {
+        next = divertOne(left, placer);
+      }
+      if (next == null) {
         break;
       }
       Survey.Item item = afresh(next);
@@ -229,6 +236,25 @@ public final class Mover {
         left.hasUnplanned()
             ? host.scheduler().after(MovePace.STEP_MS, () -> step(left, placer))
             : null;
+  }
+
+  /**
+   * Once all that are left must wait, gives other seats to one that would wait long for its target.
+   * In a large cluster one node's pace is a few thousandths of the move's.
+   */
+  private Survey.@Nullable Item divertOne(Backlog left, Placer placer) {
+    for (NodeInfo target : host.directory().nodesOf(host.cluster())) {
+      int node = target.getId();
+      Queue<Survey.Item> held = left.heldBack.get(node);
+      if (held != null && nodePaces.secondsFor(held.size() - 1, node) > LONGEST_TAIL_SECONDS) {
+        Survey.Item item = afresh(held.remove());
+        if (reservations.divert(item, nodePaces::isCongested, placer)) {
+          return item;
+        }
+        held.add(item);
+      }
+    }
+    return null;
   }
 
   private Survey.Item afresh(Survey.Item item) {

@@ -28,6 +28,9 @@ final class NodePaces {
   /** The handoffs that each congested node may yet take part in. Other nodes have no limit. */
   private Map<Integer, Double> allowances = Map.of();
 
+  /** The handoffs a second that each of them is allowed. */
+  private final Map<Integer, Double> paces = new HashMap<>();
+
   private long pacedMoveId;
   private long refilledAtMs;
   private double easyWaitMs;
@@ -51,6 +54,7 @@ final class NodePaces {
         perSecond * Math.min(1.0, (double) Placer.DEFAULT_REPLICAS / targets.size());
     var refilled = new HashMap<Integer, Double>();
     long elapsedMs = nowMs - refilledAtMs;
+    paces.clear();
     share =
         Math.min(
             refill(sources, ofSource, eachSource, elapsedMs, refilled),
@@ -67,6 +71,15 @@ final class NodePaces {
 
   boolean allows(int node) {
     return allowances.getOrDefault(node, 1.0) >= 1;
+  }
+
+  boolean isCongested(int node) {
+    return paces.containsKey(node);
+  }
+
+  /** How long the node's present pace would hold back so many handoffs. */
+  double secondsFor(int handoffs, int node) {
+    return handoffs / paces.getOrDefault(node, Double.POSITIVE_INFINITY);
   }
 
   void spend(int node) {
@@ -100,6 +113,7 @@ final class NodePaces {
       double own = shareOf.applyAsDouble(node);
       sum += own;
       if (own < 1) {
+        paces.put(node, perSecond * own);
         into.put(
             node,
             MovePace.refilled(allowances.getOrDefault(node, 0.0), perSecond * own, elapsedMs));

@@ -77,6 +77,12 @@ final class Loads {
     return mix(Math.max(leastSeats, partOfMean * meanSeats), partOfMean * meanSeats, bytes);
   }
 
+  /** How many seats a node will have on average. */
+  double meanSeats() {
+    measure();
+    return meanSeats;
+  }
+
   /** What a node will hold on average, or what is negligible if that is more. */
   double meanBytes() {
     measure();

@@ -3,6 +3,7 @@ package dev.baton.control.placement;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Route;
 import java.util.Collection;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * The seats that a move keeps for its large partitions. Disks end up even only if the largest are
@@ -23,6 +25,9 @@ public final class Reservations {
 
   /** Choosing seats looks at every node, and these are all chosen in one turn of the loop. */
   private static final int MAX_NEW_IN_A_ROUND = 250;
+
+  /** How far above the mean a node's seats may go, to spare a congested one. */
+  private static final double MAX_EXCESS = 0.1;
 
   private final NodeDirectory directory;
   private Map<PartitionId, List<Integer>> seats = new HashMap<>();
@@ -67,6 +72,36 @@ public final class Reservations {
     reserve(item, nodes, placer, seats);
   }
 
+  /**
+   * Keeps seats on nodes that are not congested in place of a partition's present ones, if there
+   * are any. A large partition stays, as disks are even only by its place, and so does one that its
+   * nodes have begun to copy.
+   */
+  public boolean divert(Survey.Item item, IntPredicate isCongested, Placer placer) {
+    List<Integer> kept = seats.getOrDefault(item.id(), List.of());
+    if (kept.isEmpty()
+        || placer.bytes(item) > LARGE * placer.loads().meanBytes()
+        || kept.stream().anyMatch(node -> Routes.names(item.route(), node))) {
+      return false;
+    }
+    double maxSeats = (1 + MAX_EXCESS) * placer.loads().meanSeats();
+    List<Integer> others =
+        placer.choose(
+            kept.size(),
+            List.of(),
+            List.of(),
+            node ->
+                !isCongested.test(node)
+                    && (kept.contains(node) || placer.seats(node) + 1 <= maxSeats)
+                    && isFit(node, item, placer));
+    if (others.size() < kept.size() || placer.spread().isCrowded(others)) {
+      return false;
+    }
+    giveBack(item, placer);
+    keep(item, others, placer);
+    return true;
+  }
+
   /** Counts the seats that a partition has got by now, in place of any that were reserved. */
   public void replace(Survey.Item item, Route latest, Placer placer) {
     giveBack(item, placer);
@@ -89,11 +124,12 @@ public final class Reservations {
 
   private boolean areStillFit(List<Integer> nodes, Survey.Item item, Placer placer) {
     return nodes.size() == placer.replicas(item.id(), item.topic().getReplicas())
-        && nodes.stream()
-            .allMatch(
-                node ->
-                    Placer.takesSeats(directory, node, item.id())
-                        && !directory.isSlow(node)
-                        && placer.hasRoom(node, item));
+        && nodes.stream().allMatch(node -> isFit(node, item, placer));
+  }
+
+  private boolean isFit(int node, Survey.Item item, Placer placer) {
+    return Placer.takesSeats(directory, node, item.id())
+        && !directory.isSlow(node)
+        && placer.hasRoom(node, item);
   }
 }

@@ -217,7 +217,8 @@ final class Election {
                         .setGranted(granted)));
     host.journal().whenDurable(() -> host.peers().send(from, reply));
     hasStoodForDrained |= standsInstead;
-    if (standsInstead || (order < 0 && leader == null && campaign == null && isPrompt(host.node()))) {
+    if (standsInstead
+        || (order < 0 && leader == null && campaign == null && isPrompt(host.node()))) {
       stand();
     }
   }

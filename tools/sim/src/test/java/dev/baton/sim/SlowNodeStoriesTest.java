@@ -553,6 +553,23 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void inALargeTargetTheOthersShareWhatWouldWaitLongForIt() {
+    start(3, 24, 600);
+    Machine busy = realm.cluster(NEW).getLast();
+    var request = new MoveRequest(OLD, NEW, List.of(), 50, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    scenario.runFor(7_000);
+    keepWorking(busy, () -> 400, 10);
+
+    // The rest take 6 s more. It would take a minute for half of its 80 seats.
+    scenario.runFor(22_000);
+
+    assertThat(isAnySlow()).isFalse();
+    assertThat(realm.cluster(OLD)).map(this::leads).containsOnly(0L);
+    assertThat(realm.cluster(NEW)).map(this::seatsOf).allMatch(seats -> seats <= 90);
+  }
+
+  @Test
   void aNodeThatComesBackLeadsItsShareOfEachTopic() {
     start(3, 0, 6);
     for (int topic = 0; topic < 12; topic++) {
