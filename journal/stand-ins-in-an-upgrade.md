@@ -47,6 +47,8 @@ Lending only after the drain was not tried.
 
 - It needs feature level 6, so the upgrade to this release has none.
 - A plain `drain` lends nothing: `StalledPartitionStoriesTest.aPartitionOutlivesAFaultWhileADrainedMemberIsDown` is still expected to fail.
+- Seed 302317 fails `ReleasedHistoryIsRight` at 49ebb4f4. A member had a garbled batch from before a loan, and skipped that chunk's digest when its seat came back.
+  The stand-in had applied no entry before the loan's seal, so its release seems to have taken no good copy away. The check does not know of loans, and has not been changed.
 - A stand-in may share a zone with another member, so the further fault may be a node, and not a zone.
 
 **Tests.** `UpgradeStoriesTest.everyPartitionOutlivesOneMoreFaultWhileAWaveIsDown`, whose three cases fail without loans, and the three tests after it. The last of them,
