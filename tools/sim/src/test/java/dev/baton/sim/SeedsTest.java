@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class SeedsTest {
   @Test
   void theQuickSetKeepsEveryPromiseAndReachesTheMainSteps() {
-    var outcomes = new ArrayList<>(run(1, 100));
+    // Twelve of these seeds run transactions, which leaves a hundred for the other invariants.
+    var outcomes = new ArrayList<>(run(1, 112));
     // One seed in forty finds damage, so any change of timing could leave a hundred without.
     while (outcomes.size() < 300
         && outcomes.stream().noneMatch(it -> it.counts().containsKey("DAMAGE_FOUND"))) {
