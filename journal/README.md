@@ -106,6 +106,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Wide realms, simulated](wide-realms-simulated.md): traffic and times with 1,000 nodes or 100,000 partitions, at 0.1.0.
 - [Northwind's counts, at four rates](northwind.md): why 150 nodes carried less than ten times what 15 did.
 - [Northwind at its full rate](the-full-rate.md): three runs on 252 machines, and what only that size showed.
+- [One weak node in 150](one-weak-node.md): why a zone's drain did not end, a move's end crawled, and checks timed out.
 - [A tenth of Northwind on real machines](tenth-on-real-machines.md): what gives way first at its rate for a node.
 - [Big batches](big-batches.md): written twice, copied less.
 - [Compilers in a move](compilers-in-a-move.md): the CPU that the JVM's compilers take from a move, and the flags that were tried.

@@ -27,9 +27,9 @@ They were not replaced, and other machines were the starved ones a few minutes l
   Each such verdict made every node of the realm refuse a request of every client, so that it would look for new leaders. That is a retry storm of Baton's own, about once a second.
 - **The move stood still for 45 s, and again later, for clients that were not stranded.** Most were the bench's admin clients. It went on with `--accept clients`. [The rule](stranded-clients.md) has changed.
 - **`move start`, `move back` and `retire` timed out in five tries of ten.** A node gave a request 10 s, and one that succeeded took 11.9 s at the command line. Such requests now get 45 s.
-  We did not trace where the time goes. The list of clients is the first suspect: it has 100 a page for each node, and each page waits for the slowest node.
-- **At 600,000 the last 350 partitions took 100 s**, where the rest had moved at 250 a second. They may all have waited for one target that had no headroom. This is not traced.
-- **A zone's drain did not end.** Whenever a node of another zone was found slow, the draining nodes led again.
+  The list of clients [took dozens of rounds](one-weak-node.md), and each waited for the slowest node.
+- **At 600,000 the last 350 partitions took 100 s**, where the rest had moved at 250 a second. They [waited for overloaded targets](one-weak-node.md).
+- **A zone's drain did not end.** Whenever a node of another zone stalled, the draining nodes [won its elections](one-weak-node.md).
 - At 600,000 the first minute was the worst before the faults, with no event in it. Seven nodes were found slow in it or in the warm-up.
 
 ## Our own mistakes
