@@ -20,6 +20,7 @@ public enum Count {
   METADATA_REQUESTS("metadataRequests", "metadata requests"),
   REQUEST_TIMEOUTS("requestTimeouts", "connections dropped for a request's timeout"),
   RETRIES("retries", "retries of batches"),
+  DUPLICATE_SEQUENCES("duplicateSequences", "batches answered with DUPLICATE_SEQUENCE_NUMBER"),
   EPOCH_BUMPS("epochBumps", "producer epochs bumped"),
   STORM_PRODUCERS("stormProducers", "producers cut off by storms"),
   STORM_BATCHES("stormBatches", "batches unanswered when they were cut off"),

@@ -130,7 +130,7 @@ public final class Message {
     succeeded();
   }
 
-  /** It was acknowledged without an offset, because its batch held a scheduled message. */
+  /** It was acknowledged without an offset: its batch held a scheduled message, or was a retry. */
   public void accepted() {
     if (send.delayMs() == Delays.DISTANT_MS) {
       recorder.add(Count.DISTANT, 1);

@@ -260,7 +260,13 @@ final class LightProducer {
       settle(batch, true);
       written = true;
       loop.recorder.acknowledgedBy(node, batch.messages.size());
-      batch.acknowledged(outcome.baseOffset());
+      if (error == Errors.NONE) {
+        batch.acknowledged(outcome.baseOffset());
+      } else {
+        // This code says that the batch is stored, but not where. Readers must still find it once.
+        loop.recorder.add(Count.DUPLICATE_SEQUENCES, 1);
+        batch.messages.forEach(Message::accepted);
+      }
       return;
     }
     if (error.exception() instanceof InvalidMetadataException) {

@@ -53,6 +53,16 @@ class CrowdTest {
   }
 
   @Test
+  void aRetryThatIsCalledADuplicateIsCountedAndNeedsNoOffset() throws Exception {
+    run(Flaw.CALLS_RETRIES_DUPLICATES, Delays.NONE, true);
+
+    assertThat(recorder.violations.list()).isEmpty();
+    assertThat(count(Count.DUPLICATE_SEQUENCES)).isBetween(1L, count(Count.RETRIES));
+    assertThat(recorder.acknowledged.sum()).isEqualTo(recorder.sent.sum());
+    assertThat(recorder.read.sum()).isEqualTo(2 * recorder.sent.sum());
+  }
+
+  @Test
   void aWriteThatAStormCutsOffTellsItsStages() throws Exception {
     run(Flaw.NONE, Delays.NONE, true);
 
@@ -77,6 +87,8 @@ class CrowdTest {
     "STORES_RETRIES_AGAIN, false, true, NoDuplicates",
     "ANSWERS_RETRIES_WITH_THE_END, false, true, NoDuplicates",
     "GIVES_NO_OFFSETS, false, false, AcknowledgedIsRead",
+    "CALLS_RETRIES_DUPLICATES_AND_STORES_THEM, false, true, NoDuplicates",
+    "CALLS_A_NEW_BATCH_A_DUPLICATE, false, false, AcceptedIsRead",
     "FORGETS_COMMITS, false, false, SteadyPositions",
     "ONCE_CALLS_AN_OFFSET_OUT_OF_RANGE, false, false, OutOfRangeIsTrue",
     "DELETES_UNREAD_RECORDS, false, false, RetentionIsKept",
@@ -184,7 +196,7 @@ class CrowdTest {
       crowd.stopProducers(PATIENCE);
       crowd.catchUp();
       LongSupplier lag = () -> groups.stream().mapToLong(each -> each.group().lag()).sum();
-      boolean hopeless = flaw == Flaw.NEVER_DELIVERS || flaw == Flaw.ANSWERS_RETRIES_WITH_THE_END;
+      boolean hopeless = flaw == Flaw.NEVER_DELIVERS || flaw == Flaw.ANSWERS_RETRIES_WITH_THE_END || flaw == Flaw.CALLS_A_NEW_BATCH_A_DUPLICATE;
       new Countdown(lag, hopeless ? Duration.ofMillis(500) : PATIENCE).await();
       crowd.stopMembers(PATIENCE);
     }

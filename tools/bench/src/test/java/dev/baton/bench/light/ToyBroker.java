@@ -64,6 +64,9 @@ final class ToyBroker implements AutoCloseable {
     DELIVERS_TWICE,
     NEVER_DELIVERS,
     GIVES_NO_OFFSETS,
+    CALLS_RETRIES_DUPLICATES,
+    CALLS_RETRIES_DUPLICATES_AND_STORES_THEM,
+    CALLS_A_NEW_BATCH_A_DUPLICATE,
     FORGETS_COMMITS,
     ONCE_CALLS_AN_OFFSET_OUT_OF_RANGE,
     DELETES_UNREAD_RECORDS
@@ -209,7 +212,18 @@ final class ToyBroker implements AutoCloseable {
     RecordBatch batch = records.firstBatch();
     BatchId id = new BatchId(batch.producerId(), batch.baseSequence());
     Long offset = firstOffsets.get(id);
-    if (offset == null || flaw == Flaw.STORES_RETRIES_AGAIN) {
+    boolean isCalledDuplicate =
+        switch (flaw) {
+          case CALLS_RETRIES_DUPLICATES, CALLS_RETRIES_DUPLICATES_AND_STORES_THEM -> offset != null;
+          case CALLS_A_NEW_BATCH_A_DUPLICATE -> id.sequence() == 0;
+          default -> false;
+        };
+    if (isCalledDuplicate) {
+      if (flaw == Flaw.CALLS_RETRIES_DUPLICATES_AND_STORES_THEM) {
+        store(batch);
+      }
+      offset = -1L;
+    } else if (offset == null || flaw == Flaw.STORES_RETRIES_AGAIN) {
       offset = store(batch);
       firstOffsets.put(id, offset);
     } else if (flaw == Flaw.ANSWERS_RETRIES_WITH_THE_END) {
@@ -217,6 +231,7 @@ final class ToyBroker implements AutoCloseable {
     }
     var outcome =
         new ProduceResponseData.PartitionProduceResponse()
+            .setErrorCode(isCalledDuplicate ? Errors.DUPLICATE_SEQUENCE_NUMBER.code() : 0)
             .setBaseOffset(flaw == Flaw.GIVES_NO_OFFSETS ? -1 : offset);
     var answer = new ProduceResponseData();
     answer
