@@ -80,7 +80,7 @@ public final class ArrivalWatch implements AutoCloseable {
         sent.arrived(expected, nowMs);
       } else if (repeats || !expected.overdue()) {
         int node = expected.verdict().getNode();
-        new ClientSearch(expected, () -> clusters.computeIfAbsent(node, this::brokersBeside))
+        new ClientSearch(expected, () -> clusters.computeIfAbsent(node, this::brokersBeside), nowMs)
             .questions()
             .forEach(it -> questions.computeIfAbsent(it.node(), _ -> new ArrayList<>()).add(it));
       }

@@ -30,13 +30,16 @@ final class ClientSearch {
   private boolean nodeWasReached;
 
   /** {@code cluster} gives the awaiting node and the others of its cluster. */
-  ClientSearch(Expected expected, Supplier<List<Integer>> cluster) {
+  ClientSearch(Expected expected, Supplier<List<Integer>> cluster, long nowMs) {
     this.expected = expected;
     Detour verdict = expected.verdict();
-    boolean isFirstLook = verdict.getState() == Detour.State.MISSING;
-    boolean asksAfterHost = !isFirstLook && verdict.getDismissed() && verdict.getHost() != 0;
+    // Nearly all clients come in time, so until then the other nodes are spared the question.
+    boolean isEarly =
+        verdict.getState() == Detour.State.MISSING
+            && nowMs < expected.dueMs() + verdict.getPatienceMs();
+    boolean asksAfterHost = !isEarly && verdict.getDismissed() && verdict.getHost() != 0;
     // A client that follows in its own time may have had no work for that very node yet.
-    boolean asksAll = asksAfterHost || (!isFirstLook && !verdict.getDismissed());
+    boolean asksAll = asksAfterHost || (!isEarly && !verdict.getDismissed());
     for (int node : asksAll ? cluster.get() : List.of(verdict.getNode())) {
       questions.add(new Question(this, node, verdict.getClient()));
     }
@@ -56,6 +59,8 @@ final class ClientSearch {
     if (clientWasHeard && nodeWasReached) {
       return Result.ARRIVED;
     }
-    return ++answers == questions.size() ? Result.MISSING : Result.OPEN;
+    // If the node has heard nobody of that host, a slow other node must not delay the detour.
+    boolean hostIsMissing = !nodeWasReached && question.key() != expected.verdict().getClient();
+    return ++answers == questions.size() || hostIsMissing ? Result.MISSING : Result.OPEN;
   }
 }
