@@ -138,17 +138,18 @@ public final class Mirror implements RealmView {
         done);
   }
 
-  /** The same for one batch, which this node's replica may have yet to get. */
-  public void readHereOrAtLeader(PartitionId partition, long offset, Consumer<Reading> done) {
+  /** The same for batches that this node may not have, or not yet. */
+  public void readHereOrAtLeader(
+      PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
     search(
-        ReadRoom.USUAL_READ_BYTES,
+        Math.max(maxBytes, ReadRoom.USUAL_READ_BYTES),
         true,
         loan ->
             (core, answer) -> {
               if (core.endOffset(partition) > offset) {
-                core.read(partition, offset, 1, loan, answer);
+                core.read(partition, offset, maxBytes, loan, answer);
               } else {
-                core.readAtLeader(partition, offset, 1, loan, answer);
+                core.readAtLeader(partition, offset, maxBytes, loan, answer);
               }
             },
         done);

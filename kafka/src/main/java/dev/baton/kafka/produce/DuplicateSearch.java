@@ -181,9 +181,19 @@ final class DuplicateSearch {
 
     void read(long offset, long until, Runnable otherwise) {
       readFrom = offset;
-      mirror
-          .scheduler()
-          .soon(() -> mirror.read(partition, offset, READ_BYTES, it -> scan(it, until, otherwise)));
+      mirror.scheduler().soon(() -> fetch(offset, it -> scan(it, until, otherwise)));
+    }
+
+    /**
+     * A forgotten producer tries again at the leader if this node cannot search. Java takes the
+     * answer to a presumed retry as final, and would be left with no offset.
+     */
+    void fetch(long offset, Consumer<Broker.Reading> then) {
+      if (verdict.getPresumedRetry()) {
+        mirror.readHereOrAtLeader(partition, offset, READ_BYTES, then);
+      } else {
+        mirror.read(partition, offset, READ_BYTES, then);
+      }
     }
 
     void scan(Broker.Reading reading, long until, Runnable otherwise) {

@@ -21,7 +21,7 @@ final class OldRetries {
     /** The same, and no batch has ever been removed. */
     NEVER_STORED,
 
-    /** This node has no replica, or no time. Another try may find it. */
+    /** This node cannot read the log, or has no time. Another try may find it. */
     NOT_SEARCHED
   }
 

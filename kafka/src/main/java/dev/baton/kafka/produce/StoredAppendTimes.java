@@ -36,6 +36,7 @@ final class StoredAppendTimes {
             mirror.readHereOrAtLeader(
                 partition,
                 offset,
+                /* maxBytes= */ 1,
                 reading -> {
                   running--;
                   mirror.scheduler().soon(this::startNext);

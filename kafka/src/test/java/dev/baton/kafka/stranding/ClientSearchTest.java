@@ -57,7 +57,8 @@ class ClientSearchTest {
   }
 
   private List<Question> questionsAt(long nowMs) {
-    return new ClientSearch(sent.due(nowMs).getFirst(), () -> List.of(2001, 2002), nowMs).questions();
+    return new ClientSearch(sent.due(nowMs).getFirst(), () -> List.of(2001, 2002), nowMs)
+        .questions();
   }
 
   private Result answer(List<Question> questions, int clientAt, int hostAt) {

@@ -196,7 +196,10 @@ class CrowdTest {
       crowd.stopProducers(PATIENCE);
       crowd.catchUp();
       LongSupplier lag = () -> groups.stream().mapToLong(each -> each.group().lag()).sum();
-      boolean hopeless = flaw == Flaw.NEVER_DELIVERS || flaw == Flaw.ANSWERS_RETRIES_WITH_THE_END || flaw == Flaw.CALLS_A_NEW_BATCH_A_DUPLICATE;
+      boolean hopeless =
+          flaw == Flaw.NEVER_DELIVERS
+              || flaw == Flaw.ANSWERS_RETRIES_WITH_THE_END
+              || flaw == Flaw.CALLS_A_NEW_BATCH_A_DUPLICATE;
       new Countdown(lag, hopeless ? Duration.ofMillis(500) : PATIENCE).await();
       crowd.stopMembers(PATIENCE);
     }
