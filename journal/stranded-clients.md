@@ -26,6 +26,24 @@ That was not enough either. [At the full size](the-full-rate.md), admin clients 
 has heard it, and that node has heard its host (`ClientSearch`). This misses a client that distrusts one node's certificate, while a neighbour on its host accepts it.
 A slow consumer of one partition can still be taken for stranded.
 
+At first only the node that had answered the lookup asked the whole cluster. The node that had sent the client on kept waiting, and the two told all nodes the opposite once a second.
+Now the sender asks too, once the client's time to dial is over. These are single runs on four shared cores, with every request of the stock clients logged:
+
+| `OLD_NODES=6 NEW_NODES=3 HEAP=400m BACKLOG_MB=250 scripts/measure stress --scale 0.005 --rate 300` | Before | After |
+|---|--:|--:|
+| From release to retirement | 45.3 s | 11.4 s |
+| Notices of a missing client | 105 | 55 |
+| Clients that worked through a stand-in | 0 | 0 |
+| Worst write, 7 s into the load | 5.0 s | 7.7 s, in a run with 81 elections |
+
+## A LeaveGroup that never came
+
+The bench's resets failed with `UNKNOWN_MEMBER_ID` in two runs that had a stranded consumer, so we guessed that a stand-in had lost its LeaveGroup. But the first run above had 15 such errors and no stand-in.
+The consumer committed as the old nodes closed their ports, and then asked for metadata. Its LeaveGroup reached no node.
+
+Java's `unsubscribe` polls once, without waiting, and `NetworkClient.isReady` holds every request back while a metadata update is due. So the request stays in the client, which the bench does not call again until a reset succeeds.
+Against one Apache Kafka broker, Java 4.4 was still a member a second after `unsubscribe` in 4 tries of 20 with `metadata.max.age.ms=100`, and in none of 20 with the default.
+
 ## On real processes
 
 `scripts/clients faults --steps dropped-move` or `rejected-move`, at 10 messages a second, with the firewall up for 50 s. Each is one run, on three shared cores.

@@ -36,4 +36,6 @@ They were not replaced, and other machines were the starved ones a few minutes l
 
 - The two clusters of the second run shared their machines, so a move added to each machine's load instead of relieving it. With separate machines it would pass 256, above which this network delays first packets.
 - The run at 600,000 idled for over a minute, as our script did not notice that `move start` had failed. Its faults came only when 95% had moved.
-- The bench takes `DUPLICATE_SEQUENCE_NUMBER` for success, as Java does, and then rejects its offset. It should keep the code, and require the message to be read once.
+- The bench took `DUPLICATE_SEQUENCE_NUMBER` for success, as Java does, and then rejected its offset. It now counts such a batch, and requires it to be read once.
+  By a reading of the code, no path answers a plain batch with `NONE` and -1. But a node with no replica sent only the search's first read to the leader, and gave up unless that batch was the first copy.
+  That is a likely source of the run's -1, and is fixed (`OldRetryIT`). A search that waits over 250 ms in a storm gives the same answer, and still does.
