@@ -2,6 +2,23 @@
 
 Runs on one machine, which [the current figures](../docs/performance.md) have replaced.
 
+## A message at feature level 7
+
+Commit b2ac008a took turns with 1e013a32, of feature level 5, under the same load. Heaps were 2 GB, and every run passed the bench's checks.
+
+| `share` | Baton | 1e013a32 | Baton | Kafka | Required |
+|---|---|---|---|---|---|
+| Messages a second | 75,000 | 75,000 | 50,000 | 50,000 | |
+| Server CPU for a message, µs | 86, 89, 80 | 96, 79, 81 | 88 | 344 | Two thirds of 1e013a32's |
+| Heap allocated for a message, KB | 5.2, 5.2, 5.0 | 6.1, 6.2, 6.1 | 5.4 | 50 | 3 |
+| Acknowledgement p99, ms | 32, 39, 27 | 40, 47, 53 | 23 | 265 | 20 |
+| Delivery p99, ms | 40, 47, 33 | 45, 51, 68 | 26 | 265 | 30 |
+| The load's own send delay, p99, ms | 3, 4, 3 | 8, 12, 14 | 2 | 4 | |
+| The busiest thread, % of a core | 74, 76, 68 | 73, 68, 66 | 49 | 45 | 40 |
+
+**At 75,000 every required figure is missed.** The builds' CPU differs less than their runs do, and their p99s by about as much as the load's own delay.
+The busiest thread is the one that replicates. Waits include the producers' linger of 5 ms.
+
 ## Moves under storms
 
 Commit fecd97ab, trained, moves 6 nodes to 9. Nodes and load share an otherwise idle 32-core AMD EPYC virtual machine.

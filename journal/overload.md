@@ -219,6 +219,18 @@ A producer retries one batch at a time, and was refused again before it had caug
 
 Only `SilentNodeTest` and `SlowNodeStoriesTest` show each rule by itself. The simulator has no Kafka port, so it could not have shown the loop.
 
+## Three runs with all of these changes
+
+Commit 8dfdb7dc ran `stress --scale 0.4` on 32 cores. Each run moved every partition with no election, rebalance or violation, and 233 commits failed with `NOT_COORDINATOR`.
+
+| Worst wait, ms | Partitions over 3 s | The slowest write: queued in its client, and in flight, ms | A minute later, ms | Stolen CPU, s |
+|--:|--:|---|--:|--:|
+| 3,871 | 3,317 | 2,968 and 719 | 3,845 | 192 |
+| 3,645 | 3,138 | 2,634 and 695 | 3,356 | 38 |
+| 3,365 | 106 | 2,358 and 813 | 2,887 | 13 |
+
+Each slowest write was due in the fourth second, in the first storm, and waited for a source node. Outside the storms no wait passed 1.4 s. So the storms miss the 3 s, and not the handoffs.
+
 ## Worst waits with too few resources
 
-The worst wait was [3.6 to 8.3 s under retry storms](../docs/performance.md#moves-under-storms) (`stress`), and at least 114 s at 150,000 messages a second on one machine. In [single runs](overload.md#on-real-processes) of an earlier build it was 4.7 s with one slow CPU and 6.9 s with one slow disk. On real machines [a tenth of the reference load](../docs/performance.md#tenth) waited 3.5 s in a move and 5.0 s in an upgrade.
+The worst wait was [3.4 to 8.3 s under retry storms](../docs/performance.md#moves-under-storms) (`stress`), and at least 114 s at 150,000 messages a second on one machine. In [single runs](overload.md#on-real-processes) of an earlier build it was 4.7 s with one slow CPU and 6.9 s with one slow disk. On real machines [a tenth of the reference load](../docs/performance.md#tenth) waited 3.5 s in a move and 5.0 s in an upgrade.
