@@ -6,7 +6,7 @@ Every real user's first move starts from Apache Kafka, and no application may re
 controller as brokers, and [take each partition by an election](adopting-a-partition.md). Something must speak for those nodes, copy
 Kafka's metadata, and turn `move start --from kafka` into reassignments. That is the **envoy**, in the module `adopt`.
 
-The runbook works on Kafka 4.4.0 and 3.9.1. `--adopt` is still refused, in `AdoptOption`, for [what is missing](#what-is-missing).
+The runbook works on Kafka 4.4.0 and 3.9.1. `--adopt` is still refused, in `AdoptOption`, for [what is missing](#what-is-missing). So is `POST /v1/init` with `adopt`, in `AdminApi`, unless the node has `-Dbaton.adoption=true`, as in the tests.
 
 ## Choices
 
