@@ -26,9 +26,10 @@ We drained three of nine simulated nodes, with 360 partitions and writers on 60,
 | Handing on alone | 37, 26, 35, 40 | 70, 260, 80, 80 |
 | Elections alone, or both | 0 | 0 |
 
-With up to 101 longer logs on the drained node, it had passed all on after 100 to 250 ms, in eight runs. With either change alone that story took over 400 ms. We did not trace why handing on alone does.
+With up to 101 longer logs on the drained node, it had passed all on after 100 to 250 ms, in eight runs. With either change alone that story took over 400 ms. With handing on alone, its elections trickled in over 600 ms.
 
-The cost is up to 300 ms more for an election that only the draining member can win, if no other candidate prompts it sooner.
+The cost falls on elections that only the draining member can win. If it notices the silence first, its pre-vote is refused, and it then waits out its turn though the other member prompts it.
+In three runs most of those ended 800 to 850 ms after the kill, against 400 to 550 before. The last partition reached its heir no later: after 900 to 1,000 ms, against 950 to 1,050.
 The floor of five a second remains, so a zone of nodes with 265 leaders each can take 53 s to drain. We have not shown that these elections caused the waits of 17 s.
 
 ## The last 350 partitions of the move
@@ -54,4 +55,5 @@ Each round walked all connections of every node, and waited for the slowest. `re
 A page now ends after 100 listed clients. In `ClientListingTest`, two clients at risk among 42 take one page of four, not 11.
 A node with thousands of clients at risk still needs many rounds, and the other nodes then describe their remaining clients anew in each.
 
-The logs do not time the checks, so we do not know the list's share of the 10 s. `PlacementTrial` and the surveys were not measured, and the limit stays at 45 s.
+The logs do not time the checks, so we do not know the list's share of the 10 s. The placer takes 0.2 to 0.5 s for `PlacementTrial`'s 6,666 partitions on 90 nodes, in five runs outside a node.
+The surveys on a busy loop were not measured, and the limit stays at 45 s.
