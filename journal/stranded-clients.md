@@ -36,6 +36,15 @@ Now the sender asks too, once the client's time to dial is over. These are singl
 | Clients that worked through a stand-in | 0 | 0 |
 | Worst write, 7 s into the load | 5.0 s | 7.7 s, in a run with 81 elections |
 
+## Consumers that poll rarely
+
+72 Java 4.4 consumers of one partition each polled every 5 s, with `metadata.max.age.ms=3000`. In both of two moves, 17 worked through a stand-in, and `retire` still waited for 8 or 9 clients after 80 s.
+In two other moves, none of 36 with the default age worked through one. The nodes' logs of every request showed three causes:
+
+- The refused fetch is the one that Java sends ahead as `poll` returns. Its heartbeat thread then looks up the leaders, the 1.5 s run out, and a second lookup gives it the stand-in before it has dialled. Every later try goes the same way.
+- Metadata starts the clock for a member whose group is being forwarded, though it names no coordinator.
+- Two lookups in a row count as a failure to connect, though the consumer may only be working through its buffer.
+
 ## A LeaveGroup that never came
 
 The bench's resets failed with `UNKNOWN_MEMBER_ID` in two runs that had a stranded consumer, so we guessed that a stand-in had lost its LeaveGroup. But the first run above had 15 such errors and no stand-in.
