@@ -38,6 +38,7 @@ connection which it already had pays once: Java with a retry after 100 ms, and o
 
 - InitProducerId is compared only with the last InitProducerId. Against every request, a busy zombie would keep its successor out for ever.
 - KIP-890 does not spare TxnOffsetCommit the rule: a late copy can replace a later offset of the same transaction.
+- After an abort that keeps the epoch, a TxnOffsetCommit must be [newer than that abort too](bugs/aborted-offset-joins-next-transaction.md).
 - Serials begin with the shard's epoch. `Begin` goes out beside the write that enrols it, so a deposed coordinator can use a serial that it never logs.
 
 **A wrong guess.** *A group's shard can tell from its row which transactions have ended.* A marker that overtook a transaction's first offset found nothing to note.

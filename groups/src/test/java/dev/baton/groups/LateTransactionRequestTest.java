@@ -143,4 +143,102 @@ class LateTransactionRequestTest extends TransactionFixture {
     succeeds(producer.commit());
     assertThat(client.committed()).isEqualTo(-1);
   }
+
+  @ParameterizedTest
+  @CsvSource({"true,false", "true,true", "false,false", "false,true"})
+  void anOffsetThatWasGivenUpBeforeAnAbortDoesNotJoinTheNext(boolean isJava, boolean isFirst) {
+    var producer = start(false);
+    var late =
+        producer.on(isJava ? Connection.ofJava(realm.two) : Connection.ofLibrdkafka(realm.two));
+    if (!isFirst) {
+      succeeds(producer.addOffsets());
+      succeeds(offsetAlone(late, 50));
+      succeeds(producer.commit());
+    }
+    late.connection.closeIsHeldBack = true;
+    abortAndBegin(producer);
+
+    assertThat(offsetAlone(late, 100).exception()).isInstanceOf(RetriableException.class);
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(isFirst ? -1 : 50);
+  }
+
+  @Test
+  void aLateOffsetThatOvertakesTheAbortsMarkerDoesNotJoinTheNext() {
+    shard.handOff(realm.two);
+    var producer = start(false);
+    var late = producer.on(Connection.ofJava(realm.three));
+    realm.two.cutOff = true;
+    abortAndBegin(producer);
+
+    assertThat(offsetAlone(late, 100).exception()).isInstanceOf(RetriableException.class);
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(-1);
+  }
+
+  @Test
+  void anAbortIsRememberedPastLaterCommitsAndHandoffs() {
+    var producer = start(false);
+    var late = producer.on(Connection.ofJava(realm.two));
+    var later = producer.on(Connection.ofJava(realm.two));
+    abortAndBegin(producer);
+    succeeds(producer.commit());
+    succeeds(producer.addOffsets());
+    shard.handOff(realm.three);
+
+    assertThat(offsetAlone(late, 100).exception()).isInstanceOf(RetriableException.class);
+    realm.shardOf(Connection.GROUP).handOff(realm.three);
+    assertThat(offsetAlone(later, 100).exception()).isInstanceOf(RetriableException.class);
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(-1);
+  }
+
+  @Test
+  void javaRepeatsOnlyItsFirstOffsetAfterEachAbort() {
+    var producer = start(false);
+    for (long offset : new long[] {100, 200}) {
+      abortAndBegin(producer);
+      assertThat(offsetAlone(producer, offset)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+      succeeds(offsetAlone(producer, offset));
+      succeeds(producer.commit());
+      succeeds(producer.offset(Connection.Member.NONE, offset + 1));
+      succeeds(producer.commit());
+      assertThat(client.committed()).isEqualTo(offset + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void kafkajsGetsNoErrorForItsOffsetAfterAnAbort(boolean withHandoff) {
+    Connection older = Connection.ofKafkajs(realm.two);
+    var producer = start(false);
+    succeeds(producer.offset(Connection.Member.NONE, 50));
+    abortAndBegin(producer);
+
+    var answer = producer.on(older).sendOffset(Connection.Member.NONE, 100);
+    realm.clock.advance(100);
+    if (withHandoff) {
+      realm.shardOf(Connection.GROUP).handOff(realm.three);
+    }
+    succeeds(client.await(answer));
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(100);
+  }
+
+  @Test
+  void anAbortCostsTheNextEpochNoRetry() {
+    abortAndBegin(start(false));
+
+    succeeds(start(false).offset(Connection.Member.NONE, 100));
+  }
+
+  private static void abortAndBegin(TransactionalProducer producer) {
+    succeeds(producer.addOffsets());
+    succeeds(producer.abort());
+    succeeds(producer.addOffsets());
+  }
+
+  private Errors offsetAlone(TransactionalProducer producer, long offset) {
+    return client.await(producer.sendOffset(Connection.Member.NONE, offset));
+  }
 }

@@ -168,8 +168,44 @@ public final class TransactionalCommits {
       pending.tryLater();
     } else if (answer.error() != Errors.NONE) {
       pending.answer(pending.failure(answer.error().exception()));
+    } else if (needsBarrier(name, answer.abortedSerial())) {
+      logBarrier(job, name);
     } else if ((isStamped && answer.serial() == 0) || stamp(job, name)) {
       log.afterWrites(pending, () -> pending.answer(job.response()));
+    }
+  }
+
+  /** Whether the producer has aborted a transaction, and the row has noted no later one. */
+  private boolean needsBarrier(Transaction name, long abortedSerial) {
+    if (abortedSerial == 0) {
+      return false;
+    }
+    OffsetsRow row = rows.get(name.getId());
+    return row == null
+        || row.getLatest().getProducerId() != name.getProducerId()
+        || row.getLatest().getProducerEpoch() != name.getProducerEpoch()
+        || row.getLatest().getSerial() <= abortedSerial;
+  }
+
+  /**
+   * Makes the first request after an abort show that its client still waits. Before KIP-890:
+   *
+   * <ol>
+   *   <li>A producer gives up a TxnOffsetCommit that is stuck on its way, and aborts.
+   *   <li>It keeps its epoch, and adds the group to its next transaction.
+   *   <li>The request arrives, newer than any that this shard has accepted. Its offset would
+   *       commit, and the group would skip an input whose output was aborted.
+   * </ol>
+   *
+   * The abort's marker may come later still, so the news of it comes with the enrolment.
+   */
+  private void logBarrier(Job job, Transaction name) {
+    OffsetsRow row = rows.get(name.getId());
+    if (findsRoom(job, row)) {
+      var next = row == null ? OffsetsRow.newBuilder() : row.toBuilder();
+      rows.put(name.getId(), next.setLatest(name).setRequest(order.barrier()).build());
+      // A node probes once for a request. A second barrier, in the next term, would fail kafkajs.
+      log.afterWrites(job.pending(), () -> order.turnAway(job.pending()));
     }
   }
 
@@ -183,11 +219,9 @@ public final class TransactionalCommits {
     OffsetsRow row = rows.get(name.getId());
     if (row != null && !hasLaterEpoch(name, row) && order.turnsAway(pending, row.getRequest())) {
       return false;
-    } else if (!kafka.budget().hasRoomToGrow()) {
-      pending.tryLater();
+    } else if (!findsRoom(job, row)) {
       return false;
     }
-    requireRoom(job, row);
     validateMember(job);
     AcceptedRequest accepted = order.accept(pending);
     List<Offset> offsets = offsetsOf(job, accepted);
@@ -205,7 +239,12 @@ public final class TransactionalCommits {
     return true;
   }
 
-  private void requireRoom(Job job, @Nullable OffsetsRow row) {
+  /** Puts the request off and returns false if room will come, and throws if it is past a limit. */
+  private boolean findsRoom(Job job, @Nullable OffsetsRow row) {
+    if (!kafka.budget().hasRoomToGrow()) {
+      job.pending().tryLater();
+      return false;
+    }
     String group = job.request().groupId();
     if (topicIndex.of(group).getTopicsCount() == 0) {
       kafka.budget().requireForNewcomer();
@@ -218,6 +257,7 @@ public final class TransactionalCommits {
     if (bytes > MAX_ROW_BYTES || (row == null && !rows.makeRoom())) {
       throw OffsetWriter.REFUSED.exception();
     }
+    return true;
   }
 
   private void validateMember(Job job) {

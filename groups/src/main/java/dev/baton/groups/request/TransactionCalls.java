@@ -21,17 +21,27 @@ public final class TransactionCalls {
    *
    * @param error a fact, unless it is {@code COORDINATOR_NOT_AVAILABLE}
    * @param serial of the transaction, after an enrolment with no error
+   * @param abortedSerial of the latest one before it that was aborted in its epoch, or else zero
    */
-  public record Answer(Errors error, long serial) {
+  public record Answer(Errors error, long serial, long abortedSerial) {
+    public Answer(Errors error, long serial) {
+      this(error, serial, 0);
+    }
+
     public Reply toReply() {
-      var wire = TransactionAnswer.newBuilder().setErrorCode(error.code()).setSerial(serial);
+      var wire =
+          TransactionAnswer.newBuilder()
+              .setErrorCode(error.code())
+              .setSerial(serial)
+              .setAbortedSerial(abortedSerial);
       return Reply.newBuilder().setGroup(wire.build().toByteString()).build();
     }
 
     private static Answer of(Reply reply) {
       try {
         var wire = TransactionAnswer.parseFrom(reply.getGroup());
-        return new Answer(Errors.forCode((short) wire.getErrorCode()), wire.getSerial());
+        return new Answer(
+            Errors.forCode((short) wire.getErrorCode()), wire.getSerial(), wire.getAbortedSerial());
       } catch (InvalidProtocolBufferException e) {
         throw new IllegalStateException("A transaction coordinator's answer is unreadable", e);
       }

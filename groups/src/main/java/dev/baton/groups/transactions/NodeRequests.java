@@ -48,7 +48,8 @@ final class NodeRequests {
     }
     Set<Long> missing = Transactions.missing(row, request.getPartitionsList());
     if (missing.isEmpty()) {
-      answerProven(new Answer(Errors.NONE, row.getSerial()).toReply(), done);
+      answerProven(
+          new Answer(Errors.NONE, row.getSerial(), row.getAbortedSerial()).toReply(), done);
     } else if (!request.getOpens() || serialOf(row) != 0) {
       answerProven(new Answer(Errors.INVALID_TXN_STATE, 0).toReply(), done);
     } else if (Transactions.areTooMany(row, missing)) {

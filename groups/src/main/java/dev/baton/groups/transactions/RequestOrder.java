@@ -36,6 +36,11 @@ public final class RequestOrder {
         .build();
   }
 
+  /** Takes the last request's place when every request so far, on any connection, may be late. */
+  public AcceptedRequest barrier() {
+    return AcceptedRequest.newBuilder().setToken(sequencer.next()).build();
+  }
+
   /** Whether the client's node has sent that very request again. */
   static boolean isRepeat(PendingRequest pending, AcceptedRequest last) {
     return last.getConnection() == pending.origin().getConnection()
@@ -47,12 +52,17 @@ public final class RequestOrder {
     if (!mayBeOlder(pending, last)) {
       return false;
     }
+    turnAway(pending);
+    return true;
+  }
+
+  /** The request comes again only if its client still waits for it. */
+  public void turnAway(PendingRequest pending) {
     if (pending.origin().getCanConfirm()) {
       pending.doubt(sequencer.next());
     } else {
       pending.answer(pending.failure(sequencer.refuseAsLate(pending).exception()));
     }
-    return true;
   }
 
   private static boolean mayBeOlder(PendingRequest pending, AcceptedRequest last) {

@@ -198,7 +198,7 @@ final class Transactions {
   private static void succeed(TransactionRow.Builder row, Producer next) {
     Producer producer = row.getProducer();
     if (row.hasProducer() && !producer.equals(next)) {
-      row.setPrevious(producer);
+      row.setPrevious(producer).clearAbortedSerial();
       if (producer.getId() != next.getId()) {
         row.setFormerProducerId(producer.getId());
       }
@@ -239,6 +239,9 @@ final class Transactions {
             .setCoordinatorEpoch(shard.epoch())
             .build();
     row.setLast(marker);
+    if (!commit) {
+      row.setAbortedSerial(row.getSerial());
+    }
     shard.count(commit ? Event.TRANSACTION_COMMITTED : Event.TRANSACTION_ABORTED);
     if (!isOpen(row)) {
       return null;
