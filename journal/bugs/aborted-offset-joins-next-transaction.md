@@ -1,13 +1,43 @@
-# An aborted transaction's offset can commit with the next one
+# An aborted transaction's offset committed with the next one
 
-**Open. Found by** a model tester's ledger, where a librdkafka 2.14 pipeline skipped one input in a run of 6,111 transfers and 13 faults.
+**Found by** a model tester's ledger, where a librdkafka 2.14 pipeline skipped one input in a run of 6,111 transfers and 13 faults.
 
 **What the client recorded.** The clusters were cut apart for 1 s in mid-move, while a TxnOffsetCommit awaited its answer. librdkafka failed it with `_DESTROY_BROKER`,
 which it gives when a node leaves Metadata. The application aborted, and its next transaction, for another input partition, committed after the cut.
 At the next rebalances two members started past the aborted record, though every transaction with that offset had aborted.
 
-**Cause**, inferred with no trace of the nodes. The request reached the group's shard after the cut. Before KIP-890 it names only an epoch, which such an abort keeps,
-so it joined the transaction that was open by then. `RequestOrder` stops it only once a later TxnOffsetCommit has been accepted.
+**Cause.** Before KIP-890 the request names only an epoch, which such an abort keeps. So a late one joined whichever transaction was open.
+`RequestOrder` stopped it only once a later TxnOffsetCommit had been accepted. The ledger's run has no trace of the nodes, but a raw client showed the same:
+it sent an offset to a paused node, hung up, and aborted through another. The next transaction committed that offset in 3 of 3 tries, and with the fix in none of 3.
 
-**Not tried.** Kafka has the same gap in its protocol, but this case was not run on it. The first TxnOffsetCommit after an abort could be made to show that its client still waits,
-as an EndTxn on another connection must. Here the client had given that connection up, so that should refuse it.
+**Fix.** The coordinator's row keeps the serial of the epoch's latest abort, and each enrolment's answer carries it. If the group's shard has noted no later transaction,
+it logs a barrier in place of its last accepted request. No connection passes that until its client has been seen to wait, by a retry or a probe.
+
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Raise the epoch at an abort | An old EndTxn's answer cannot tell the client, which would be fenced |
+| Log the barrier at the abort's marker | The late request can overtake the marker |
+| Ask only how the last transaction ended | One with no offsets may have committed since the abort |
+| Refuse once, for every library | It needs no close, but kafkajs gives its transaction up at the first error |
+| The enrolment names the latest abort | **Chosen** |
+
+**Cost.** The first offsets after each abort pay one entry, and then Java's retry after 100 ms or another library's probe of 200 ms. KIP-890's producers pay nothing.
+The pipelines of `scripts/clients moves --transactions` abort before every fifth commit. These are their worst waits in seconds, over two transactions, on four busy cores.
+
+| Pipelines | Steady, before (1 run) | After (2 runs) | Move and back, before | After |
+|---|---|---|---|---|
+| Java 2.8 | 0.3 | 0.6, 0.5 | 2.4 | 1.3, 2.0 |
+| librdkafka | 0.3 | 0.7, 0.6 | 2.8 | 2.2, 2.6 |
+| kafkajs | 1.2 | 2.1, 2.0 | 5.7 | 4.7, 5.7 |
+| Sarama | 0.6 | 1.0, 1.3 | 4.3 | 4.2, 4.3 |
+
+**What remains**, by reasoning alone.
+
+- A probe sees only whether the connection is open. kafkajs keeps it when a request times out, so that offset can still join the next transaction.
+- A late Produce can too. The rule does not carry over: an old client's batch causes no enrolment, has no connection or token in its partition's log, and is pipelined.
+  The abort's marker could instead bar the producer's next sequences until a retry brings its index, as [a final refusal](../refusals-in-the-fold.md) does.
+  That was not tried: it costs a retry in each partition after each abort, and [a retry can hang Sarama](../transactional-clients.md).
+
+**Tests.** `LateTransactionRequestTest`, from `anOffsetThatWasGivenUpBeforeAnAbortDoesNotJoinTheNext` on.
