@@ -28,8 +28,9 @@ We drained three of nine simulated nodes, with 360 partitions and writers on 60,
 
 With up to 101 longer logs on the drained node, it had passed all on after 100 to 250 ms, in eight runs. With either change alone that story took over 400 ms. With handing on alone, its elections trickled in over 600 ms.
 
-The cost falls on elections that only the draining member can win. If it notices the silence first, its pre-vote is refused, and it then waits out its turn though the other member prompts it.
+The cost falls on elections that only the draining member can win. If it notices the silence first, its pre-vote is refused, and at first it then waited out its turn, though the other member prompted it.
 In three runs most of those ended 800 to 850 ms after the kill, against 400 to 550 before. The last partition reached its heir no later: after 900 to 1,000 ms, against 950 to 1,050.
+It now stands again as soon as a shorter log asks for its vote, and the story requires that within 150 ms.
 The floor of five a second remains, so a zone of nodes with 265 leaders each can take 53 s to drain. We have not shown that these elections caused the waits of 17 s.
 
 ## The last 350 partitions of the move

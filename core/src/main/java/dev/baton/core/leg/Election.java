@@ -217,8 +217,10 @@ final class Election {
                         .setGranted(granted)));
     host.journal().whenDurable(() -> host.peers().send(from, reply));
     hasStoodForDrained |= standsInstead;
-    if (standsInstead
-        || (order < 0 && leader == null && campaign == null && isPrompt(host.node()))) {
+    // A drained member's last pre-vote may have come too early, and its next turn is far off.
+    boolean isIdle =
+        campaign == null || (campaign.preVote && host.directory().isDraining(host.node()));
+    if (standsInstead || (order < 0 && leader == null && isIdle && isPrompt(host.node()))) {
       stand();
     }
   }

@@ -123,7 +123,11 @@ class DrainStoriesTest extends MaintenanceStories {
     scenario.clients().partitions().forEach(it -> new Producer(scenario.clients(), it).produce(1));
     scenario.runFor(100);
     failing.kill();
-    scenario.runUntil("its longer logs win", () -> ownLeads(drained) > 0);
+    long before = ownLeads(heir);
+    scenario.runUntil("the other member stands", () -> ownLeads(heir) > before);
+    assertThat(realm.timeline().runUntil(() -> ownLeads(drained) > 50, 150))
+        .as("its longer logs win")
+        .isTrue();
 
     // At the pace of its drain it would take over a second.
     assertThat(realm.timeline().runUntil(() -> ownLeads(heir) == 300, 400)).isTrue();
