@@ -21,6 +21,7 @@ import dev.baton.kafka.shedding.SheddingPolicy;
 import dev.baton.kafka.stranding.Detours;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Lookup;
 import dev.baton.kafka.wire.Operations;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -186,7 +187,7 @@ public final class GroupHandler {
 
   private void address(
       Client client, FindCoordinatorRequestData request, FindCoordinatorResponseData found) {
-    var standIns = detours.standInsFor(client);
+    var standIns = detours.standInsFor(client, Lookup.COORDINATOR);
     if (standIns == null) {
       // A producer dials its coordinator without refreshing its metadata.
       if (request.keyType() != CoordinatorType.TRANSACTION.id() && namesSuccessor(found)) {

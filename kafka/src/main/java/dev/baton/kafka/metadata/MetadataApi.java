@@ -17,6 +17,7 @@ import dev.baton.kafka.shedding.LagMonitors;
 import dev.baton.kafka.stranding.Detours;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Lookup;
 import dev.baton.kafka.wire.Operations;
 import java.util.HashSet;
 import java.util.List;
@@ -238,7 +239,7 @@ public final class MetadataApi {
     if (request.allowAutoTopicCreation() && !wantsAll) {
       expectIfStuck(exchange.client(), response);
     }
-    var standIns = detours.standInsFor(exchange.client());
+    var standIns = detours.standInsFor(exchange.client(), Lookup.LEADERS);
     if (standIns != null) {
       profile.forgetSuccessor();
       boolean mayBeKafkajs =

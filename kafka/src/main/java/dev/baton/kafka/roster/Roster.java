@@ -7,6 +7,7 @@ import dev.baton.kafka.clients.ConnectionRisks;
 import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
+import dev.baton.kafka.wire.Lookup;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,7 +35,8 @@ public final class Roster implements Clients.Register {
     private final KnownClient name;
     private final Host host;
     private int connections;
-    private volatile long lookedUpAtMs = ClientProfile.NEVER;
+    private volatile long toldLeadersAtMs = ClientProfile.NEVER;
+    private volatile long toldCoordinatorAtMs = ClientProfile.NEVER;
     private volatile long heardAtMs = ClientProfile.NEVER;
     private volatile @Nullable ClientRecord last;
 
@@ -56,8 +58,11 @@ public final class Roster implements Clients.Register {
     }
 
     @Override
-    public void lookedUp(long nowMs) {
-      lookedUpAtMs = nowMs;
+    public void lookedUp(Lookup lookup, long nowMs) {
+      switch (lookup) {
+        case LEADERS -> toldLeadersAtMs = nowMs;
+        case COORDINATOR -> toldCoordinatorAtMs = nowMs;
+      }
     }
 
     /**
@@ -113,9 +118,12 @@ public final class Roster implements Clients.Register {
     return client != null ? client.heardAtMs : host != null ? host.heardAtMs : ClientProfile.NEVER;
   }
 
-  public synchronized long lookedUpAtMs(long key) {
+  public synchronized long lookedUpAtMs(long key, Lookup lookup) {
     Entry client = entries.get(key);
-    return client == null ? ClientProfile.NEVER : client.lookedUpAtMs;
+    if (client == null) {
+      return ClientProfile.NEVER;
+    }
+    return lookup == Lookup.LEADERS ? client.toldLeadersAtMs : client.toldCoordinatorAtMs;
   }
 
   public synchronized boolean isConnected(long key) {

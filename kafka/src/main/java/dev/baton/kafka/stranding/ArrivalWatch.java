@@ -13,12 +13,15 @@ import dev.baton.kafka.roster.Roster;
 import dev.baton.kafka.stranding.ClientSearch.Question;
 import dev.baton.kafka.stranding.SentClients.Expected;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.Lookup;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -166,7 +169,11 @@ public final class ArrivalWatch implements AutoCloseable {
 
   private void noteEarlierLookup(Detour detour) {
     if (detour.getState() == Detour.State.MISSING) {
-      sent.lookedUp(detour.getClient(), roster.lookedUpAtMs(detour.getClient()));
+      // The latest comes first, since the time to dial runs from the first one that counts.
+      long client = detour.getClient();
+      Stream.of(Lookup.values())
+          .sorted(Comparator.comparingLong(it -> -roster.lookedUpAtMs(client, it)))
+          .forEachOrdered(it -> sent.lookedUp(client, it, roster.lookedUpAtMs(client, it)));
     }
   }
 

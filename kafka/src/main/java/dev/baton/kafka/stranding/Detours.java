@@ -12,6 +12,7 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.stranding.SentClients.Heard;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.Lookup;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -105,14 +106,14 @@ public final class Detours {
    * function gives a node's stand-in under that node's id, or null if its own address is to be
    * shown.
    */
-  public @Nullable IntFunction<@Nullable Endpoint> standInsFor(Client client) {
+  public @Nullable IntFunction<@Nullable Endpoint> standInsFor(Client client, Lookup lookup) {
     KnownClient name = client.name();
     if (name == null) {
       return null;
     }
     long nowMs = mirror.scheduler().nowMs();
-    client.lookedUp();
-    sent.lookedUp(name.key(), nowMs);
+    client.lookedUp(lookup);
+    sent.lookedUp(name.key(), lookup, nowMs);
     Heard heard = detourOf(client, name);
     boolean isRetiring = mirror.isAboutToStop() && !mirror.isDraining();
     if (heard == null || !heard.isTaken() || isRetiring) {

@@ -3,6 +3,7 @@ package dev.baton.kafka.stranding;
 import static dev.baton.kafka.clients.ClientProfile.NEVER;
 
 import dev.baton.core.api.ClientStatus;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.ClientRisk;
 import dev.baton.core.proto.Detour;
 import dev.baton.core.proto.Detour.State;
@@ -10,6 +11,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.StrandedClients;
 import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.Lookup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -149,13 +151,16 @@ public final class SentClients {
   }
 
   /** This node has told the client where leaders or a coordinator are. */
-  void lookedUp(long client, long atMs) {
+  void lookedUp(long client, Lookup lookup, long atMs) {
     Heard heard = detours.isEmpty() ? null : detours.get(client);
     State state = heard == null ? State.ENDED : heard.detour().getState();
     if (heard == null || (state != State.MISSING && state != State.PROBING)) {
       return;
     }
     Detour detour = heard.detour();
+    if (lookup == Lookup.LEADERS && mayNotKnowCoordinator(detour)) {
+      return;
+    }
     long sinceMs = heard.atMs() - detour.getAgeMs();
     Expected known = expected.get(new Trip(client, detour.getNode()));
     boolean isAwaited = known != null && known.verdict().getState() == State.ON && !known.overdue();
@@ -228,9 +233,7 @@ public final class SentClients {
     }
     if (detour.getState() == State.ENDED && firstOnAtMs == NEVER) {
       detours.remove(detour.getClient());
-    } else if (known == null
-        ? detours.size() < MAX_ENTRIES
-        : !(known.isTaken() && detour.getState() == State.MISSING)) {
+    } else if (known == null ? detours.size() < MAX_ENTRIES : replaces(detour, known)) {
       detours.put(detour.getClient(), heard);
     }
   }
@@ -322,6 +325,21 @@ public final class SentClients {
   private boolean isConfirmed(Stranded client) {
     Heard host = detours.get(client.name.hostKey());
     return client.missedProbe || (host != null && host.isTaken());
+  }
+
+  /**
+   * Metadata does not tell a member whose requests are forwarded that its group has moved. With a
+   * detour for that, it would be given a stand-in for a coordinator that it has never tried.
+   */
+  private static boolean mayNotKnowCoordinator(Detour detour) {
+    return detour.getState() == State.MISSING
+        && !detour.getDismissed()
+        && !PartitionId.unpack(detour.getPartition()).isData();
+  }
+
+  /** A client has one detour, and weaker news must not set it back. */
+  private static boolean replaces(Detour news, Heard known) {
+    return news.getState() != State.MISSING || !(known.isTaken() || mayNotKnowCoordinator(news));
   }
 
   private static long lifeOf(Heard heard) {

@@ -158,9 +158,9 @@ public final class Client {
   }
 
   /** It is being told where leaders or a coordinator are. */
-  public void lookedUp() {
+  public void lookedUp(Lookup lookup) {
     if (registration != null) {
-      registration.lookedUp(clients.nowMs());
+      registration.lookedUp(lookup, clients.nowMs());
     }
   }
 

@@ -28,7 +28,7 @@ public final class Clients {
 
     void heard(long nowMs);
 
-    void lookedUp(long nowMs);
+    void lookedUp(Lookup lookup, long nowMs);
 
     void closed(Client client, long nowMs);
   }

@@ -6,6 +6,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.stranding.ClientSearch.Question;
 import dev.baton.kafka.stranding.ClientSearch.Result;
+import dev.baton.kafka.wire.Lookup;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,7 @@ class ClientSearchTest {
     "0, 0, MISSING"
   })
   void itMustReachTheClusterAndItsHostThatNode(int clientAt, int hostAt, Result expected) {
-    sent.lookedUp(client.key(), 1_000);
+    sent.lookedUp(client.key(), Lookup.LEADERS, 1_000);
 
     assertThat(answer(questionsAt(3_000), clientAt, hostAt)).isEqualTo(expected);
   }
@@ -50,7 +51,7 @@ class ClientSearchTest {
   @ParameterizedTest
   @CsvSource({"0, MISSING", "2001, OPEN"})
   void anotherNodesSilenceMattersOnlyIfItsHostHasArrived(int hostAt, Result expected) {
-    sent.lookedUp(client.key(), 1_000);
+    sent.lookedUp(client.key(), Lookup.LEADERS, 1_000);
     List<Question> answered = questionsAt(3_000).stream().filter(it -> it.node() == 2001).toList();
 
     assertThat(answer(answered, 0, hostAt)).isEqualTo(expected);

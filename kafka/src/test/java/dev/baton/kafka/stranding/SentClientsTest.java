@@ -7,6 +7,7 @@ import dev.baton.core.proto.Detour.State;
 import dev.baton.core.proto.Route;
 import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.wire.Lookup;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,7 +77,7 @@ class SentClientsTest {
     workWhileItsHostHasArrived();
 
     assertThat(worksAt(14_000)).isFalse();
-    sent.lookedUp(client.key(), 14_100);
+    sent.lookedUp(client.key(), Lookup.LEADERS, 14_100);
     missAt(16_000);
     assertThat(worksAt(17_000)).isTrue();
 
@@ -91,7 +92,7 @@ class SentClientsTest {
   }
 
   private void takeDetour() {
-    sent.lookedUp(client.key(), 1_000);
+    sent.lookedUp(client.key(), Lookup.LEADERS, 1_000);
     missAt(3_000);
     assertThat(state()).isEqualTo(State.ON);
   }
