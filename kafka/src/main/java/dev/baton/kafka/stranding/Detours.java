@@ -2,6 +2,7 @@ package dev.baton.kafka.stranding;
 
 import static dev.baton.kafka.clients.ClientProfile.NEVER;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Detour;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
@@ -28,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * from, which forwards its requests.
  */
 public final class Detours {
-  /** A client that writes more rarely is taken to write this often. */
-  private static final long LONGEST_GAP_MS = 30_000;
-
   /** For a refused client to refresh its metadata before its connection closes. */
   private static final long REFRESH_MS = 600;
 
@@ -62,7 +60,9 @@ public final class Detours {
         profile.redirection() != Redirection.NONE
             && profile.redirection() != Redirection.REFUSE_IN_LULL;
     profile.kept(nowMs);
-    return sent.worksByDetour(name, heard, route, canBeDismissed, nowMs)
+    boolean isFetch =
+        profile.produceVersion() < 0 && PartitionId.unpack(route.getPartition()).isData();
+    return sent.worksByDetour(name, heard, route, canBeDismissed, isFetch, nowMs)
         && !mirror.isDraining()
         && !mirror.isAboutToStop();
   }
@@ -80,7 +80,10 @@ public final class Detours {
   public void expect(Client client, Route route, boolean dismissed) {
     KnownClient name = client.name();
     if (name != null && isAbroad(route.getLeader())) {
-      long gapMs = dismissed ? 0 : Math.min(client.profile().usage().writeGapMs(), LONGEST_GAP_MS);
+      long gapMs =
+          dismissed
+              ? 0
+              : Math.min(client.profile().usage().writeGapMs(), SentClients.LONGEST_GAP_MS);
       sent.expect(
           name, route, dismissed, SentClients.DIALLING_MS + 2 * gapMs, mirror.scheduler().nowMs());
     }

@@ -54,6 +54,9 @@ public final class SentClients {
   /** From a lookup until the first request at the new node, with a login in between. */
   static final long DIALLING_MS = 1_500;
 
+  /** A client that writes or polls more rarely is taken to do so this often. */
+  static final long LONGEST_GAP_MS = 30_000;
+
   /** Longer than a stock client waits for a connection whose packets are dropped. */
   private static final long CONNECT_TIMEOUT_MS = 40_000;
 
@@ -98,6 +101,11 @@ public final class SentClients {
     long probeAtMs;
     boolean wasProbed;
     boolean missedProbe;
+
+    long fetchedAtMs = NEVER;
+
+    /** The longest pause between its fetches since its last probe. */
+    long fetchGapMs;
 
     Stranded(KnownClient name, long sinceMs) {
       this.name = name;
@@ -175,7 +183,12 @@ public final class SentClients {
    * @return whether to forward it. If not, it is the client's turn to try that node again
    */
   synchronized boolean worksByDetour(
-      KnownClient client, Heard heard, Route route, boolean canBeDismissed, long nowMs) {
+      KnownClient client,
+      Heard heard,
+      Route route,
+      boolean canBeDismissed,
+      boolean isFetch,
+      long nowMs) {
     int node = route.getLeader();
     Stranded known = stranded.get(client.key());
     if (known == null) {
@@ -195,6 +208,11 @@ public final class SentClients {
       }
     }
     known.workedAtMs = nowMs;
+    if (isFetch) {
+      boolean followsStall = known.fetchedAtMs < heard.atMs();
+      known.fetchGapMs = followsStall ? 0 : Math.max(known.fetchGapMs, nowMs - known.fetchedAtMs);
+      known.fetchedAtMs = nowMs;
+    }
     known.missedProbe |= isOn && known.wasProbed;
     Heard host = detours.get(client.hostKey());
     boolean hostHasArrived =
@@ -204,6 +222,9 @@ public final class SentClients {
     if (hostHasArrived
         || nowMs >= known.probeAtMs + (node == detour.getNode() ? 0 : FIRST_PROBE_MS)) {
       known.probeAtMs = nowMs + restMs;
+      // Java fetches ahead as poll returns, and dials only in the next one. Were the probe over by
+      // then, a consumer that polls rarely would never try the node.
+      long pollMs = isFetch ? Math.min(known.fetchGapMs, LONGEST_GAP_MS) : 0;
       detour =
           detour.toBuilder()
               .setClient(client.key())
@@ -211,6 +232,7 @@ public final class SentClients {
               .setPartition(route.getPartition())
               .setState(State.PROBING)
               .setDismissed(canBeDismissed)
+              .setPatienceMs(canBeDismissed ? (int) (DIALLING_MS + pollMs) : detour.getPatienceMs())
               .clearAgeMs()
               .build();
       announce(detour, nowMs);

@@ -85,6 +85,21 @@ class SentClientsTest {
     assertThat(sent.risks(true, 17_000)).containsEntry(client.key(), ClientRisk.STRANDED);
   }
 
+  @Test
+  void aConsumersProbeLastsUntilItsNextPoll() {
+    takeDetour();
+    fetchesAt(4_000);
+    fetchesAt(9_000);
+
+    assertThat(fetchesAt(14_000)).isFalse();
+    sent.lookedUp(client.key(), Lookup.LEADERS, 14_700);
+
+    missAt(19_100);
+    assertThat(state()).isEqualTo(State.PROBING);
+    missAt(22_000);
+    assertThat(state()).isEqualTo(State.ON);
+  }
+
   @ParameterizedTest
   @CsvSource({"old-1.example.com, OLD-1.EXAMPLE.COM", "10.0.0.19, 10.0.0.023", "fd00::a, fd00::0a"})
   void aStandInsHostHasAnotherSpelling(String host, String other) {
@@ -111,7 +126,11 @@ class SentClientsTest {
   }
 
   private boolean worksAt(long nowMs) {
-    return sent.worksByDetour(client, sent.detourOf(client), ROUTE, true, nowMs);
+    return sent.worksByDetour(client, sent.detourOf(client), ROUTE, true, false, nowMs);
+  }
+
+  private boolean fetchesAt(long nowMs) {
+    return sent.worksByDetour(client, sent.detourOf(client), ROUTE, true, true, nowMs);
   }
 
   private State state() {
