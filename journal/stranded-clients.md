@@ -45,6 +45,17 @@ In two other moves, none of 36 with the default age worked through one. The node
 - Metadata starts the clock for a member whose group is being forwarded, though it names no coordinator.
 - Two lookups in a row count as a failure to connect, though the consumer may only be working through its buffer.
 
+A consumer's later tries now last for the gap between its fetches, and only FindCoordinator starts a forwarded member's clock. Old and new builds ran side by side, twice, on four cores:
+
+| | Before | After |
+|---|--:|--:|
+| Worked through a stand-in | 17, 17 | 9, 10 |
+| Most that one node called stranded | 10, 10 | 0, 1 |
+| `retire` | not done in 80 s, twice | 25 s, 35 s |
+
+The second change alone showed no gain in one run: two consumers were stranded, and one stayed so. The third cause remains, and the first try is still 1.5 s.
+The one that was stranded afterwards, for 17 s, had a try of its coordinator that ran out while its heartbeats were still forwarded.
+
 ## A LeaveGroup that never came
 
 The bench's resets failed with `UNKNOWN_MEMBER_ID` in two runs that had a stranded consumer, so we guessed that a stand-in had lost its LeaveGroup. But the first run above had 15 such errors and no stand-in.
