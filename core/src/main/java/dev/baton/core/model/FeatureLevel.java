@@ -30,10 +30,10 @@ public final class FeatureLevel {
   /** Producers can use transactions. See docs/formats.md for the rest. */
   public static final int TRANSACTIONS = 8;
 
-  /** Partitions can be adopted from Apache Kafka. */
-  public static final int ADOPTION = 8;
+  /** Partitions can be adopted from Apache Kafka. See docs/formats.md for the rest. */
+  public static final int ADOPTION = 9;
 
-  public static final int LATEST = TRANSACTIONS;
+  public static final int LATEST = ADOPTION;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
   public static final int OLDEST = CLUSTER_LEASES;
