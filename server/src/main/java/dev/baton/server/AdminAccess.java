@@ -18,10 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param tls null if the ports have none
  */
 public record AdminAccess(String secret, @Nullable SSLSocketFactory tls) {
-  /** Throws {@link IllegalArgumentException} for a malformed secret. */
+  /** Takes the first of two secrets. A malformed one is an {@link IllegalArgumentException}. */
   public AdminAccess {
-    secret = secret.strip();
-    Secret.check(secret);
+    secret = Secret.Values.parse(secret).texts().getFirst();
   }
 
   /** With a file of certificate authorities, it uses TLS and trusts only those. */

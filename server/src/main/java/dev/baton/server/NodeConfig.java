@@ -7,8 +7,8 @@ import dev.baton.core.history.Scrubber;
 import dev.baton.server.net.Address;
 import dev.baton.server.net.ForkedThreads;
 import dev.baton.server.net.Secret;
-import dev.baton.server.net.SmallFiles;
 import dev.baton.server.security.TlsFiles.Port;
+import dev.baton.server.security.Watched;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -76,6 +76,7 @@ public record NodeConfig(
           "tls.key.file",
           "tls.ca.file",
           "tls.ports",
+          "tls.changeover",
           "allow.unencrypted",
           "client.threads",
           "data.threads",
@@ -141,9 +142,10 @@ public record NodeConfig(
     return config;
   }
 
-  Secret readSecret() throws StartupException {
+  Watched<Secret.Values> readSecret() throws StartupException {
     try {
-      return new Secret(SmallFiles.read(secretFile).strip());
+      return new Watched<>(
+          List.of(secretFile), texts -> Secret.Values.parse(texts.getOrDefault(secretFile, "")));
     } catch (IOException | IllegalArgumentException e) {
       throw new StartupException("secret.file", e);
     }

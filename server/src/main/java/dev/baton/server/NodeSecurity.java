@@ -1,6 +1,5 @@
 package dev.baton.server;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.kafka.socket.TlsPort;
@@ -11,6 +10,7 @@ import dev.baton.server.security.Caller.Role;
 import dev.baton.server.security.Certificates;
 import dev.baton.server.security.Operators;
 import dev.baton.server.security.Tls;
+import dev.baton.server.security.TlsChangeover;
 import dev.baton.server.security.TlsFiles;
 import dev.baton.server.security.TlsFiles.Port;
 import dev.baton.server.security.Watched;
@@ -25,7 +25,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A node's secret, certificates and operators. It keeps the last two up to date until closed. */
+/** A node's secret, certificates and operators. It keeps them up to date until closed. */
 final class NodeSecurity implements AutoCloseable {
   private static final long LOOK_EVERY_MS = 500;
 
@@ -34,6 +34,7 @@ final class NodeSecurity implements AutoCloseable {
 
   private final Secret secret;
   private final Map<Port, Tls> encryption = new EnumMap<>(Port.class);
+  private final Optional<TlsChangeover.Step> changeover;
   private final ScheduledExecutorService watcher =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("security-files", /* daemon= */ true));
@@ -48,7 +49,8 @@ final class NodeSecurity implements AutoCloseable {
    * Earlier releases started with a certificate that lacks the admin host, so a start still does.
    */
   NodeSecurity(NodeConfig config, boolean strict) throws StartupException {
-    secret = config.readSecret();
+    changeover = config.security().changeover();
+    secret = new Secret(keepWatching(config.readSecret()));
     try {
       if (config.security().tls().isPresent()) {
         TlsFiles files = config.security().tls().get();
@@ -76,7 +78,11 @@ final class NodeSecurity implements AutoCloseable {
   }
 
   Encryption on(Port port) {
-    return requireNonNullElse(encryption.get(port), Encryption.NONE);
+    Tls tls = encryption.get(port);
+    if (tls == null) {
+      return Encryption.NONE;
+    }
+    return changeover.isPresent() ? new TlsChangeover(tls, changeover.get()) : tls;
   }
 
   Optional<TlsPort> onKafkaPort() {

@@ -3,6 +3,7 @@ package dev.baton.server;
 import static dev.baton.server.Settings.either;
 
 import dev.baton.kafka.login.SaslSettings;
+import dev.baton.server.security.TlsChangeover;
 import dev.baton.server.security.TlsFiles;
 import dev.baton.server.security.TlsFiles.Port;
 import java.net.InetSocketAddress;
@@ -16,6 +17,7 @@ import java.util.Set;
 /** The settings for TLS, Kafka's logins and operators. */
 public record SecurityConfig(
     Optional<TlsFiles> tls,
+    Optional<TlsChangeover.Step> changeover,
     Optional<SaslSettings> sasl,
     Optional<Path> operatorsFile,
     boolean allowUnencrypted) {
@@ -23,6 +25,7 @@ public record SecurityConfig(
   static SecurityConfig from(Settings settings) throws StartupException {
     return new SecurityConfig(
         tls(settings),
+        changeover(settings),
         sasl(settings),
         settings.optional("operators.file", settings::path),
         settings
@@ -39,6 +42,12 @@ public record SecurityConfig(
     if (!encrypted && carriesPasswords && !listen.getAddress().isLoopbackAddress()) {
       throw settings.error(
           "kafka.sasl has PLAIN, which beyond loopback needs TLS on the Kafka port");
+    }
+    if (changeover.isPresent()
+        && port != Port.KAFKA
+        && !allowUnencrypted
+        && !listen.getAddress().isLoopbackAddress()) {
+      throw settings.error("tls.changeover lets plaintext in, so it needs allow.unencrypted=true");
     }
     if (!encrypted && !allowUnencrypted && !listen.getAddress().isLoopbackAddress()) {
       throw settings.error(
@@ -62,6 +71,22 @@ public record SecurityConfig(
             settings
                 .optional("tls.ports", SecurityConfig::ports)
                 .orElse(EnumSet.allOf(Port.class))));
+  }
+
+  /** The default for the ports includes Kafka's, whose clients would all be cut off. */
+  private static Optional<TlsChangeover.Step> changeover(Settings settings)
+      throws StartupException {
+    Optional<TlsChangeover.Step> step =
+        settings.optional(
+            "tls.changeover",
+            either(
+                "accept",
+                "dial",
+                word -> TlsChangeover.Step.valueOf(word.toUpperCase(Locale.ROOT))));
+    if (step.isPresent() && settings.optional("tls.ports", SecurityConfig::ports).isEmpty()) {
+      throw settings.error("tls.changeover needs tls.ports, such as tls.ports=peer,admin");
+    }
+    return step;
   }
 
   /** As with TLS, a lease without mechanisms is a mistake, and never means an open port. */

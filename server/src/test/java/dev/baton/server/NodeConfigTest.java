@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.server.net.Address;
+import dev.baton.server.net.Secret;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -145,7 +146,7 @@ class NodeConfigTest {
   @Test
   void readsTheSecretAndNeverShowsIt() throws IOException {
     Files.writeString(dir.resolve("key"), "\uFEFF0123456789abcdef\r\n");
-    var secret = load(MINIMAL).readSecret();
+    var secret = new Secret(load(MINIMAL).readSecret());
     assertThat(secret.matches("0123456789abcdef")).isTrue();
     assertThat(secret.matches("0123456789abcde")).isFalse();
     assertThat(secret.toString()).doesNotContain("0123");

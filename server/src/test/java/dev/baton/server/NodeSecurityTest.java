@@ -1,5 +1,6 @@
 package dev.baton.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.server.security.Authority;
@@ -7,10 +8,34 @@ import dev.baton.server.security.TestFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeSecurityTest {
   @TempDir Path dir;
+
+  @Test
+  @Timeout(60)
+  void aRunningNodeTakesUpANewSecretAndDropsTheOld() throws Exception {
+    String old = "a".repeat(16);
+    String next = "b".repeat(16);
+    Path key = Files.writeString(dir.resolve("key"), old + "\r\n\r\n" + next + "\r\n");
+    String settings = "node.id=7\ncluster=old\ndata.dir=data\nsecret.file=key";
+    var config = NodeConfig.load(Files.writeString(dir.resolve("node.properties"), settings));
+
+    try (var security = new NodeSecurity(config)) {
+      assertThat(security.holderOf(old)).isPresent();
+      assertThat(security.holderOf(next)).isPresent();
+      assertThat(AdminAccess.read(key, null).secret()).isEqualTo(old);
+      Files.writeString(key, next);
+      while (security.holderOf(old).isPresent()) {
+        Thread.sleep(10);
+      }
+      assertThat(security.holderOf(next)).isPresent();
+    }
+    Files.writeString(key, (next + "\n").repeat(3));
+    assertThatThrownBy(() -> BatonServer.check(config)).hasMessageContaining("at most two secrets");
+  }
 
   @Test
   void aCertificateWithoutTheAdminHostFailsTheCheckButNotAStart() throws Exception {

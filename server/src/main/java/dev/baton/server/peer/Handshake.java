@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * both      hello: "BATN", lowest version (2 bytes), highest version (2), random challenge (32)
  * dialer    proof: HMAC-SHA256 of its role, the dialer's hello and the listener's hello
- * listener  its own proof, or zeros if the dialer's was wrong
+ * listener  its own proof under the same secret, or zeros if the dialer's was wrong
  * </pre>
  *
  * A dialer that wants transfers says "BATH". It goes first, so a stranger who connects gets nothing
@@ -75,7 +75,10 @@ final class Handshake extends ByteToMessageDecoder {
   private static final SecureRandom CHALLENGES = new SecureRandom();
 
   private final Role role;
-  private final Secret secret;
+
+  /** As they were at the start, so that a change of the file cannot come between two steps. */
+  private final List<Secret.Key> keys;
+
   private final Versions versions;
   private final byte[] ownHello = new byte[HELLO_BYTES];
   private byte @Nullable [] otherHello;
@@ -90,7 +93,7 @@ final class Handshake extends ByteToMessageDecoder {
   Handshake(Role role, Purpose purpose, Secret secret, Versions versions) {
     this.purpose = purpose;
     this.role = role;
-    this.secret = secret;
+    this.keys = secret.keys();
     this.versions = versions;
     CHALLENGES.nextBytes(ownHello);
     ByteBuffer.wrap(ownHello)
@@ -101,7 +104,7 @@ final class Handshake extends ByteToMessageDecoder {
 
   /** Loads the JDK's cryptography, which would otherwise stall the loop at the first connection. */
   static void warmUp(Secret secret) {
-    secret.sign(new Handshake(Role.DIALER, secret, Versions.CURRENT).ownHello);
+    secret.keys().getFirst().sign(new Handshake(Role.DIALER, secret, Versions.CURRENT).ownHello);
   }
 
   @Override
@@ -155,29 +158,35 @@ final class Handshake extends ByteToMessageDecoder {
           "it speaks peer protocol versions " + offered + ", and this node " + versions);
     }
     if (role == Role.DIALER) {
-      send(context, proof(Role.DIALER, otherHello));
+      send(context, proof(keys.getFirst(), Role.DIALER, otherHello));
     }
   }
 
   private void checkProof(ChannelHandlerContext context, byte[] proof, byte[] otherHello)
       throws PeerException {
     Role other = role == Role.DIALER ? Role.LISTENER : Role.DIALER;
-    boolean right = MessageDigest.isEqual(proof, proof(other, otherHello));
+    Secret.Key shared =
+        keys.stream()
+            .filter(key -> MessageDigest.isEqual(proof, proof(key, other, otherHello)))
+            .findFirst()
+            .orElse(null);
     if (role == Role.LISTENER) {
-      send(context, right ? proof(Role.LISTENER, otherHello) : new byte[PROOF_BYTES]);
+      send(
+          context,
+          shared != null ? proof(shared, Role.LISTENER, otherHello) : new byte[PROOF_BYTES]);
     }
-    if (!right) {
+    if (shared == null) {
       throw new PeerException("its secret differs from the one in this node's secret.file");
     }
     context.fireUserEventTriggered(new Authenticated(purpose));
     context.pipeline().remove(this);
   }
 
-  private byte[] proof(Role prover, byte[] otherHello) {
+  private byte[] proof(Secret.Key key, Role prover, byte[] otherHello) {
     byte[] label = prover.name().getBytes(US_ASCII);
     return role == Role.DIALER
-        ? secret.sign(label, ownHello, otherHello)
-        : secret.sign(label, otherHello, ownHello);
+        ? key.sign(label, ownHello, otherHello)
+        : key.sign(label, otherHello, ownHello);
   }
 
   private static byte[] take(ByteBuf in, int length) {

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Watched<T> implements Supplier<T> {
   /** Makes the value, or throws with a message that names the file and quotes nothing from it. */
-  interface Parser<T> {
+  public interface Parser<T> {
     T parse(Map<Path, String> texts) throws IOException;
   }
 
@@ -29,7 +29,7 @@ public final class Watched<T> implements Supplier<T> {
   private Map<Path, String> lastSeen;
   private String lastProblem = "";
 
-  Watched(List<Path> files, Parser<T> parser) throws IOException {
+  public Watched(List<Path> files, Parser<T> parser) throws IOException {
     this.files = files;
     this.parser = parser;
     inUse = read(files);

@@ -41,6 +41,26 @@ class HandshakeTest {
   }
 
   @Test
+  void eachStepOfARotationLinksOnlyWithItsNeighbours() {
+    String next = SECRET + "2";
+    String[] steps = {SECRET, SECRET + "\n" + next, next + "\n" + SECRET, next};
+
+    for (int one = 0; one < steps.length; one++) {
+      for (int other = 0; other < steps.length; other++) {
+        assertThat(admits(steps[one], steps[other]) && admits(steps[other], steps[one]))
+            .as("steps %d and %d", one, other)
+            .isEqualTo(Math.abs(one - other) <= 1);
+      }
+    }
+  }
+
+  private static boolean admits(String listenersFile, String dialersFile) {
+    var dialling = new End(Role.DIALER, dialersFile, Versions.CURRENT);
+    converse(dialling, new End(Role.LISTENER, listenersFile, Versions.CURRENT));
+    return dialling.outcome.startsWith("Authenticated");
+  }
+
+  @Test
   void bothEndsNameTheVersions() {
     var listener = new End(Role.LISTENER, SECRET, new Versions(3, 4));
 

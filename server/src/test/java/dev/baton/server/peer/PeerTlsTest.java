@@ -13,6 +13,8 @@ import dev.baton.server.security.Authority;
 import dev.baton.server.security.Certificates;
 import dev.baton.server.security.TestFiles;
 import dev.baton.server.security.Tls;
+import dev.baton.server.security.TlsChangeover;
+import dev.baton.server.security.TlsChangeover.Step;
 import dev.baton.server.security.TlsFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,6 +82,23 @@ class PeerTlsTest {
   void neitherEndSettlesForPlaintext() throws Exception {
     assertThat(connects(Encryption.NONE, tls(ours, HERE))).isFalse();
     assertThat(connects(tls(ours, HERE), Encryption.NONE)).isFalse();
+  }
+
+  @Test
+  void eachStepOfAChangeoverLinksOnlyWithItsNeighbours() throws Exception {
+    Tls tls = tls(ours, HERE);
+    Encryption[] steps = {
+      Encryption.NONE, new TlsChangeover(tls, Step.ACCEPT), new TlsChangeover(tls, Step.DIAL), tls
+    };
+
+    for (int one = 0; one < steps.length; one++) {
+      for (int other = one; other < steps.length; other++) {
+        assertThat(connects(steps[one], steps[other]) && connects(steps[other], steps[one]))
+            .as("steps %d and %d", one, other)
+            .isEqualTo(other - one <= 1);
+      }
+    }
+    assertThat(connects(tls(Authority.create("theirs"), HERE), steps[1])).isFalse();
   }
 
   private boolean connects(Encryption dialling, Encryption listening) throws InterruptedException {
