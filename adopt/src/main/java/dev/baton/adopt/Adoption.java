@@ -8,6 +8,7 @@ import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaRelay;
 import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.adopt.link.KafkaView;
+import dev.baton.adopt.link.SettingsWatch;
 import dev.baton.adopt.standby.StandbyPort;
 import dev.baton.adopt.standby.Standbys;
 import dev.baton.adopt.survey.FirstContact;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,10 +50,10 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   private final Adopter adopter;
   private final OwnPort port;
   private final Executor loop;
-  private Map<String, String> properties = Map.of();
+  private final SettingsWatch settings = new SettingsWatch();
   private volatile @Nullable Parts parts;
   private long lastHeardMs;
-  private boolean hasFailed;
+  private String lastFailure = "";
 
   public Adoption(Broker broker, Adopter adopter, OwnPort port, Executor loop) {
     this.broker = broker;
@@ -77,13 +79,38 @@ public final class Adoption implements KafkaSide, AutoCloseable {
     Thread.ofPlatform().name("kafka-contact").daemon().start(contact);
   }
 
-  /** Connects with the catalog's properties, and again whenever they change. */
+  /** Connects to Kafka, and again whenever its settings change, until it is gone for good. */
   public void start() {
-    broker.scheduler().after(REVIEW_MS, this::start);
     AdoptedKafka wanted = broker.catalog().adoptedKafka();
-    if (!wanted.getPropertiesMap().equals(properties)) {
-      reconnect(wanted);
+    if (wanted.getPropertiesCount() == 0) {
+      close();
+      return;
     }
+    forgetIfGone(wanted);
+    var _ =
+        CompletableFuture.supplyAsync(() -> settings.poll(wanted.getPropertiesMap()))
+            .whenComplete(
+                (changed, failure) ->
+                    loop.execute(
+                        () -> {
+                          broker.scheduler().after(REVIEW_MS, this::start);
+                          if (failure == null) {
+                            lastFailure = "";
+                            changed.ifPresent(it -> reconnect(wanted, it));
+                          } else {
+                            noteFailure("" + Errors.maybeUnwrapException(failure).getMessage());
+                          }
+                        }));
+  }
+
+  private void noteFailure(String failure) {
+    if (!failure.equals(lastFailure)) {
+      LOG.warn("Cannot use the properties for Kafka: {}", failure);
+    }
+    lastFailure = failure;
+  }
+
+  private void forgetIfGone(AdoptedKafka wanted) {
     Parts running = parts;
     long nowMs = broker.scheduler().nowMs();
     if (running == null || running.kafka.problem().isEmpty() || !wanted.getRetired()) {
@@ -140,22 +167,9 @@ public final class Adoption implements KafkaSide, AutoCloseable {
     parts = null;
   }
 
-  private void reconnect(AdoptedKafka wanted) {
+  private void reconnect(AdoptedKafka wanted, KafkaSettings with) {
     close();
-    try {
-      if (wanted.getPropertiesCount() > 0) {
-        parts = new Parts(wanted);
-      }
-      properties = wanted.getPropertiesMap();
-      hasFailed = false;
-    } catch (KafkaException | IllegalArgumentException e) {
-      if (!hasFailed) {
-        LOG.error(
-            "Cannot use the properties for Kafka here. Does every node have the files that they name?",
-            e);
-      }
-      hasFailed = true;
-    }
+    parts = new Parts(wanted, with);
   }
 
   private final class Parts {
@@ -167,12 +181,8 @@ public final class Adoption implements KafkaSide, AutoCloseable {
     private final Importer importer;
     private final GroupImport groups;
 
-    Parts(AdoptedKafka adopted) {
-      kafka =
-          new KafkaCluster(
-              new KafkaSettings(adopted.getPropertiesMap()),
-              adopted.getClusterId(),
-              adopted.getListener());
+    Parts(AdoptedKafka adopted, KafkaSettings with) {
+      kafka = new KafkaCluster(with, adopted.getClusterId(), adopted.getListener());
       survey = new KafkaSurvey(kafka);
       relay = new KafkaRelay(kafka);
       var standbys = new Standbys(broker.scheduler());

@@ -2,17 +2,29 @@ package dev.baton.adopt.link;
 
 import static org.apache.kafka.clients.admin.AdminClientConfig.BOOTSTRAP_CONTROLLERS_CONFIG;
 import static org.apache.kafka.clients.admin.AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG;
+import static org.apache.kafka.common.config.SaslConfigs.SASL_JAAS_CONFIG;
 
+import dev.baton.core.model.AdoptedProperties;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.security.JaasContext;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
  * How to reach Kafka: an admin client's properties, with both {@code bootstrap.servers} and {@code
@@ -24,12 +36,57 @@ public record KafkaSettings(Map<String, String> properties) {
 
   private static final String CONTROLLER_PREFIX = "controller.";
   private static final String USER = "User:";
+  private static final int MAX_FILE_BYTES = 1 << 20;
 
   /** Throws {@link ConfigException} if either list of addresses is missing or malformed. */
   public KafkaSettings {
     properties = Map.copyOf(properties);
     nodes(properties, BOOTSTRAP_SERVERS_CONFIG);
     nodes(properties, BOOTSTRAP_CONTROLLERS_CONFIG);
+  }
+
+  /**
+   * Completes the catalog's properties from this node's copy of the file that they name. It blocks,
+   * and throws a {@link ConfigException} whose message has no password.
+   */
+  public static KafkaSettings read(Map<String, String> ofCatalog) {
+    var all = new HashMap<String, String>();
+    String file = ofCatalog.get(AdoptedProperties.FILE);
+    if (file != null) {
+      try {
+        if (!Files.isRegularFile(Path.of(file)) || Files.size(Path.of(file)) > MAX_FILE_BYTES) {
+          throw new IOException("it is missing, or no file of at most 1 MiB");
+        }
+        all.putAll(Utils.propsToStringMap(Utils.loadProps(file)));
+      } catch (IOException | IllegalArgumentException e) {
+        throw new ConfigException(
+            "every node needs its own copy of %s: %s".formatted(file, e.getMessage()));
+      }
+    }
+    all.putAll(ofCatalog);
+    all.remove(AdoptedProperties.FILE);
+    return new KafkaSettings(all);
+  }
+
+  /** Opens the key stores and logins. It blocks, and throws as {@link #read} does. */
+  public void verify() {
+    for (Map<String, Object> each : List.of(forBrokers(), forControllers())) {
+      var config = new AdminClientConfig(each);
+      try {
+        if (config.getPassword(SASL_JAAS_CONFIG) != null) {
+          var _ = JaasContext.loadClientContext(config.values());
+        }
+      } catch (IllegalArgumentException _) {
+        // Kafka's message quotes the word at which its parser stopped, which may be the password.
+        throw new ConfigException(
+            SASL_JAAS_CONFIG + " is malformed, or names a forbidden login module");
+      }
+      try {
+        ClientUtils.createChannelBuilder(config, Time.SYSTEM, new LogContext()).close();
+      } catch (KafkaException | IllegalArgumentException e) {
+        throw new ConfigException(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+      }
+    }
   }
 
   public static Set<String> superUsers(Map<String, String> properties) {

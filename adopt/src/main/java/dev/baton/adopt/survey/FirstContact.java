@@ -25,7 +25,8 @@ public final class FirstContact {
 
   /** It blocks, and throws a {@link KafkaException} whose message is fit for the operator. */
   public static AdoptedKafka make(Map<String, String> properties) throws InterruptedException {
-    var settings = new KafkaSettings(properties);
+    var settings = KafkaSettings.read(properties);
+    settings.verify();
     try (Admin admin = Admin.create(settings.forBrokers())) {
       DescribeClusterResult cluster =
           admin.describeCluster(new DescribeClusterOptions().timeoutMs(TIMEOUT_MS));

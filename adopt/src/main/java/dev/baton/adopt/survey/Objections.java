@@ -11,6 +11,7 @@ import dev.baton.core.proto.Topic;
 import dev.baton.kafka.admin.ForeignSettings;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.server.common.MetadataVersion;
 
@@ -214,12 +215,18 @@ public record Objections(
         "Kafka offers PLAIN, whose passwords cannot be copied; move its users to SCRAM");
   }
 
-  /** The items of a config's values, which a listener may set for itself. */
+  /** The items of a config's values at the brokers' listeners. No client meets the controllers'. */
   private Stream<String> anyListener(String name) {
+    List<String> overrides =
+        brokers()
+            .flatMap(it -> it.listeners().keySet().stream())
+            .distinct()
+            .map(it -> ListenerName.normalised(it).configPrefix() + name)
+            .toList();
     return configs.brokers().values().stream()
-        .flatMap(it -> it.entrySet().stream())
-        .filter(it -> it.getKey().equals(name) || it.getKey().endsWith("." + name))
-        .flatMap(it -> Stream.of(it.getValue().split(",", -1)))
+        .flatMap(
+            all -> overrides.stream().map(key -> all.getOrDefault(key, all.getOrDefault(name, ""))))
+        .flatMap(it -> Stream.of(it.split(",", -1)))
         .map(String::strip)
         .filter(it -> !it.isEmpty());
   }

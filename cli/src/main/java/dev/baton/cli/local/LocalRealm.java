@@ -44,6 +44,11 @@ public final class LocalRealm implements AutoCloseable {
     }
   }
 
+  /** A realm that adopts Kafka has Kafka's users, and gets none of its own. */
+  public void leaveUsersToKafka() throws IOException {
+    new RealmUsers(folder, List.of()).createNone();
+  }
+
   /** Creates the cluster if it is new, starts what is stopped, and waits until all is served. */
   public List<LocalNode> up(ClusterSpec spec, Deadline deadline)
       throws IOException, InterruptedException {

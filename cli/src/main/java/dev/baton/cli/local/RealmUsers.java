@@ -40,7 +40,7 @@ final class RealmUsers {
 
   /** The client's settings are written last, so a user who is later removed does not come back. */
   void createOnce() throws IOException, InterruptedException {
-    if (!realm.security().isOn() || Files.exists(realm.security().clientProperties())) {
+    if (!areDue()) {
       return;
     }
     try {
@@ -64,15 +64,31 @@ final class RealmUsers {
     }
   }
 
+  /** Writes the client's settings without a login, after which no user is created. */
+  void createNone() throws IOException {
+    if (areDue()) {
+      save(withoutLogin(), realm.security().clientProperties());
+    }
+  }
+
+  private boolean areDue() {
+    return realm.security().isOn() && !Files.exists(realm.security().clientProperties());
+  }
+
+  private Properties withoutLogin() {
+    var settings = new Properties();
+    settings.put("security.protocol", "SASL_SSL");
+    settings.put("ssl.truststore.type", "PEM");
+    settings.put("ssl.truststore.location", realm.security().caFile().toString());
+    return settings;
+  }
+
   private Properties create(String user) throws IOException, InterruptedException, AdminException {
     String password = PrivateFiles.newSecret();
     PrivateFiles.write(realm.path().resolve(user + ".password"), password + "\n");
     Admin.connect(nodes.stream().map(LocalNode::admin).toList(), realm.access())
         .insist(client -> client.setUser(user, password, user.equals(SUPER_USER)));
-    var settings = new Properties();
-    settings.put("security.protocol", "SASL_SSL");
-    settings.put("ssl.truststore.type", "PEM");
-    settings.put("ssl.truststore.location", realm.security().caFile().toString());
+    Properties settings = withoutLogin();
     settings.put("sasl.mechanism", "SCRAM-SHA-256");
     settings.put(
         "sasl.jaas.config",

@@ -1,14 +1,12 @@
 package dev.baton.cli.option;
 
 import dev.baton.cli.console.Failure;
+import dev.baton.core.model.AdoptedProperties;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
-import java.util.stream.Collectors;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,21 +24,17 @@ public final class AdoptOption {
       paramLabel = "FILE",
       hidden = !IS_AVAILABLE,
       description =
-          "Prepare to take over a Kafka cluster. FILE has an admin client's properties, with bootstrap.servers and bootstrap.controllers.")
+          "Prepare to take over a Kafka cluster. FILE has an admin client's properties, with bootstrap.servers and bootstrap.controllers. If it has a login or TLS, every node needs it at the same path.")
   @Nullable Path file;
 
-  /** Nothing, unless the option is given. */
+  /** What may be sent to a node, which is never a password. Nothing without the option. */
   public Optional<Map<String, String>> properties() throws IOException {
     if (file == null) {
       return Optional.empty();
     }
     Failure.require(IS_AVAILABLE, "--adopt is not available in this release");
-    var properties = new Properties();
-    try (InputStream in = Files.newInputStream(file)) {
-      properties.load(in);
-    }
+    Map<String, String> all = Utils.propsToStringMap(Utils.loadProps(file.toString()));
     return Optional.of(
-        properties.stringPropertyNames().stream()
-            .collect(Collectors.toMap(name -> name, properties::getProperty)));
+        AdoptedProperties.publicPart(all, file.toAbsolutePath().normalize().toString()));
   }
 }

@@ -27,6 +27,7 @@ final class CountingWriter implements AutoCloseable {
 
   private final List<TopicPartition> partitions;
   private final KafkaProducer<String, String> producer;
+  private final Map<String, String> login;
   private final Thread thread;
   private final Queue<String> wrongs = new ConcurrentLinkedQueue<>();
   private final AtomicLong acknowledged = new AtomicLong();
@@ -42,6 +43,7 @@ final class CountingWriter implements AutoCloseable {
     var settings = new HashMap<String, Object>(login);
     settings.put("bootstrap.servers", bootstrap);
     this.partitions = partitions;
+    this.login = login;
     producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
     thread = Thread.ofPlatform().start(this::write);
   }
@@ -71,23 +73,24 @@ final class CountingWriter implements AutoCloseable {
 
   void assertAllIsRead(String bootstrap) throws Exception {
     long each = stop();
-    var next = new HashMap<Integer, Long>();
+    var next = new HashMap<TopicPartition, Long>();
+    var settings = new HashMap<String, Object>(login);
+    settings.put("bootstrap.servers", bootstrap);
+    settings.put("max.poll.records", 100_000);
     try (var consumer =
-        new KafkaConsumer<>(
-            Map.<String, Object>of("bootstrap.servers", bootstrap, "max.poll.records", 100_000),
-            new StringDeserializer(),
-            new StringDeserializer())) {
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
       consumer.assign(partitions);
       consumer.seekToBeginning(partitions);
       Program.await(
           "all is read",
           () -> {
             for (var record : consumer.poll(Duration.ofMillis(200))) {
-              long expected = next.merge(record.partition(), 1L, Long::sum) - 1;
+              long expected =
+                  next.merge(new TopicPartition(record.topic(), record.partition()), 1L, Long::sum)
+                      - 1;
               assertThat(record.offset()).isEqualTo(expected).hasToString(record.value());
             }
-            return partitions.stream()
-                .allMatch(it -> next.getOrDefault(it.partition(), 0L) == each);
+            return partitions.stream().allMatch(it -> next.getOrDefault(it, 0L) == each);
           });
       assertThat(consumer.endOffsets(partitions).values()).containsOnly(each);
     }

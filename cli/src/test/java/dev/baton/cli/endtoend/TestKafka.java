@@ -6,6 +6,7 @@ import dev.baton.cli.local.JvmOptions;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.RealmFolder;
+import dev.baton.core.model.AdoptedProperties;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
@@ -35,6 +38,12 @@ final class TestKafka implements AfterEachCallback {
   private final int port = TestPorts.nextBlock();
   private Path dir;
   private Admin admin;
+  private String store = "segments";
+
+  /** For the realm that {@link #adoptBy} founds. */
+  void setStore(String format) {
+    store = format;
+  }
 
   void up(String... configs) throws IOException, InterruptedException {
     up(BROKERS.size(), configs);
@@ -42,14 +51,27 @@ final class TestKafka implements AfterEachCallback {
 
   /** Brokers beyond the first three are no controllers. */
   void up(int brokers, String... configs) throws IOException, InterruptedException {
+    up(brokers, List.of(), Map.of(), configs);
+  }
+
+  /** {@code options} are those of {@code scripts/kafka-local}, and {@code login} is the admin's. */
+  void up(int brokers, List<String> options, Map<String, String> login, String... configs)
+      throws IOException, InterruptedException {
     dir = Files.createTempDirectory("kafka");
     var words =
         new ArrayList<Object>(
             List.of(KafkaTools.SCRIPT, "up", dir, "--port", port, "--heap", "400m"));
     words.addAll(List.of("--brokers", brokers, "--set", "log.cleaner.dedupe.buffer.size=4000000"));
     Stream.of(configs).forEach(config -> words.addAll(List.of("--set", config)));
-    Program.run(words.toArray());
-    admin = Admin.create(Map.of("bootstrap.servers", bootstrap()));
+    words.addAll(options);
+    // A test's brokers live too briefly to gain from the second compiler.
+    try (var script =
+        new Program(Map.of("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1"), words.toArray())) {
+      script.awaitSuccess();
+    }
+    var settings = new HashMap<String, Object>(login);
+    settings.putIfAbsent("bootstrap.servers", bootstrap());
+    admin = Admin.create(settings);
   }
 
   @Override
@@ -70,14 +92,15 @@ final class TestKafka implements AfterEachCallback {
 
   void adoptBy(TestRealm realm, int nodes, Map<String, String> login)
       throws IOException, InterruptedException {
-    var properties = new HashMap<>(login);
-    properties.put("bootstrap.servers", bootstrap());
-    properties.putIfAbsent("bootstrap.controllers", addresses(controllerPort(0)));
+    Path file = propertiesFile(login);
+    Map<String, String> properties =
+        AdoptedProperties.publicPart(
+            Utils.propsToStringMap(Utils.loadProps(file.toString())), file.toString());
     var spec =
         new ClusterSpec(
             "new",
             nodes,
-            "segments",
+            store,
             null,
             3,
             false,
@@ -92,6 +115,19 @@ final class TestKafka implements AfterEachCallback {
       }
       local.up(spec, client -> client.initToAdopt(properties), Deadline.after(Program.PATIENCE));
     }
+  }
+
+  /** Writes the file for {@code --adopt}. */
+  Path propertiesFile(Map<String, String> login) throws IOException {
+    var properties = new Properties();
+    properties.put("bootstrap.servers", bootstrap());
+    properties.put("bootstrap.controllers", addresses(controllerPort(0)));
+    properties.putAll(login);
+    Path file = dir.resolve("adopt.properties");
+    try (var out = Files.newOutputStream(file)) {
+      properties.store(out, null);
+    }
+    return file;
   }
 
   String bootstrap() {

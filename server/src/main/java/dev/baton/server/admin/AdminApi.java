@@ -15,6 +15,7 @@ import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.RecoverRequest;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.api.Sender;
+import dev.baton.core.model.AdoptedProperties;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
@@ -135,6 +136,7 @@ public final class AdminApi {
         if (adopt.isPresent() && !MAY_ADOPT) {
           throw new IllegalArgumentException("adopt is not available in this release");
         }
+        adopt.ifPresent(AdoptedProperties::requirePublic);
         yield adopt
             .map(
                 properties ->

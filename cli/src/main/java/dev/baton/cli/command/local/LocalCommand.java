@@ -1,6 +1,7 @@
 package dev.baton.cli.command.local;
 
 import dev.baton.cli.console.Deadline;
+import dev.baton.cli.console.Failure;
 import dev.baton.cli.local.ClusterSpec;
 import dev.baton.cli.local.JvmOptions;
 import dev.baton.cli.local.LocalNode;
@@ -121,8 +122,15 @@ public final class LocalCommand {
               .properties()
               .<LocalRealm.Init>map(it -> client -> client.initToAdopt(it))
               .orElse(plain);
+      boolean adopts = adopt.properties().isPresent();
+      Failure.require(
+          !adopts || (cluster.link == null && !noAutoCreate),
+          "--adopt founds a realm with Kafka's own settings, so it takes neither --link nor --no-auto-create");
       if (secure) {
         realm.secure();
+      }
+      if (adopts) {
+        realm.leaveUsersToKafka();
       }
       return realm.up(
           new ClusterSpec(

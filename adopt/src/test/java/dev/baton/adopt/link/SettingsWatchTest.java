@@ -1,0 +1,77 @@
+package dev.baton.adopt.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.core.model.AdoptedProperties;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SettingsWatchTest {
+  private final SettingsWatch watch = new SettingsWatch();
+  @TempDir Path folder;
+
+  @Test
+  void theCatalogGetsTheFilesNameAndNotItsPassword() throws IOException {
+    Map<String, String> ofCatalog = write("password=\"first\";");
+
+    assertThat(ofCatalog)
+        .containsOnlyKeys("bootstrap.servers", "bootstrap.controllers", "properties.file");
+    assertThat(watch.poll(ofCatalog).orElseThrow().forControllers().toString()).contains("first");
+  }
+
+  @Test
+  void aNewPasswordIsTakenUpOnceTheFileIsSteady() throws IOException {
+    Map<String, String> ofCatalog = write("password=\"first\";");
+    assertThat(watch.poll(ofCatalog)).isPresent();
+    assertThat(watch.poll(ofCatalog)).isEmpty();
+
+    Files.writeString(file(), "");
+    assertThat(watch.poll(ofCatalog)).isEmpty();
+    assertThat(watch.poll(write("password=\"second\";"))).isEmpty();
+    assertThat(watch.poll(ofCatalog).orElseThrow().forBrokers().toString()).contains("second");
+  }
+
+  @Test
+  void aMalformedLoginIsRefusedWithoutItsWords() throws IOException {
+    Map<String, String> ofCatalog = write("password=open sesame;");
+
+    assertThatThrownBy(() -> watch.poll(ofCatalog))
+        .hasMessageContaining("sasl.jaas.config is malformed")
+        .hasMessageNotContaining("sesame")
+        .hasNoCause();
+  }
+
+  @Test
+  void aMissingFileIsNamed() throws IOException {
+    Map<String, String> ofCatalog = write("password=\"first\";");
+    Files.delete(file());
+
+    assertThatThrownBy(() -> watch.poll(ofCatalog)).hasMessageContaining("copy of " + file());
+  }
+
+  private Path file() {
+    return folder.resolve("kafka.properties");
+  }
+
+  private Map<String, String> write(String endOfLogin) throws IOException {
+    Files.writeString(
+        file(),
+        """
+        bootstrap.servers=127.0.0.1:1
+        bootstrap.controllers=127.0.0.1:2
+        security.protocol=SASL_PLAINTEXT
+        sasl.mechanism=SCRAM-SHA-256
+        sasl.jaas.config=%s required username="broker" %s
+        """
+            .formatted(ScramLoginModule.class.getName(), endOfLogin));
+    return AdoptedProperties.publicPart(
+        Utils.propsToStringMap(Utils.loadProps(file().toString())), file().toString());
+  }
+}

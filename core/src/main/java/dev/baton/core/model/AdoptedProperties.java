@@ -1,0 +1,39 @@
+package dev.baton.core.model;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The part of an adopted Kafka's client properties that may be sent to a node and stored in the
+ * catalog. Journals and backups keep whatever the catalog has held, so every other property stays
+ * in the operator's file, which each node reads for itself.
+ */
+public final class AdoptedProperties {
+  /** Names the file that has the other properties, if there are any. */
+  public static final String FILE = "properties.file";
+
+  private static final Set<String> PUBLIC =
+      Set.of(FILE, "bootstrap.servers", "bootstrap.controllers", "super.users");
+
+  private AdoptedProperties() {}
+
+  /** {@code all} are the properties in the file. */
+  public static Map<String, String> publicPart(Map<String, String> all, String file) {
+    var part = new TreeMap<>(all);
+    if (part.keySet().retainAll(PUBLIC)) {
+      part.put(FILE, file);
+    }
+    return part;
+  }
+
+  /** The refusal names no key, since a key of a malformed file can be part of a password. */
+  public static void requirePublic(Map<String, String> properties) {
+    if (!PUBLIC.containsAll(properties.keySet())) {
+      throw new IllegalArgumentException(
+          "adopt takes only %s; put the other properties in that file, on every node"
+              .formatted(new TreeSet<>(PUBLIC)));
+    }
+  }
+}
