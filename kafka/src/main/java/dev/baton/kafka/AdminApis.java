@@ -8,6 +8,7 @@ import dev.baton.kafka.admin.ElectionsApi;
 import dev.baton.kafka.admin.LogDirsApi;
 import dev.baton.kafka.admin.ProducersApi;
 import dev.baton.kafka.admin.QuorumApi;
+import dev.baton.kafka.admin.QuotasApi;
 import dev.baton.kafka.admin.ReassignmentsApi;
 import dev.baton.kafka.admin.TopicsApi;
 import dev.baton.kafka.admin.UsersApi;
@@ -16,6 +17,7 @@ import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.wire.Api;
 import java.util.Map;
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
@@ -86,6 +88,13 @@ final class AdminApis {
     apis.put(
         ApiKeys.LIST_CONFIG_RESOURCES,
         Api.of(0, 1, ListConfigResourcesRequestData.class, new ConfigResourcesApi(mirror)::serve));
+    var quotas = new QuotasApi(mirror, metadataCache);
+    apis.put(
+        ApiKeys.DESCRIBE_CLIENT_QUOTAS,
+        Api.of(0, 1, DescribeClientQuotasRequestData.class, quotas::describe));
+    apis.put(
+        ApiKeys.ALTER_CLIENT_QUOTAS,
+        Api.of(0, 1, AlterClientQuotasRequestData.class, quotas::alter));
   }
 
   /** {@code enforced} is whether the port checks logins and ACLs. */
@@ -101,8 +110,5 @@ final class AdminApis {
     apis.put(
         ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
         Api.of(0, 0, AlterUserScramCredentialsRequestData.class, users::alter));
-    apis.put(
-        ApiKeys.DESCRIBE_CLIENT_QUOTAS,
-        Api.of(0, 1, DescribeClientQuotasRequestData.class, UsersApi::describeQuotas));
   }
 }

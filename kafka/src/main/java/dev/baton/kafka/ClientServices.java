@@ -21,6 +21,7 @@ import dev.baton.kafka.ordering.UnreadWrites;
 import dev.baton.kafka.produce.ProduceApi;
 import dev.baton.kafka.produce.ProduceMessage;
 import dev.baton.kafka.produce.ProducerIdApi;
+import dev.baton.kafka.quota.TokenBuckets;
 import dev.baton.kafka.rejoin.FetchPauses;
 import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.roster.Roster;
@@ -40,6 +41,7 @@ import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Clients;
 import dev.baton.kafka.wire.ConnectionPhase;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Throttles;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
@@ -47,6 +49,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -76,6 +79,8 @@ final class ClientServices implements AutoCloseable {
       FetchPauses pauses,
       Roster roster,
       SentClients sent,
+      TokenBuckets buckets,
+      LongSupplier nanos,
       AtomicLong sessionPartitions) {}
 
   private final Mirror mirror;
@@ -142,7 +147,9 @@ final class ClientServices implements AutoCloseable {
   }
 
   Acceptor.Handlers handlers() {
-    return new Acceptor.Handlers(mirror, apis(), clients, counters);
+    var throttles =
+        new Throttles(mirror, shared.buckets(), counters, shared.nanos(), leaders::hasJustLostLead);
+    return new Acceptor.Handlers(mirror, apis(), clients, counters, throttles);
   }
 
   private Map<ApiKeys, Api> apis() {

@@ -14,6 +14,7 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.Publisher;
 import dev.baton.kafka.mirror.ReadRoom;
 import dev.baton.kafka.mirror.TaskQueue;
+import dev.baton.kafka.quota.TokenBuckets;
 import dev.baton.kafka.rejoin.FetchPauses;
 import dev.baton.kafka.roster.Roster;
 import dev.baton.kafka.shedding.SharedByLoops;
@@ -89,6 +90,8 @@ public final class KafkaService implements AutoCloseable {
             new FetchPauses(broker.scheduler()::nowMs),
             new Roster(Runtime.getRuntime().maxMemory()),
             on(protocolLoop, () -> new SentClients(broker.self().getCluster())),
+            new TokenBuckets(),
+            platform.nanos(),
             new AtomicLong());
     var readRoom = new ReadRoom(Limits.NODE_READ_BYTES);
     publisher = on(protocolLoop, () -> new Publisher(broker, protocolLoop, readRoom));

@@ -13,9 +13,9 @@ import dev.baton.kafka.memory.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.CreateDelegationTokenRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -137,10 +137,10 @@ class ConnectionTest extends OnFakeRealm {
   @Test
   void closesOnAnApiThatWasNotAdvertised() throws IOException {
     var versions = client.call(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
-    assertThat(versions.apiKeys().find(ApiKeys.ALTER_CLIENT_QUOTAS.id)).isNull();
+    assertThat(versions.apiKeys().find(ApiKeys.CREATE_DELEGATION_TOKEN.id)).isNull();
     assertThat(versions.apiKeys().find(ApiKeys.PRODUCE.id).minVersion()).isZero();
 
-    client.send(new AlterClientQuotasRequestData(), 1);
+    client.send(new CreateDelegationTokenRequestData(), 1);
 
     assertThat(client.isClosedByBroker()).isTrue();
   }

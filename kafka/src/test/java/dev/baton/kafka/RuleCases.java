@@ -16,6 +16,7 @@ import static dev.baton.core.proto.Acl.Resource.TRANSACTIONAL_ID;
 
 import dev.baton.core.proto.Acl;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
@@ -203,7 +204,9 @@ final class RuleCases {
         new AlterUserScramCredentialsRequestData.ScramCredentialDeletion()
             .setName("root")
             .setMechanism((byte) 2);
+    var quota = QuotasTest.setting("producer_byte_rate", 1e9, Map.of("user", "bob"));
     return Stream.of(
+        of(quota, ALTER_CONFIGS, CLUSTER, 0, 1),
         of(new CreateAclsRequestData().setCreations(List.of(acl)), ALTER, CLUSTER, 1, 3),
         of(new DeleteAclsRequestData().setFilters(List.of(filter)), ALTER, CLUSTER, 1, 3),
         of(list, DESCRIBE, CLUSTER, 1, 3),

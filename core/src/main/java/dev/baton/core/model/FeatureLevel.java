@@ -33,6 +33,9 @@ public final class FeatureLevel {
   /** Partitions can be adopted from Apache Kafka. See docs/formats.md for the rest. */
   public static final int ADOPTION = 9;
 
+  /** Clients can be given quotas, which every node then enforces. */
+  public static final int QUOTAS = 9;
+
   public static final int LATEST = ADOPTION;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

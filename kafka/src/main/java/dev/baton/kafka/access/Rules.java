@@ -1,6 +1,7 @@
 package dev.baton.kafka.access;
 
 import static dev.baton.core.proto.Acl.Operation.ALTER;
+import static dev.baton.core.proto.Acl.Operation.ALTER_CONFIGS;
 import static dev.baton.core.proto.Acl.Operation.DESCRIBE;
 import static dev.baton.core.proto.Acl.Operation.DESCRIBE_CONFIGS;
 import static dev.baton.core.proto.Acl.Operation.READ;
@@ -92,6 +93,7 @@ public final class Rules {
     onCluster(ApiKeys.CREATE_ACLS, ALTER);
     onCluster(ApiKeys.DELETE_ACLS, ALTER);
     onCluster(ApiKeys.DESCRIBE_CLIENT_QUOTAS, DESCRIBE_CONFIGS);
+    onCluster(ApiKeys.ALTER_CLIENT_QUOTAS, ALTER_CONFIGS);
 
     asMember(new JoinGroupRequestData(), JoinGroupRequestData::groupId);
     asMember(new SyncGroupRequestData(), SyncGroupRequestData::groupId);

@@ -24,8 +24,6 @@ import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.Scra
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialUpsertion;
 import org.apache.kafka.common.message.AlterUserScramCredentialsResponseData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsResponseData.AlterUserScramCredentialsResult;
-import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
-import org.apache.kafka.common.message.DescribeClientQuotasResponseData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData.UserName;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData;
@@ -46,11 +44,6 @@ public final class UsersApi {
   public UsersApi(Mirror mirror, boolean enforced) {
     this.mirror = mirror;
     this.changes = new AccessChanges(mirror, enforced);
-  }
-
-  /** Baton has no quotas, but kafka-configs asks for a user's before it shows its credentials. */
-  public static void describeQuotas(Exchange exchange, DescribeClientQuotasRequestData request) {
-    exchange.answer(new DescribeClientQuotasResponseData());
   }
 
   public void describe(Exchange exchange, DescribeUserScramCredentialsRequestData request) {

@@ -44,7 +44,7 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
 
   @Override
   public void writeTo(ResponseWriter out, short version) {
-    out.writeInt(0); // No throttle.
+    out.writeInt(0); // The throttle time, which a quota overwrites.
     if (version >= FIRST_VERSION_WITH_SESSIONS) {
       out.writeShort(Errors.NONE.code());
       out.writeInt(sessionId);
@@ -64,13 +64,20 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
   }
 
   @Override
-  public void reportTo(LoopCounters counters) {
-    long bytes = 0;
+  public int quotaBytes() {
+    int bytes = 0;
     for (int i = 0; i < shares.size(); i++) {
-      counters.noteError(shares.get(i).error);
       bytes += shares.get(i).bytes;
     }
-    counters.countFetch(bytes);
+    return bytes;
+  }
+
+  @Override
+  public void reportTo(LoopCounters counters) {
+    for (int i = 0; i < shares.size(); i++) {
+      counters.noteError(shares.get(i).error);
+    }
+    counters.countFetch(quotaBytes());
   }
 
   @Override

@@ -93,6 +93,10 @@ final class FetchRouting {
     } else if (offset < endOffset
         && poll.startedAtMs() < context.rejoins().pausedUntilMs(exchange)) {
       withhold(cursor);
+    } else if (offset < endOffset && exchange.fetchQuotaBytes() == 0) {
+      noteEnd(cursor);
+      session.revisit(cursor, RETRY_MS);
+      poll.makeDue();
     } else {
       return offset != endOffset
           || cursor.endOffset != endOffset

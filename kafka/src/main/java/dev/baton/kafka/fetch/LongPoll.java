@@ -120,7 +120,8 @@ final class LongPoll {
     this.exchange = exchange;
     this.session = session;
     this.whenAnswered = whenAnswered;
-    this.maxBytes = Math.clamp(request.maxBytes, 1, Limits.FETCH_BYTES);
+    this.maxBytes =
+        Math.clamp(Math.min(request.maxBytes, exchange.fetchQuotaBytes()), 1, Limits.FETCH_BYTES);
     this.minBytes = Math.min(request.minBytes, maxBytes);
     this.maxWaitMs = Math.clamp(request.maxWaitMs, 0, Limits.FETCH_WAIT_MS);
     this.startedAtMs = mirror.scheduler().nowMs();

@@ -16,6 +16,7 @@ public final class AnswerTurns {
   public static final Set<ApiKeys> APIS =
       Set.of(
           ApiKeys.DESCRIBE_ACLS,
+          ApiKeys.DESCRIBE_CLIENT_QUOTAS,
           ApiKeys.DESCRIBE_CONFIGS,
           ApiKeys.LIST_CONFIG_RESOURCES,
           ApiKeys.LIST_PARTITION_REASSIGNMENTS,

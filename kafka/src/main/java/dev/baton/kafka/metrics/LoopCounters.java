@@ -1,5 +1,6 @@
 package dev.baton.kafka.metrics;
 
+import dev.baton.kafka.quota.QuotaKind;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +28,7 @@ public final class LoopCounters {
   final AtomicLong fetches = new AtomicLong();
   final AtomicLong fetchedBytes = new AtomicLong();
   final AtomicLong failedLogins = new AtomicLong();
+  private final AtomicLongArray throttles = new AtomicLongArray(QuotaKind.values().length);
 
   /** Notes an error of the answer that is counted next. {@code NONE} is ignored. */
   public void noteError(Errors error) {
@@ -63,6 +65,16 @@ public final class LoopCounters {
 
   public void countFailedLogin() {
     add(failedLogins, 1);
+  }
+
+  public void countThrottle(QuotaKind kind) {
+    throttles.setOpaque(kind.ordinal(), throttles.getPlain(kind.ordinal()) + 1);
+  }
+
+  void addThrottlesTo(Map<String, Long> sums) {
+    for (QuotaKind kind : QuotaKind.values()) {
+      sums.merge(kind.key, throttles.get(kind.ordinal()), Long::sum);
+    }
   }
 
   void addAnswersTo(Map<PortCounts.Outcome, Long> sums) {

@@ -13,6 +13,7 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,24 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Response {
     }
     out.writeInt(throttleMs);
     out.endWithEndpoints();
+  }
+
+  /** A producer that is sent on pays for those batches at the node that takes them. */
+  @Override
+  public int quotaBytes() {
+    int bytes = 0;
+    for (PartitionWrite write : writes) {
+      if (write.error == Errors.NOT_LEADER_OR_FOLLOWER && write.sent != null) {
+        bytes -= write.sent.size();
+      }
+    }
+    return bytes;
+  }
+
+  /** They add up, so that a pause for sending the producer on outlasts its batches in flight. */
+  @Override
+  public void addThrottleMs(int throttleMs) {
+    this.throttleMs += throttleMs;
   }
 
   @Override

@@ -38,6 +38,7 @@ public final class Leaders implements AutoCloseable {
   private IntConsumer gainListener = _ -> {};
   private long catalogVersion = -1;
   private long lastChangeMs = Long.MIN_VALUE;
+  private long lostLeadAtMs = Long.MIN_VALUE / 2;
   private ChangeListener changeListener = (_, _, _) -> {};
 
   public Leaders(Mirror mirror) {
@@ -101,6 +102,11 @@ public final class Leaders implements AutoCloseable {
   public long lastChangeMs() {
     followCatalog();
     return lastChangeMs;
+  }
+
+  /** Whether producers may still be turning from this node to a partition's new leader. */
+  public boolean hasJustLostLead() {
+    return mirror.scheduler().nowMs() - lostLeadAtMs < NEWCOMERS_MS;
   }
 
   /** The nodes that led it before the present leader, back to one that led it for long. */
@@ -269,6 +275,7 @@ public final class Leaders implements AutoCloseable {
         if (before != null) {
           ledByNode.decrementAndGet(before.getLeader());
           lastChangeMs = nowMs;
+          lostLeadAtMs = leads(before) ? nowMs : lostLeadAtMs;
           haveLostLeads.add(before.getLeader());
           changeListener.changed(id, before, now);
           if (leads(now)) {

@@ -210,6 +210,10 @@ public final class Shedder implements AutoCloseable {
     if (isKept || client.isClosing() || !SheddingPolicy.dependsOnNode(client.profile(), nowMs)) {
       return Action.KEEP;
     }
+    // Java asks a node nothing until its throttle has passed, so a close would tell it nothing.
+    if (client.isThrottled() && client.profile().isIdempotentProducer()) {
+      return Action.KEEP;
+    }
     if (!leading) {
       return SheddingPolicy.onceVacant(Snapshot.of(client, nowMs), nowMs - lastLedAtMs);
     }

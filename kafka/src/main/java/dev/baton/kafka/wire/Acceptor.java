@@ -29,7 +29,11 @@ public final class Acceptor {
 
   /** What serves the connections of one client loop. */
   public record Handlers(
-      Mirror mirror, Map<ApiKeys, Api> apis, Clients clients, LoopCounters counters) {}
+      Mirror mirror,
+      Map<ApiKeys, Api> apis,
+      Clients clients,
+      LoopCounters counters,
+      Throttles throttles) {}
 
   private final Optional<TlsPort> tls;
   private final AcceptTime acceptTime;

@@ -130,11 +130,11 @@ final class AnswerQueue {
           loop.forAnswerRoom().join(resumeAnswers);
           return false;
         }
-        if (exchange.bytesSentAhead > 0) {
-          RequestCodec.encodeRest(
-              exchange.header(), layout, exchange.bytesSentAhead, socket.outgoing(bytes));
+        Throttle throttle = connection.throttle();
+        if (throttle == null) {
+          encode(exchange, layout, bytes);
         } else {
-          RequestCodec.encode(exchange.header(), layout, socket.outgoing(bytes));
+          throttle.answer(exchange, layout, throttled -> encode(exchange, throttled, bytes));
         }
         count(exchange.header(), response);
         if (large) {
@@ -150,6 +150,15 @@ final class AnswerQueue {
     }
     loop.forAnswerRoom().leave(resumeAnswers);
     return true;
+  }
+
+  private void encode(Exchange exchange, Response layout, int maxBytes) {
+    if (exchange.bytesSentAhead > 0) {
+      RequestCodec.encodeRest(
+          exchange.header(), layout, exchange.bytesSentAhead, socket.outgoing(maxBytes));
+    } else {
+      RequestCodec.encode(exchange.header(), layout, socket.outgoing(maxBytes));
+    }
   }
 
   private void count(Header request, Object response) {

@@ -55,6 +55,7 @@ public final class Client {
   private long connectedAtWallMs;
   private Moment accepted = Moment.EARLIEST;
   private long lastBusyMs;
+  private long throttledUntilMs = Long.MIN_VALUE;
   private long requestsSeen;
   private int prompts;
   private int requestsInFlight;
@@ -325,6 +326,19 @@ public final class Client {
       resident.hurry();
     }
     start(exchange);
+  }
+
+  /** A quota keeps it from sending. It must not be taken for idle, or for one that never came. */
+  void keptSilent(long untilMs) {
+    throttledUntilMs = untilMs;
+    if (profile.servedAtMs() != ClientProfile.NEVER) {
+      profile.served(clients.nowMs());
+    }
+    noteSighting();
+  }
+
+  public boolean isThrottled() {
+    return clients.nowMs() < throttledUntilMs;
   }
 
   private void noteSighting() {

@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -78,6 +79,9 @@ final class Connection implements ClientStream.Owner {
   /** Most connections never need it. */
   private @Nullable SlowTransfers slowTransfers;
 
+  /** Null while the realm has never had a quota for it to meet. */
+  private @Nullable Throttle throttle;
+
   private String clientId = "";
   private long requestsStarted;
   private boolean resting;
@@ -103,6 +107,25 @@ final class Connection implements ClientStream.Owner {
   void open(Moment accepted, @Nullable TlsPort tls) {
     socket.start(client.address(), tls);
     toHandlers.execute(() -> clients.add(client, accepted));
+    Throttle meter = throttle();
+    long waitMs = meter == null ? 0 : meter.accepted();
+    if (waitMs > 0) {
+      socket.setReading(false);
+      // A refusal waits too, or its client would dial again at once.
+      Runnable verdict =
+          waitMs > Throttle.LONGEST_ACCEPT_MS
+              ? () -> drop("its address is over its connection_creation_rate")
+              : () -> socket.setReading(true);
+      long delayMs = Math.min(waitMs, Throttle.LONGEST_ACCEPT_MS);
+      var _ = loop.events().schedule(verdict, delayMs, MILLISECONDS);
+    }
+  }
+
+  @Nullable Throttle throttle() {
+    if (throttle == null && loop.throttles().areAnySet()) {
+      throttle = new Throttle(loop.throttles(), loop.events(), client, resume);
+    }
+    return throttle;
   }
 
   @Override
@@ -284,6 +307,10 @@ final class Connection implements ClientStream.Owner {
         budget.returnPartitions();
         wantsBytes = false;
         break;
+      } else if (isThrottled(apiKey)) {
+        budget.skipNext();
+        wantsBytes = false;
+        break;
       } else if (reservedBytes == 0 && !reserve(size, apiKey)) {
         wantsBytes = false;
         break;
@@ -353,6 +380,11 @@ final class Connection implements ClientStream.Owner {
                 || (state == State.OPEN && !socket.isWritable())));
   }
 
+  /** A connection that is closing must still start the writes that have {@code acks=0}. */
+  private boolean isThrottled(short apiKey) {
+    return throttle != null && state == State.OPEN && reservedBytes == 0 && throttle.holds(apiKey);
+  }
+
   private boolean reserve(int size, short apiKey) {
     if (budget.reserve(size, apiKey)) {
       reservedBytes = size;
@@ -401,6 +433,8 @@ final class Connection implements ClientStream.Owner {
     int size = takeReservation();
     Exchange exchange;
     int work;
+    Throttle meter = throttle();
+    long fromNanos = meter == null ? 0 : loop.throttles().nanos();
     try {
       RequestCodec.Parsed request = RequestCodec.parse(frame, apis, phase, clientId);
       clientId = request.header().clientId();
@@ -409,6 +443,8 @@ final class Connection implements ClientStream.Owner {
         budget.skipNext();
         return;
       }
+      // Only an adopted Kafka's brokers fetch in this class, and all its producers wait for them.
+      meter = request.body() instanceof FetchRequestData ? null : meter;
       exchange = new Exchange(client, request.header(), size, room);
       if (request.isSentOnce() && request.header().apiKey() == ApiKeys.PRODUCE) {
         socket.resetOnClose();
@@ -434,7 +470,8 @@ final class Connection implements ClientStream.Owner {
     budget.expectAnswer(exchange);
     answers.add(exchange);
     requestsStarted++;
-    toHandlers.execute(() -> client.received(exchange));
+    Runnable receive = () -> client.received(exchange);
+    toHandlers.execute(meter == null ? receive : meter.started(exchange, work, fromNanos, receive));
     // A commit that queues behind a join would hold the writes' room without writing.
     short apiKey = exchange.header().apiKey().id;
     Kind kind = budget.awaitsOtherMembers() ? Kind.OTHER : Kind.of(apiKey);

@@ -131,6 +131,7 @@ final class ConnectionBudget {
           LIST_GROUPS,
           LIST_TRANSACTIONS,
           DESCRIBE_ACLS,
+          DESCRIBE_CLIENT_QUOTAS,
           DESCRIBE_USER_SCRAM_CREDENTIALS ->
           Limits.LISTING_BYTES;
       default -> 0;
@@ -200,6 +201,7 @@ final class ConnectionBudget {
       case METADATA,
           DESCRIBE_CONFIGS,
           DESCRIBE_ACLS,
+          DESCRIBE_CLIENT_QUOTAS,
           DESCRIBE_LOG_DIRS,
           DESCRIBE_USER_SCRAM_CREDENTIALS,
           DESCRIBE_GROUPS,

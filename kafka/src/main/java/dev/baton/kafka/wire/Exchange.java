@@ -33,7 +33,10 @@ public final class Exchange implements Sender {
   private final Client client;
   private final Header header;
   private final NodeRoom room;
+  final int wireBytes;
   int requestBytes;
+  int fetchQuotaBytes = Integer.MAX_VALUE;
+  boolean isCharged;
   long expandedBytes;
   int partitionBytes;
   int writingWork;
@@ -66,6 +69,7 @@ public final class Exchange implements Sender {
     this.room = room;
     this.client = client;
     this.header = header;
+    this.wireBytes = requestBytes;
     this.requestBytes = requestBytes;
   }
 
@@ -89,6 +93,13 @@ public final class Exchange implements Sender {
   /** Says what the request's records came to, decompressed. Only while it is prepared. */
   public void setExpandedBytes(long bytes) {
     expandedBytes = bytes;
+  }
+
+  /**
+   * The records that its client's quota lets a fetch have, but for a first batch. Zero for none.
+   */
+  public int fetchQuotaBytes() {
+    return fetchQuotaBytes;
   }
 
   /** Whether all earlier requests of its connection have had their answers written. */

@@ -13,6 +13,16 @@ public interface Response {
 
   void writeTo(ResponseWriter out, short version);
 
+  /**
+   * The bytes of records that it adds to its client's use of a quota, or gives back if negative.
+   */
+  default int quotaBytes() {
+    return 0;
+  }
+
+  /** For an answer that does not begin with its throttle time. See {@link ThrottledResponse}. */
+  default void addThrottleMs(int throttleMs) {}
+
   /** Notes its errors, and counts what it carries, once it has been written. */
   default void reportTo(LoopCounters counters) {}
 

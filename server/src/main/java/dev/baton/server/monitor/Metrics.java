@@ -141,6 +141,13 @@ final class Metrics {
         .description("SASL logins refused for their credentials or mechanism")
         .register(registry);
     CounterWithCallback.builder()
+        .name("baton_throttles_total")
+        .help("Requests and new connections that went over a client's quota")
+        .labelNames("quota")
+        .callback(
+            series -> port.throttles().forEach((of, count) -> series.call((double) count, of)))
+        .register(registry.getPrometheusRegistry());
+    CounterWithCallback.builder()
         .name("baton_responses_total")
         .help("Answers to Kafka requests, once under each error that they hold, or under NONE")
         .labelNames("api", "error")
