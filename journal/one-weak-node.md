@@ -1,6 +1,6 @@
 # One weak node in 150
 
-[The run at 600,000 messages a second](the-full-rate.md) left three findings untraced. In each, the whole realm waited for its weakest node.
+[The run at 600,000 messages a second](the-full-rate.md) left four findings untraced. In each, the whole realm waited for its weakest node.
 The causes come from that run's logs and from the code. No fix has run on real machines, and each simulated figure is one run.
 
 ## A zone's drain did not end
@@ -58,3 +58,27 @@ A node with thousands of clients at risk still needs many rounds, and the other 
 
 The logs do not time the checks, so we do not know the list's share of the 10 s. The placer takes 0.2 to 0.5 s for `PlacementTrial`'s 6,666 partitions on 90 nodes, in five runs outside a node.
 The surveys on a busy loop were not measured, and the limit stays at 45 s.
+
+## A slow node that kept winning
+
+That run's worst wait before its move, 9.7 s, came from node 1038, whose host took half of its CPU. In the 23 s for which it counted as slow, it won 2,000 elections and gave up as many partitions again.
+Its two heirs deposed it 3,800 times in the run, and won 670 elections. Nobody took writes for those partitions meanwhile.
+
+A slow node has dropped its clients, and is sent only what a quorum needs. So its links become the clearest, just as the one between its heirs becomes the busiest. Three rules then failed:
+
+1. A candidate gave up after twice its *median* round trip, and dropped the votes that came later.
+2. The slow node stood half a second after it lost. Its log was the longest, so each heir granted its pre-vote, and called off its own campaign.
+3. Heirs took turns to depose it, counted from the verdict. Against a later win both turns had long come, so they stood together and split the vote.
+
+**Wrong guess.** We first delayed the slow node's links most, in 13 ways. None had a second election. It takes a slow node whose links are clear, and a delay between its heirs.
+Each cell is one simulated run, in which the slow node led 31 partitions.
+
+| Change | 400 ms between the heirs: won within 1 s | 600 ms: elections in all |
+|---|--:|--:|
+| None | 0 | 86 |
+| A late vote still counts in its term | 24 | 64 |
+| For 3 s, a member that sees a quorum of prompt ones refuses a slow one's pre-vote | 0 | 31 |
+| The turns count from the slow node's win | 0 | 68 |
+| **All three** | 24 | 31 |
+
+The refusal has a limit because a member that seems prompt may be unable to vote. The third change covers a win after that limit.

@@ -64,6 +64,11 @@ One run of 105daf87 acknowledged 185 million messages in 1,170 s, with no violat
 - An upgrade by zones leaves six nodes of 4 cores with all the load, and they reached 55,000 packets a second. Its worst waits came at the end of each drain.
 - The release was refused, as disks that were 60% full counted as filling up. Their file system reserves most of its blocks, which a disk's size now leaves out.
 
+## After the changes to elections
+
+**Question.** An upgrade by zones has never finished at this rate, and waited 5 s. Drained and slow nodes [no longer win elections](one-weak-node.md), and equally loaded ones should keep their leaders.
+Do a move and a whole upgrade now stay within 3 s, and if not, where do the seconds go? One machine has neither the cores nor the network's queues. The cluster is the same.
+
 ## Before 0.4.0
 
 The source nodes had 8 cores, and none was trained. Six nodes move to nine, with 2,400 partitions, 4,000 producers and 810 groups on eight more hosts. Baton is commit

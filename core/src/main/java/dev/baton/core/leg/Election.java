@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * vote       --quorum-->                leading
  * following  --leader stays slow-->     vote       with no pre-vote, as it is meant to disturb
  * any        --an Append-->             following
- * any        --no outcome in time-->    pre-vote
+ * any        --no outcome in time-->    pre-vote   late votes can still win the term
  * </pre>
  */
 final class Election {
@@ -48,6 +48,9 @@ final class Election {
 
   /** How much longer a slow member waits for its turn, and each later rival to depose one. */
   private static final long SLOW_TURN_MS = 500;
+
+  /** After this long with no leader, a slow one is better than none. */
+  private static final long SLOW_PASSED_OVER_MS = 3_000;
 
   /** A drained member is idle, and with only its rank to wait for it would outrun the busy ones. */
   private static final long DRAINED_TURN_MS = 300;
@@ -73,6 +76,11 @@ final class Election {
   private final Host host;
   private @Nullable Member leader;
   private @Nullable Campaign campaign;
+
+  /** This term's own call for votes. One that comes after the next pre-vote began still counts. */
+  private @Nullable Campaign candidacy;
+
+  private long leaderChangedAtMs;
   private Scheduler.@Nullable Timer turn;
   private long retryMs = FIRST_RETRY_MS;
   private long abstainsUntilMs;
@@ -173,16 +181,15 @@ final class Election {
       return;
     }
     // A starved leader would take seconds to hand over.
-    long overdueMs =
-        slow.slowForMs(leader.getNode()) - (slow.isStarved(leader.getNode()) ? 0 : HANDOVER_MS);
+    long graceMs = slow.isStarved(leader.getNode()) ? 0 : HANDOVER_MS;
+    // Rivals take turns against one that was elected while slow too, or they would split the vote.
+    long ledForMs = host.scheduler().nowMs() - leaderChangedAtMs;
+    long overdueMs = Math.min(slow.slowForMs(leader.getNode()), ledForMs) - graceMs;
     if (overdueMs < 0 || !replica.mayTakePart() || replica.leadership() != null) {
       return;
     }
     int place = successors().indexOf(host.node());
-    if (place >= 0
-        && overdueMs >= place * SLOW_TURN_MS
-        && Quorum.isReached(
-            persistent.leg(), node -> isPrompt(node) ? replica.participant(node) : null)) {
+    if (place >= 0 && overdueMs >= place * SLOW_TURN_MS && hasPromptQuorum()) {
       replica.report(Observer.Event.DEPOSED);
       settleOn(null);
       persistent.enterTerm(persistent.term() + 1, host.self());
@@ -236,12 +243,13 @@ final class Election {
   }
 
   void onReply(Member from, VoteReply reply) {
+    Campaign answered = reply.getPreVote() ? campaign : candidacy;
     if (!reply.getGranted()) {
       learnTerm(reply.getTerm());
-    } else if (campaign != null
-        && campaign.term == reply.getTerm()
-        && campaign.preVote == reply.getPreVote()) {
-      support(campaign, from);
+    } else if (answered != null
+        && answered.term == reply.getTerm()
+        && answered.preVote == reply.getPreVote()) {
+      support(answered, from);
     }
   }
 
@@ -260,11 +268,29 @@ final class Election {
     if (logOrder < 0 || request.getTerm() <= persistent.term() || awaitsWitnesses()) {
       return false;
     }
+    if (isPassedOver(from.getNode())) {
+      return false;
+    }
     if (logOrder > 0 || rank(from.getNode()) < rank(host.node())) {
       campaign = null;
       awaitTurn(patienceMs());
     }
     return true;
+  }
+
+  /**
+   * A slow node has lost its clients and is sent little, so its votes can outrun those of its busy
+   * heirs. It would win, be deposed, and win again, and meanwhile nobody would take writes.
+   */
+  private boolean isPassedOver(int candidate) {
+    return host.directory().isSlow(candidate)
+        && host.scheduler().nowMs() - leaderChangedAtMs < SLOW_PASSED_OVER_MS
+        && hasPromptQuorum();
+  }
+
+  private boolean hasPromptQuorum() {
+    return Quorum.isReached(
+        persistent.leg(), node -> isPrompt(node) ? replica.participant(node) : null);
   }
 
   private boolean vote(Member from, VoteRequest request, int logOrder) {
@@ -355,6 +381,9 @@ final class Election {
 
   private void canvass(Campaign next) {
     campaign = next;
+    if (!next.preVote) {
+      candidacy = next;
+    }
     awaitTurn(patienceMs());
     retryMs = Math.min(retryMs * 2, LAST_RETRY_MS);
     Ballot last = persistent.lastBallot();
@@ -372,7 +401,7 @@ final class Election {
   private void support(Campaign supported, Member voter) {
     supported.supporters.put(voter.getNode(), voter);
     // The candidate's own vote must be on disk, or after a restart it could vote again.
-    if (supported != campaign
+    if ((supported != campaign && supported != candidacy)
         || !supported.supporters.containsKey(host.node())
         || !Quorum.isReached(persistent.leg(), supported.supporters::get)) {
       return;
@@ -405,6 +434,10 @@ final class Election {
   private void settleOn(@Nullable Member newLeader) {
     cancelTurn();
     campaign = null;
+    candidacy = null;
+    if (leader != null || newLeader != null) {
+      leaderChangedAtMs = host.scheduler().nowMs();
+    }
     leader = newLeader;
     if (newLeader != null) {
       retryMs = FIRST_RETRY_MS;

@@ -11,6 +11,7 @@ import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.client.NodeAdmin;
+import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import java.util.List;
 import java.util.Optional;
@@ -78,6 +79,11 @@ abstract class MaintenanceStories extends Stories {
 
   void allowCopies(Machine machine) {
     machine.process().reportDiskSpace(900_000_000, 1_000_000_000);
+  }
+
+  void writeSteadily(Producer producer) {
+    producer.produce(1);
+    realm.timeline().afterMs(100, () -> writeSteadily(producer));
   }
 
   void requireInSync(int replicas) {

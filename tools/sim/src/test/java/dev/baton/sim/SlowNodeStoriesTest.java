@@ -184,7 +184,7 @@ class SlowNodeStoriesTest extends MaintenanceStories {
       scenario
           .clients()
           .partitions()
-          .forEach(each -> keepWriting(new Producer(scenario.clients(), each)));
+          .forEach(each -> writeSteadily(new Producer(scenario.clients(), each)));
     }
     scenario.runFor(1_000);
     slow.start();
@@ -679,7 +679,7 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     scenario.runFor(20_000);
     scenario.clients().partitions().stream()
         .limit(PARTITIONS)
-        .forEach(each -> keepWriting(new Producer(scenario.clients(), each)));
+        .forEach(each -> writeSteadily(new Producer(scenario.clients(), each)));
     scenario.runFor(1_000);
   }
 
@@ -744,11 +744,6 @@ class SlowNodeStoriesTest extends MaintenanceStories {
       wires.stall(List.of(sender), realm.allBut(List.of(sender)), 300);
     }
     realm.timeline().afterMs(100, () -> keepBehindWhile(sender, overloaded));
-  }
-
-  private void keepWriting(Producer producer) {
-    producer.produce(1);
-    realm.timeline().afterMs(100, () -> keepWriting(producer));
   }
 
   private Wires.Mend afflict(Machine machine, Ailment ailment) {
