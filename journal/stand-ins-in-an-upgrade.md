@@ -25,6 +25,9 @@ So the leg is not released, and the owner keeps its copy. A census counts record
 
 One rule is new. When the seats have gone back, members skip the digests of chunks that ended before the loan. No stand-in had those, so its release takes no copy of them away.
 
+Seed 302317 failed `ReleasedHistoryIsRight` by that rule: a member had a garbled batch from before the loan, which the stand-in had never stored.
+The check was wrong. It now excuses a release only if every node that goes was seated by a loan, and its store was never given that batch.
+
 The loan ends, and the stand-ins copy, if any of the original members is given up, or a plan or a recovery seats another node.
 
 ## The cost
@@ -47,8 +50,6 @@ Lending only after the drain was not tried.
 
 - It needs feature level 6, so the upgrade to this release has none.
 - A plain `drain` lends nothing: `StalledPartitionStoriesTest.aPartitionOutlivesAFaultWhileADrainedMemberIsDown` is still expected to fail.
-- Seed 302317 fails `ReleasedHistoryIsRight` at 49ebb4f4. A member had a garbled batch from before a loan, and skipped that chunk's digest when its seat came back.
-  The stand-in had applied no entry before the loan's seal, so its release seems to have taken no good copy away. The check does not know of loans, and has not been changed.
 - A stand-in may share a zone with another member, so the further fault may be a node, and not a zone.
 
 **Tests.** `UpgradeStoriesTest.everyPartitionOutlivesOneMoreFaultWhileAWaveIsDown`, whose three cases fail without loans, and the three tests after it. The last of them,

@@ -15,14 +15,20 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** When a Release lets earlier members go, no member holds a garbled batch from before the Seal. */
+/**
+ * When a Release lets earlier members go, no member holds a garbled batch from before the Seal. The
+ * one exception is a stand-in on a lent seat that never stored that batch, and so takes no copy away.
+ */
 final class ReleasedHistoryIsRight implements Witness {
   private record Copy(Member holder, PartitionId key, long offset) {}
+
+  private record Stored(int node, PartitionId key, long offset) {}
 
   /** One partition, as of the highest index that any node has applied. */
   private static final class Chain {
     final Map<PartitionId, Long> lastOffsets = new HashMap<>();
     final Set<Integer> keepers = new HashSet<>();
+    final Set<Integer> seatedByLoan = new HashSet<>();
     Map<PartitionId, Long> lastOffsetsAtSeal = Map.of();
     Leg leg = Leg.getDefaultInstance();
     long index;
@@ -30,6 +36,7 @@ final class ReleasedHistoryIsRight implements Witness {
 
   private final Map<PartitionId, Chain> chains = new HashMap<>();
   private final Set<Copy> garbled = new LinkedHashSet<>();
+  private final Set<Stored> everStored = new HashSet<>();
 
   /** A store that finds damage does not say which batches it dropped, so these are unknown. */
   private final Set<Member> damaged = new HashSet<>();
@@ -55,6 +62,7 @@ final class ReleasedHistoryIsRight implements Witness {
       return;
     }
     chain(key.owner()).lastOffsets.merge(key, batch.getBaseOffset(), Math::max);
+    everStored.add(new Stored(by.getNode(), key, batch.getBaseOffset()));
     if (isNew && Garbling.isGarbled(batch)) {
       garbled.add(new Copy(by, key, batch.getBaseOffset()));
     }
@@ -72,7 +80,7 @@ final class ReleasedHistoryIsRight implements Witness {
 
   @Override
   public void applied(Member by, PartitionId partition, long index, Entry entry) {
-    if (!entry.hasSeal() && !entry.hasRelease()) {
+    if (!entry.hasSeal() && !entry.hasRelease() && !entry.getPlan().getLends()) {
       return;
     }
     Chain chain = chain(partition);
@@ -80,15 +88,17 @@ final class ReleasedHistoryIsRight implements Witness {
       return;
     }
     chain.index = index;
-    if (entry.hasSeal()) {
+    if (entry.hasPlan()) {
+      chain.seatedByLoan.addAll(entry.getPlan().getTarget().getNodesList());
+    } else if (entry.hasSeal()) {
       chain.leg.getMembersList().forEach(member -> chain.keepers.add(member.getNode()));
       chain.leg = entry.getSeal().getNext();
       chain.lastOffsetsAtSeal = Map.copyOf(chain.lastOffsets);
     } else {
       chain.leg.getMembersList().forEach(member -> chain.keepers.remove(member.getNode()));
-      if (!chain.keepers.isEmpty()) {
-        garbled.forEach(copy -> check(chain, copy));
-      }
+      garbled.forEach(copy -> check(chain, copy));
+      chain.seatedByLoan.removeAll(chain.keepers);
+      chain.leg.getMembersList().forEach(member -> chain.seatedByLoan.remove(member.getNode()));
       chain.keepers.clear();
     }
   }
@@ -97,11 +107,17 @@ final class ReleasedHistoryIsRight implements Witness {
     Violation.unless(
         copy.offset > chain.lastOffsetsAtSeal.getOrDefault(copy.key, -1L)
             || !chain.leg.getMembersList().contains(copy.holder)
-            || damaged.contains(copy.holder),
+            || damaged.contains(copy.holder)
+            || chain.keepers.stream().allMatch(node -> stoodInWithout(chain, node, copy)),
         this,
         () ->
             "nodes %s were let go while node %d had a garbled batch of %s at %d"
                 .formatted(chain.keepers, copy.holder.getNode(), copy.key, copy.offset));
+  }
+
+  private boolean stoodInWithout(Chain chain, int node, Copy copy) {
+    return chain.seatedByLoan.contains(node)
+        && !everStored.contains(new Stored(node, copy.key, copy.offset));
   }
 
   private Chain chain(PartitionId partition) {

@@ -1,5 +1,7 @@
 package dev.baton.sim.check;
 
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Plan;
 import static dev.baton.sim.check.CommitsAreLinearizable.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -219,6 +221,28 @@ class ChecksTest {
     assertBreaks(
         "ReleasedHistoryIsRight",
         () -> apply(2, Entry.newBuilder().setLeg(2).setRelease(Release.getDefaultInstance())));
+  }
+
+  @Test
+  void soIsThatOfAStandInOnlyIfItHadTheBatch() {
+    Batch batch = stored(send(0), 0, 0);
+    Member standIn = NODE.toBuilder().setNode(2).build();
+    store(Garbling.garble(batch));
+    lendAndRelease(standIn, 1);
+
+    checks.witnesses().forEach(witness -> witness.stored(standIn, PARTITION, batch, true));
+    assertBreaks("ReleasedHistoryIsRight", () -> lendAndRelease(standIn, 3));
+  }
+
+  private void lendAndRelease(Member standIn, int leg) {
+    Leg lent = Leg.newBuilder().setNumber(leg + 1).addMembers(standIn).build();
+    Leg back = Leg.newBuilder().setNumber(leg + 2).addMembers(NODE).build();
+    var loan = Plan.newBuilder().setLends(true).setTarget(Routes.seats(lent));
+    int index = 2 * leg;
+    apply(index, Entry.newBuilder().setLeg(leg).setPlan(loan));
+    apply(index + 1, Entry.newBuilder().setLeg(leg).setSeal(Seal.newBuilder().setNext(lent)));
+    apply(index + 2, Entry.newBuilder().setLeg(leg + 1).setSeal(Seal.newBuilder().setNext(back)));
+    apply(index + 3, Entry.newBuilder().setLeg(leg + 2).setRelease(Release.getDefaultInstance()));
   }
 
   @Test
