@@ -221,6 +221,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A plan named one of three applications at risk](plan-names-one-producer.md)
 - [A recovery from old backups made the running cluster delete everything](recovery-overrules-forgotten-nodes.md)
 - [A retired source on old snapshots made the target delete acknowledged records](revived-source-erases-target.md)
+- [A target that lost power after `retire` trusted the source's snapshots](retirement-forgotten-in-a-replay.md)
 - [A cut of 3 s lost, doubled and reordered default producers' messages](short-cut-loses-and-doubles.md)
 - [A starved node made kafkajs report success for dropped messages](starved-node-drops-kafkajs-send.md)
 - [A suspended machine woke, and deleted a topic that had been created anew](suspended-machine-applies-given-up-request.md)

@@ -30,6 +30,7 @@ public final class OwnLineage {
   private final Replicas replicas;
   private final PartitionId control;
   private final Map<Long, Lineage.Log> logs = new TreeMap<>();
+  private long savedCatalogVersion;
 
   public OwnLineage(Host host, Replicas replicas) {
     this.host = host;
@@ -46,6 +47,7 @@ public final class OwnLineage {
 
   /** To a build that does not know the field, the record is one that adds no entries. */
   public void save() {
+    saveCatalog();
     if (!logs.isEmpty()) {
       host.journal()
           .append(
@@ -54,6 +56,18 @@ public final class OwnLineage {
                   .setEntries(JournalRecord.Entries.getDefaultInstance())
                   .setLineage(Lineage.newBuilder().addAllLogs(logs.values()))
                   .build());
+    }
+  }
+
+  /**
+   * A saved lineage lacks the timelines of retired clusters, so the retirement must be in the
+   * journal before it. A replay would otherwise have neither, and trust such a cluster's snapshots.
+   */
+  private void saveCatalog() {
+    Replica copy = replicas.get(PartitionId.CATALOG);
+    if (copy != null && catalog().version() != savedCatalogVersion) {
+      savedCatalogVersion = catalog().version();
+      copy.whenStateIsDurable(() -> {});
     }
   }
 

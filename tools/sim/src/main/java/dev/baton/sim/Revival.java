@@ -138,7 +138,7 @@ final class Revival {
     demandThatAllIsKept();
   }
 
-  private void part(Parting parting) {
+  void part(Parting parting) {
     switch (parting) {
       case RELEASED -> moveEverything();
       case RETIRED -> {

@@ -9,6 +9,8 @@ import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
@@ -49,6 +51,48 @@ class RevivalStoriesTest extends Stories {
     start(layoutFor(parting), 3);
 
     revival().play(parting, EnumSet.allOf(Twist.class));
+  }
+
+  /**
+   * The retirement is the catalog's last entry before the others lose power. The revived catalog
+   * has no leader, so it does not fork, and nothing else speaks against the source.
+   */
+  @Test
+  void aNodeThatStartsAloneStillKnowsThatTheyAreRetired() {
+    start(3, 3);
+    List<Machine> source = realm.cluster(OLD);
+    List<Machine> target = realm.cluster(NEW);
+    Map<Machine, MemoryDisk> snapshots = new LinkedHashMap<>();
+    source.forEach(it -> snapshots.put(it, it.drive().backup()));
+    revival().part(Parting.RETIRED);
+    scenario.write(partition, 3);
+    long end = leader().process().broker().endOffset(partition);
+    scenario.runFor(1_000);
+    long versionAtRetirement = leader().process().broker().catalog().version();
+    scenario.checks().witnesses().forEach(realm::removeWitness);
+    realm.machines().forEach(Machine::powerOff);
+    wires.drop(
+        (from, _, it) ->
+            source.contains(realm.machine(from))
+                && it.hasVoteRequest()
+                && it.getPartition() == PartitionId.CATALOG.packed());
+    scenario.runFor(1_000);
+    snapshots.forEach(Machine::restore);
+    for (int renewals = 0; renewals < 3; renewals++) {
+      source.forEach(Machine::powerOff);
+      source.forEach(Machine::start);
+      scenario.runFor(8_000);
+    }
+
+    Machine first = target.getFirst();
+    first.start();
+    scenario.runFor(3_000);
+    assertThat(first.process().broker().catalog().version()).isEqualTo(versionAtRetirement);
+    target.forEach(Machine::start);
+    scenario.runFor(10_000);
+
+    assertThat(first.process().broker().route(partition).getLeg().getCluster()).isEqualTo(NEW);
+    assertThat(bounds(first)).get().matches(it -> Replies.isOk(it) && it.getOffset() == end);
   }
 
   /** Their snapshots are from before that level, so their logs have no timelines. */

@@ -17,7 +17,8 @@ import java.util.Set;
 
 /**
  * When a Release lets earlier members go, no member holds a garbled batch from before the Seal. The
- * one exception is a stand-in on a lent seat that never stored that batch, and so takes no copy away.
+ * one exception is a stand-in on a lent seat that never stored that batch, and so takes no copy
+ * away.
  */
 final class ReleasedHistoryIsRight implements Witness {
   private record Copy(Member holder, PartitionId key, long offset) {}

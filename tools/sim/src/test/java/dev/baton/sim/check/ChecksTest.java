@@ -1,19 +1,19 @@
 package dev.baton.sim.check;
 
-import dev.baton.core.model.Routes;
-import dev.baton.core.proto.Plan;
 import static dev.baton.sim.check.CommitsAreLinearizable.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.core.api.Broker.Reading;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Deliver;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Release;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
