@@ -1,6 +1,7 @@
 package dev.baton.adopt.envoy;
 
 import static java.util.Comparator.comparing;
+import static org.apache.kafka.common.internals.Topic.TRANSACTION_STATE_TOPIC_NAME;
 
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.core.model.Routes;
@@ -69,10 +70,7 @@ record Comparison(
       return isToBeCut() ? begin() : REST;
     }
     if (!kafkaInSync) {
-      return kafka.leaderEpoch() == 0
-          ? mendNewPartition()
-          : new Step.Wait(
-              "no broker of Kafka is in sync, so its last leader must give its log's end");
+      return isNew() ? mendNewPartition() : awaitUndo();
     }
     return whyGiveBack().map(this::giveBack).orElseGet(this::cut);
   }
@@ -147,6 +145,9 @@ record Comparison(
     if (!hasAllOfKafkaInSync()) {
       return Optional.of("a replica on Kafka has left the ISR");
     }
+    if (brokers.ofKafka(kafka.replicas()).getFirst() != kafka.leader()) {
+      return Optional.of("a cancel after the election would not restore Kafka's new leader");
+    }
     return joinedMs < MAX_JOINED_MS
         ? objection
         : Optional.of("its leader on Baton was not elected in time");
@@ -172,6 +173,34 @@ record Comparison(
       return new Step.Reassign(home);
     }
     return batonLeads() ? new Step.Elect() : REST;
+  }
+
+  /**
+   * Baton never adopts the transaction log, so its nodes have a part of it only from its creation.
+   */
+  private boolean isNew() {
+    return kafka.leaderEpoch() == 0
+        || (kafka.topic().equals(TRANSACTION_STATE_TOPIC_NAME)
+            && kafka.adding().containsAll(brokers.ofKafka(kafka.replicas())));
+  }
+
+  /** The importer puts one of Kafka's replicas back in the ISR, once all have shown their logs. */
+  private Step awaitUndo() {
+    List<Integer> own = brokers.ofKafka(kafka.replicas());
+    if (route.hasUpstream() && own.isEmpty() && !home().isEmpty()) {
+      return new Step.Reassign(home());
+    }
+    return kafka.leader() < 0 && brokers.unfenced().containsAll(own)
+        ? awaitElectable()
+        : new Step.Wait("no broker of Kafka is in sync, so all of " + own + " must be up");
+  }
+
+  /** An unclean election takes the first replica that is up, which is then Baton's leader. */
+  private Step awaitElectable() {
+    return new Step.Wait(
+        ("Kafka can elect only %s. If that is lost for good, run an unclean election for the"
+                + " partition while Baton's other nodes are up")
+            .formatted(join(kafka.isr(), kafka.elr())));
   }
 
   /**
@@ -233,7 +262,12 @@ record Comparison(
     if (kafka.leader() != route.getLeader() && kafka.isr().contains(route.getLeader())) {
       return new Step.Elect();
     }
-    return route.hasUpstream() && !route.getUpstream().getWish().getOnBaton()
+    if (kafka.leader() < 0 && brokers.unfenced().contains(route.getLeader())) {
+      return awaitElectable();
+    }
+    return route.hasUpstream()
+            && (!route.getUpstream().getWish().getOnBaton()
+                || route.getUpstream().getPhase() == Upstream.Phase.RETURNED)
         ? new Step.Wait("too few of its replicas on Kafka have caught up with Baton")
         : REST;
   }

@@ -34,6 +34,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.image.MetadataImage;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +115,18 @@ public final class Outlook implements Adopter.KafkaSide {
       BooleanSupplier isWanted,
       Consumer<Compared> done) {
     logs.compare(partition, bytesPerSecond, isWanted, done);
+  }
+
+  @Override
+  public boolean answers() {
+    return kafka.problem().isEmpty();
+  }
+
+  @Override
+  public List<String> brokerAddresses() {
+    return kafka.view().liveBrokers().stream()
+        .map(it -> Utils.formatAddress(it.host(), it.port()))
+        .toList();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.baton.adopt.importer.KafkaSource.Batches;
 import dev.baton.adopt.importer.KafkaSource.Wanted;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.core.proto.Import;
+import dev.baton.core.proto.ImportState;
 import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.Reply;
 import java.util.ArrayDeque;
@@ -20,6 +21,9 @@ final class Copy {
 
   /** Likewise for the tail, which must be one entry. A cut with a longer one is given up. */
   static final int MAX_TAIL_BYTES = 4 << 20;
+
+  /** An idle partition logs that it is level no more often than this. */
+  private static final long MIN_IDLE_ENTRY_MS = 150_000;
 
   private final Context context;
   private final int epoch;
@@ -39,6 +43,11 @@ final class Copy {
   private long levelAtMs;
   private long takenAtMs;
 
+  /** Nothing that is yet to be taken was asked for before this. */
+  private long askedAtMs;
+
+  private ImportState logged;
+
   /** {@code position} is the fold's reply to the note of this epoch. */
   Copy(Context context, int epoch, Reply position) {
     this.context = context;
@@ -49,6 +58,21 @@ final class Copy {
     lastEpoch = position.getEndedEpoch();
     levelAtMs = context.scheduler.nowMs();
     takenAtMs = levelAtMs;
+    askedAtMs = levelAtMs;
+    logged = position.getImports();
+  }
+
+  /** As of the last entry that has committed. */
+  ImportState logged() {
+    return logged;
+  }
+
+  void onLogged(Reply position) {
+    logged = position.getImports();
+  }
+
+  long logStart() {
+    return logStart;
   }
 
   int epoch() {
@@ -79,7 +103,10 @@ final class Copy {
     return batches.isEmpty();
   }
 
-  void add(Batches fetched) {
+  void add(Batches fetched, long fetchedAfterMs) {
+    if (batches.isEmpty()) {
+      askedAtMs = fetchedAfterMs;
+    }
     for (KafkaBatch batch : fetched.batches()) {
       if (endOf(batch) > fetchedTo) {
         KafkaBatch kept = survey == null ? batch : survey.withoutForgottenProducer(batch);
@@ -128,7 +155,7 @@ final class Copy {
     // Kafka's log can start within a batch, so a new start waits for the batch that holds it.
     boolean hasStart = Math.min(logStart, takenTo) > takenStart;
     // The fold can tell an idle partition from a copy that was away only by such entries.
-    boolean isDue = levelAtMs - takenAtMs > tombstoneMs / 4;
+    boolean isDue = levelAtMs - takenAtMs > Math.max(tombstoneMs / 4, MIN_IDLE_ENTRY_MS);
     if (!hasBatch && !(takenTo == highWatermark && (hasStart || isDue || hasProducersToSeed()))) {
       return null;
     }
@@ -137,8 +164,8 @@ final class Copy {
     return entry.setReachesEnd(takenTo >= highWatermark).setTombstoneMs(tombstoneMs);
   }
 
-  Import.Builder takeTail() {
-    return take(Long.MAX_VALUE, Long.MAX_VALUE);
+  Import.Builder takeTail(long tombstoneMs) {
+    return take(Long.MAX_VALUE, Long.MAX_VALUE).setReachesEnd(true).setTombstoneMs(tombstoneMs);
   }
 
   void discard() {
@@ -149,6 +176,7 @@ final class Copy {
   private Import.Builder take(long toOffset, long maxBytes) {
     Import.Builder entry =
         Import.newBuilder().setEpoch(epoch).setFromOffset(takenTo).setLogStartOffset(logStart);
+    entry.setAgeMs(context.scheduler.nowMs() - askedAtMs);
     long taken = 0;
     while (!batches.isEmpty()
         && endOf(batches.getFirst()) <= toOffset

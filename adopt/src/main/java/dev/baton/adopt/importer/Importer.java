@@ -11,7 +11,6 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
-import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.UpstreamChange;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -97,18 +96,8 @@ public final class Importer implements AutoCloseable {
     List.copyOf(led.values()).forEach(Takeover::advance);
   }
 
-  /**
-   * A copy that has begun goes on, whatever the wish. If it paused, Kafka's cleaner could remove a
-   * tombstone unread, and the key's old value would come back with the next cut.
-   */
   private boolean hasWork(Route route) {
-    Upstream upstream = route.getUpstream();
-    return route.hasUpstream()
-        && route.getLeader() == context.self
-        && !route.getDeleted()
-        && (upstream.getWish().getOnBaton()
-            || upstream.hasKafkaLeader()
-            || upstream.getPhase() != Upstream.Phase.SHADOWING);
+    return route.hasUpstream() && route.getLeader() == context.self && !route.getDeleted();
   }
 
   private void onStandbyProgress(PartitionId id) {

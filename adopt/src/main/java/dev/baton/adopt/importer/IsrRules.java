@@ -4,6 +4,7 @@ import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.standby.Standbys;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Upstream;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -63,6 +64,26 @@ final class IsrRules {
             || electable(seen).anyMatch(node -> !followers.contains(node)));
   }
 
+  /** After the lock, only an unclean election makes one of Kafka's brokers electable. */
+  boolean isBreached(KafkaPartition seen, Upstream upstream) {
+    return upstream.getPhase() == Upstream.Phase.ADOPTED
+        && seen.leaderEpoch() > upstream.getAdoptedEpoch()
+        && electable(seen).anyMatch(this::isKafkas);
+  }
+
+  List<Integer> kafkasReplicas(KafkaPartition seen) {
+    return seen.replicas().stream().filter(this::isKafkas).toList();
+  }
+
+  /** Whether Kafka's replicas are all up, and only Baton's leader can put one back in the ISR. */
+  boolean areAllShutOut(KafkaPartition seen) {
+    List<Integer> brokers = kafkasReplicas(seen);
+    return kafka.isBaton(seen.leader())
+        && !brokers.isEmpty()
+        && brokers.stream()
+            .allMatch(it -> !seen.isr().contains(it) && kafka.liveEpoch(it).isPresent());
+  }
+
   /** Whether enough of Kafka's brokers keep up for writes to be closed only briefly. */
   boolean standbysAreNear(KafkaPartition seen) {
     return standbys(seen, this::isNear).size() >= needed(seen);
@@ -85,7 +106,7 @@ final class IsrRules {
 
   /** With fewer, Kafka would refuse {@code acks=all} writes once it leads. */
   private long needed(KafkaPartition seen) {
-    long brokers = seen.replicas().stream().filter(this::isKafkas).count();
+    long brokers = kafkasReplicas(seen).size();
     return Math.max(1, Math.min(brokers, kafka.minInSync(seen)));
   }
 

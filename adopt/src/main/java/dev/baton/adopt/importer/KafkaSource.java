@@ -7,6 +7,7 @@ import dev.baton.core.proto.KafkaProducer;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,12 @@ interface KafkaSource {
 
   @Nullable KafkaPartition partition(PartitionId id);
 
+  /** Metadata that is read after this call has all that had committed so long ago. */
+  long metadataAgeMs();
+
+  /** Why the partition could not be read, if that takes more than a retry, until it has been. */
+  Optional<String> complaint(KafkaPartition partition);
+
   boolean isBaton(int broker);
 
   /** The epoch of the broker's registration, unless it is fenced. Each restart gets a new one. */
@@ -79,6 +86,9 @@ interface KafkaSource {
 
   /** Those that the partition's leader remembers. */
   void producers(KafkaPartition partition, Consumer<Optional<List<KafkaProducer>>> done);
+
+  /** The transactional ids that Kafka's coordinators know for these producers. */
+  void transactionalIds(Set<Long> producers, Consumer<Optional<List<String>>> done);
 
   /** Kafka refuses if the partition has changed since it was seen. */
   void setIsr(KafkaPartition seen, List<Integer> isr, Consumer<Boolean> done);

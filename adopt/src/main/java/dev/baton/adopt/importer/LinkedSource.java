@@ -5,10 +5,13 @@ import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.api.RealmView;
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.KafkaProducer;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CorruptRecordException;
@@ -34,6 +38,8 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -43,6 +49,7 @@ import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListTransactionsRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +82,7 @@ final class LinkedSource implements KafkaSource {
 
   private final SharedRequests<OffsetQuestion, Optional<Long>> offsets;
   private final SharedRequests<Wanted, Fetched> tails;
-  private final Set<TopicPartition> complainedOf = ConcurrentHashMap.newKeySet();
+  private final Map<TopicPartition, String> complaints = new ConcurrentHashMap<>();
 
   LinkedSource(RealmView realm, KafkaCluster cluster, Executor loop) {
     this.realm = realm;
@@ -99,6 +106,16 @@ final class LinkedSource implements KafkaSource {
     return topic == null
         ? null
         : cluster.view().partition(TopicIds.of(realm.catalog(), topic), id.index());
+  }
+
+  @Override
+  public long metadataAgeMs() {
+    return cluster.viewAgeMs();
+  }
+
+  @Override
+  public Optional<String> complaint(KafkaPartition partition) {
+    return Optional.ofNullable(complaints.get(partition.name()));
   }
 
   /** An operator can unregister a node in Kafka, which does not make it one of Kafka's brokers. */
@@ -271,6 +288,31 @@ final class LinkedSource implements KafkaSource {
   }
 
   @Override
+  public void transactionalIds(Set<Long> producers, Consumer<Optional<List<String>>> done) {
+    var request = new ListTransactionsRequestData().setProducerIdFilters(List.copyOf(producers));
+    List<Node> brokers = cluster.view().liveBrokers();
+    var answers = new ArrayList<List<String>>();
+    var gather = new Gather();
+    for (Node broker : brokers) {
+      ask(
+          consumer,
+          broker.id(),
+          new ListTransactionsRequest.Builder(request),
+          answer -> {
+            var listed = (ListTransactionsResponseData) answer;
+            Errors.forCode(listed.errorCode()).maybeThrow();
+            return listed.transactionStates().stream().map(it -> it.transactionalId()).toList();
+          },
+          gather.part((Optional<List<String>> ids) -> ids.ifPresent(answers::add)));
+    }
+    gather.then(
+        () ->
+            done.accept(
+                Optional.of(answers.stream().flatMap(List::stream).sorted().toList())
+                    .filter(_ -> answers.size() == Math.max(brokers.size(), 1))));
+  }
+
+  @Override
   public void setIsr(KafkaPartition seen, List<Integer> isr, Consumer<Boolean> done) {
     onLoop(cluster.setIsr(seen, isr), epoch -> done.accept(epoch.isPresent()));
   }
@@ -283,12 +325,12 @@ final class LinkedSource implements KafkaSource {
           .forEach(it -> parts.put(Map.entry(topic.topicId(), it.partitionIndex()), it));
     }
     return wanted.stream()
-        .map(Wanted::partition)
-        .map(it -> read(it, parts.get(Map.entry(it.topicId(), it.index()))))
+        .map(it -> read(it, parts.get(Map.entry(it.partition().topicId(), it.partition().index()))))
         .toList();
   }
 
-  private Fetched read(KafkaPartition partition, FetchResponseData.@Nullable PartitionData part) {
+  private Fetched read(Wanted wanted, FetchResponseData.@Nullable PartitionData part) {
+    KafkaPartition partition = wanted.partition();
     if (part == null) {
       return Refusal.TRY_AGAIN;
     } else if (part.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
@@ -298,10 +340,12 @@ final class LinkedSource implements KafkaSource {
     }
     try {
       Errors.forCode(part.errorCode()).maybeThrow();
-      return new Batches(
-          KafkaBatches.of(FetchResponse.recordsOrFail(part)),
-          part.logStartOffset(),
-          part.highWatermark());
+      List<KafkaBatch> batches = KafkaBatches.of(FetchResponse.recordsOrFail(part));
+      // Kafka leaves a large batch out of an answer that has another partition's records.
+      if (!batches.isEmpty() || wanted.offset() >= part.highWatermark()) {
+        complaints.remove(partition.name());
+      }
+      return new Batches(batches, part.logStartOffset(), part.highWatermark());
     } catch (KafkaException e) {
       complain(partition.name(), e);
       return Refusal.TRY_AGAIN;
@@ -312,7 +356,7 @@ final class LinkedSource implements KafkaSource {
   private void complain(TopicPartition partition, KafkaException cause) {
     boolean passes =
         cause instanceof RetriableException && !(cause instanceof CorruptRecordException);
-    if (!passes && complainedOf.add(partition)) {
+    if (!passes && complaints.put(partition, String.valueOf(cause.getMessage())) == null) {
       LOG.warn("Cannot copy {} from Kafka: {}", partition, cause.getMessage());
     }
   }

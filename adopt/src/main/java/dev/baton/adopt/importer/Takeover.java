@@ -34,19 +34,16 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * A cut that cannot go on is just left. The envoy then cancels it, and a Kafka broker leads again.
+ * If none is left in the ISR for that, this logs Undo and puts the one with the best log back.
  */
 final class Takeover {
   /** Writes are closed during a cut, and the old leader hears of it a moment after this node. */
   private static final long CUT_RETRY_MS = 5;
 
   private static final long RETRY_MS = 500;
-  private static final long MAX_BEHIND_MS = 5_000;
 
-  /**
-   * With a shorter {@code delete.retention.ms} no history could be copied. Such a topic's own new
-   * replicas in Kafka can miss tombstones too.
-   */
-  private static final long MIN_TOMBSTONE_MS = 600_000;
+  /** A cut that can still go on ends well within this. */
+  private static final long UNDO_AFTER_MS = 2_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
 
@@ -61,6 +58,8 @@ final class Takeover {
   private final IsrRules rules;
   private final PartitionId id;
   private final Consumer<Takeover> onAdvanced;
+  private final CutReadiness readiness;
+  private final WriteLease lease;
   private @Nullable Copy copy;
   private @Nullable Source source;
   private @Nullable Refusal refusal;
@@ -69,6 +68,7 @@ final class Takeover {
   private long provedEnd = -1;
 
   private long returnedAtMs = -1;
+  private long shutOutAtMs = -1;
   private int failures;
   private boolean busy;
   private boolean stopped;
@@ -79,11 +79,16 @@ final class Takeover {
     this.rules = new IsrRules(context, id);
     this.id = id;
     this.onAdvanced = onAdvanced;
+    readiness = new CutReadiness(context, this::advance);
+    lease = new WriteLease(context, rules, id);
   }
 
   void advance() {
     Route route = context.logs.route(id);
     KafkaPartition seen = kafka.partition(id);
+    if (!stopped && route != null) {
+      lease.review(route);
+    }
     if (!busy && !stopped && route != null && seen != null) {
       step(route, seen);
     }
@@ -107,14 +112,16 @@ final class Takeover {
         || seen == null
         || seen.leaderEpoch() != into.epoch()
         || refusal != null
-        || !into.hasRoom()) {
+        || !into.hasRoom()
+        || !readiness.admitsRead(seen)) {
       return null;
     }
+    long askedAtMs = context.scheduler.nowMs();
     Wanted wanted = into.next(seen);
     return new Read(
         wanted,
         fetched -> {
-          take(into, wanted, fetched);
+          take(into, wanted, askedAtMs, fetched);
           advance();
         });
   }
@@ -122,16 +129,25 @@ final class Takeover {
   private void step(Route route, KafkaPartition seen) {
     Upstream upstream = route.getUpstream();
     source = null;
-    if (!route.hasUpstream() || upstream.getPhase() == Upstream.Phase.BROKEN) {
+    if (!route.hasUpstream()) {
       dropCopy();
     } else if (seen.leaderEpoch() < route.getLeaderEpoch()) {
       dropCopy(); // An earlier leader of Baton has read further in Kafka's metadata.
+    } else if (isDueForUndo(route, seen)) {
+      undo(seen);
+    } else if (upstream.getPhase() == Upstream.Phase.BROKEN) {
+      dropCopy();
     } else if (rules.isKafkas(seen.leader())) {
       shadow(route, seen);
     } else if (upstream.getPhase() == Upstream.Phase.SHADOWING) {
       prove(route, seen);
     } else if (upstream.getPhase() == Upstream.Phase.PROVED) {
       lock(route, seen);
+    } else if (rules.isBreached(seen, upstream)) {
+      diverge(
+          route.getLeaderEpoch(),
+          "Kafka elected one of its brokers before epoch %d while Baton took writes, up to offset %d"
+              .formatted(seen.leaderEpoch(), context.logs.endOffset(id)));
     } else if (seen.leaderEpoch() > route.getLeaderEpoch()) {
       var epoch = UpstreamChange.Epoch.newBuilder().setEpoch(seen.leaderEpoch());
       write(change().setEpoch(epoch.setBatonLeader(seen.leader())));
@@ -140,32 +156,42 @@ final class Takeover {
     }
   }
 
+  /**
+   * A copy that has begun goes on, whatever the wish. If it paused, Kafka's cleaner could remove a
+   * tombstone unread, and the whole topic would have to be copied afresh.
+   */
   private void shadow(Route route, KafkaPartition seen) {
     Upstream upstream = route.getUpstream();
+    if (upstream.getPhase() == Upstream.Phase.SHADOWING
+        && !upstream.getWish().getOnBaton()
+        && !upstream.hasKafkaLeader()
+        && context.logs.endOffset(id) <= 0) {
+      return;
+    }
     boolean follows = seen.replicas().contains(context.self);
     Copy from = copy;
     if (from == null || from.epoch() != seen.leaderEpoch()) {
       startCopy(epochOf(seen, follows));
     } else if (follows && !upstream.getFollowersList().contains(context.self)) {
       write(change().setEpoch(epochOf(seen, true)));
+    } else {
+      copyOn(upstream, from, seen, follows);
+    }
+  }
+
+  private void copyOn(Upstream upstream, Copy from, KafkaPartition seen, boolean follows) {
+    if (from.isSurveyed()) {
+      source = new Source(seen.leader(), follows ? Role.FOLLOWER : Role.CONSUMER);
+    }
+    UpstreamChange.Builder news = readiness.review(upstream, from, seen);
+    if (news != null) {
+      write(news);
     } else if (!from.isSurveyed()) {
       survey(from, seen);
+    } else if (refusal != null) {
+      meetRefusal(from, seen, seen.leader());
     } else {
-      source = new Source(seen.leader(), follows ? Role.FOLLOWER : Role.CONSUMER);
-      boolean caughtUp =
-          upstream.getCaughtUp() ? from.behindForMs() < MAX_BEHIND_MS : from.isNearEnd();
-      if (refusal != null) {
-        meetRefusal(from, seen, seen.leader());
-      } else if (caughtUp != upstream.getCaughtUp()) {
-        write(
-            change()
-                .setCaughtUp(
-                    UpstreamChange.CaughtUp.newBuilder()
-                        .setEpoch(from.epoch())
-                        .setCaughtUp(caughtUp)));
-      } else {
-        logCommitted(from, !follows && from.isBehind());
-      }
+      logCommitted(from, !follows && from.isBehind());
     }
   }
 
@@ -199,10 +225,10 @@ final class Takeover {
     }
   }
 
-  private void take(Copy into, Wanted wanted, Fetched fetched) {
+  private void take(Copy into, Wanted wanted, long askedAtMs, Fetched fetched) {
     if (into.equals(copy) && wanted.offset() == into.fetchedTo()) {
       switch (fetched) {
-        case Batches batches -> into.add(batches);
+        case Batches batches -> into.add(batches, askedAtMs);
         case Refusal cause -> refusal = cause == Refusal.TRY_AGAIN ? null : cause;
       }
     }
@@ -221,24 +247,27 @@ final class Takeover {
             refusal = null;
             endStep(hasExpired);
           });
+    } else if (broker != seen.leader()) {
+      busy = true; // Another of Kafka's brokers may have those records, so the cut is left.
+      endStep(false);
     } else if (from.isEmpty()) {
-      String fault =
+      diverge(
+          from.epoch(),
           "Kafka's broker %d, the leader in epoch %d, lacks records before offset %d that Kafka had committed"
-              .formatted(broker, from.epoch(), from.fetchedTo());
-      write(
-          change()
-              .setDiverge(
-                  UpstreamChange.Diverge.newBuilder().setEpoch(from.epoch()).setFault(fault)));
+              .formatted(broker, from.epoch(), from.fetchedTo()));
     } else {
       dropCopy(); // Only batches that were never logged may be at fault.
     }
   }
 
+  private void diverge(int epoch, String fault) {
+    write(change().setDiverge(UpstreamChange.Diverge.newBuilder().setEpoch(epoch).setFault(fault)));
+  }
+
   private void logCommitted(Copy from, boolean isHistory) {
-    Import.Builder entry =
-        from.takeCommitted(Math.max(context.logs.tombstoneMs(id), MIN_TOMBSTONE_MS));
+    Import.Builder entry = from.takeCommitted(context.logs.tombstoneMs(id));
     if (entry != null) {
-      write(change().setImport(entry.setIsHistory(isHistory)));
+      write(change().setImport(entry.setIsHistory(isHistory)), from::onLogged);
     }
   }
 
@@ -279,12 +308,14 @@ final class Takeover {
       readTail(from, seen, oldLeader);
     } else {
       var proof = UpstreamChange.Prove.newBuilder().setEpoch(seen.leaderEpoch());
-      write(change().setProve(proof.setTail(from.takeTail())), _ -> dropCopy());
+      proof.setTail(from.takeTail(context.logs.tombstoneMs(id)));
+      write(change().setProve(proof), _ -> dropCopy());
     }
   }
 
   private void readTail(Copy into, KafkaPartition seen, int oldLeader) {
     Wanted wanted = into.next(seen);
+    long askedAtMs = context.scheduler.nowMs();
     busy = true;
     kafka.fetch(
         oldLeader,
@@ -292,7 +323,7 @@ final class Takeover {
         List.of(wanted),
         0,
         fetched -> {
-          take(into, wanted, fetched.getFirst());
+          take(into, wanted, askedAtMs, fetched.getFirst());
           endStep(into.fetchedTo() > wanted.offset());
         });
   }
@@ -324,6 +355,51 @@ final class Takeover {
             }
           });
     }
+  }
+
+  private boolean isDueForUndo(Route route, KafkaPartition seen) {
+    boolean isClosed =
+        switch (route.getUpstream().getPhase()) {
+          case SHADOWING, BROKEN -> true;
+          case PROVED -> !rules.isLocked(seen, route);
+          case ADOPTED, RETURNED, UNRECOGNIZED -> false;
+        };
+    if (!isClosed || rules.isKafkas(seen.leader()) || !rules.areAllShutOut(seen)) {
+      shutOutAtMs = -1;
+      return false;
+    }
+    long nowMs = context.scheduler.nowMs();
+    shutOutAtMs = shutOutAtMs < 0 ? nowMs : shutOutAtMs;
+    return nowMs - shutOutAtMs >= UNDO_AFTER_MS;
+  }
+
+  /** Nobody knows which broker led last, so all are asked. */
+  private void undo(KafkaPartition seen) {
+    dropCopy();
+    shutOutAtMs = -1;
+    busy = true;
+    LogEnd.ofBest(
+        kafka,
+        seen,
+        rules.kafkasReplicas(seen),
+        found -> found.ifPresentOrElse(best -> undo(seen, best), () -> endStep(false)));
+  }
+
+  private void undo(KafkaPartition seen, LogEnd best) {
+    var undo =
+        UpstreamChange.Undo.newBuilder()
+            .setEpoch(seen.leaderEpoch())
+            .setBatonLeader(seen.leader())
+            .setKafkaLastEpoch(best.epoch())
+            .setKafkaEndOffset(best.offset());
+    write(
+        change().setUndo(undo),
+        _ -> {
+          Route route = context.logs.route(id);
+          if (route != null && route.getUpstream().getPhase() != Upstream.Phase.RETURNED) {
+            kafka.setIsr(seen, List.of(seen.leader(), best.broker()), _ -> {});
+          }
+        });
   }
 
   private void giveBack(Upstream upstream, KafkaPartition seen) {
@@ -362,6 +438,9 @@ final class Takeover {
         change,
         reply -> {
           context.bufferedBytes -= bytes;
+          if (change.hasImport()) {
+            readiness.onImported(reply);
+          }
           if (Replies.isOk(reply)) {
             committed.accept(reply);
           } else {

@@ -59,6 +59,11 @@ public final class KafkaCluster implements AutoCloseable {
     return Optional.of(feed.problem()).filter(it -> !it.isEmpty());
   }
 
+  /** A view that is taken after this call has all that had committed so long ago. */
+  public long viewAgeMs() {
+    return feed.ageMs();
+  }
+
   /** The listener runs on the thread that reads the metadata log, and must not block. */
   public void onChange(Runnable listener) {
     listeners.add(listener);

@@ -37,6 +37,10 @@ public final class KafkaLink implements AutoCloseable {
   /** For a connection, and then again for the answer. */
   static final int TIMEOUT_MS = 5_000;
 
+  /** A fetch gets its first batch whatever its size. This fails the request, and not the node. */
+  private static final int MAX_ANSWER_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8, 16 << 20, 1 << 30);
+
   private static final int MAX_UNANSWERED = 10_000;
   private static final int MAX_IN_FLIGHT_TO_A_NODE = 100;
   private static final long MIN_BACKOFF_MS = 20;
@@ -70,7 +74,16 @@ public final class KafkaLink implements AutoCloseable {
         ClientUtils.createChannelBuilder(new AdminClientConfig(properties), Time.SYSTEM, context);
     client =
         new NetworkClient(
-            new Selector(MAX_IDLE_CONNECTION_MS, metrics, Time.SYSTEM, name, channels, context),
+            new Selector(
+                MAX_ANSWER_BYTES,
+                MAX_IDLE_CONNECTION_MS,
+                metrics,
+                Time.SYSTEM,
+                name,
+                Map.of(),
+                /* metricsPerConnection= */ false,
+                channels,
+                context),
             new ManualMetadataUpdater(),
             "baton-" + name,
             MAX_IN_FLIGHT_TO_A_NODE,

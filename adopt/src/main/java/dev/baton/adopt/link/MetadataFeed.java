@@ -1,6 +1,7 @@
 package dev.baton.adopt.link;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -49,6 +50,7 @@ final class MetadataFeed implements AutoCloseable {
   private int failures;
   private volatile Node controller;
   private volatile String problem = "Kafka's controller has not answered yet";
+  private volatile long currentAtNanos = System.nanoTime();
   private volatile boolean closed;
 
   /** The listener hears of each new image that had reached the log's end, on the feed's thread. */
@@ -72,6 +74,11 @@ final class MetadataFeed implements AutoCloseable {
   /** Why the latest image may be old, or nothing. */
   String problem() {
     return problem;
+  }
+
+  /** The latest image has all that had committed so long ago. */
+  long ageMs() {
+    return NANOSECONDS.toMillis(System.nanoTime() - currentAtNanos);
   }
 
   @Override
@@ -98,6 +105,7 @@ final class MetadataFeed implements AutoCloseable {
   }
 
   private void fetch() {
+    long askedAtNanos = System.nanoTime();
     var wanted =
         new FetchRequestData.FetchPartition()
             .setCurrentLeaderEpoch(quorumEpoch)
@@ -128,7 +136,7 @@ final class MetadataFeed implements AutoCloseable {
       throw new KafkaException(
           "it has lost committed records from offset " + got.divergingEpoch().endOffset());
     } else {
-      take(FetchResponse.recordsOrFail(got), got.highWatermark());
+      take(FetchResponse.recordsOrFail(got), got.highWatermark(), askedAtNanos);
     }
   }
 
@@ -145,7 +153,7 @@ final class MetadataFeed implements AutoCloseable {
     return isNews;
   }
 
-  private void take(Records records, long highWatermark) {
+  private void take(Records records, long highWatermark, long askedAtNanos) {
     long before = log.endOffset();
     try {
       log.append(records, highWatermark);
@@ -159,6 +167,7 @@ final class MetadataFeed implements AutoCloseable {
         listener.accept(log.image());
       }
       problem = "";
+      currentAtNanos = askedAtNanos;
     }
     if (log.endOffset() == before) {
       pause(COMMIT_PAUSE_MS);

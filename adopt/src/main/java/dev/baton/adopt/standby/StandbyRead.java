@@ -3,11 +3,14 @@ package dev.baton.adopt.standby;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Upstream.Phase;
+import dev.baton.core.proto.UpstreamChange;
 import dev.baton.kafka.wire.OutgoingRecords;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -128,6 +131,7 @@ final class StandbyRead {
               || epochEnd.getEpochEndOffset() < wanted.fetchOffset();
       state = diverges ? State.REFUSED : State.MATCHES;
       if (diverges) {
+        noteUnseenLeader();
         answer
             .divergingEpoch()
             .setEpoch(epochEnd.getEndedEpoch())
@@ -140,6 +144,24 @@ final class StandbyRead {
       Standbys.Progress last = standbys.of(id, follower.replicaId());
       isCatchingUp = last == null || wanted.fetchOffset() < last.end();
       standbys.note(id, follower.replicaId(), position(), answer.highWatermark());
+    }
+  }
+
+  /**
+   * Only a broker that led, between two unclean elections, has batches of an epoch since the cut in
+   * which Baton wrote none. It now drops them, and the report must say so.
+   */
+  private void noteUnseenLeader() {
+    Route route = broker.route(id);
+    if (route != null
+        && !route.getRecovered()
+        && wanted.lastFetchedEpoch() > route.getUpstream().getAdoptedEpoch()
+        && wanted.lastFetchedEpoch() > epochEnd.getEndedEpoch()) {
+      String loss =
+          "Kafka's broker %d has lost writes that Kafka took in epoch %d, up to offset %d, after an unclean election"
+              .formatted(follower.replicaId(), wanted.lastFetchedEpoch(), wanted.fetchOffset());
+      var note = UpstreamChange.newBuilder().setLostOnKafka(loss);
+      broker.call(id, Requests.write(Entry.newBuilder().setUpstream(note)), _ -> {});
     }
   }
 

@@ -68,6 +68,21 @@ class ComparisonTest {
   }
 
   @Test
+  void aCutBeginsAgainIfKafkasLeaderHasChangedMeanwhile() {
+    joined();
+    leader = 1;
+    assertThat(next()).isInstanceOf(Step.Cancel.class);
+  }
+
+  @Test
+  void aNewPartitionOnBatonAloneGetsReplicasOnKafkaAfterAnElectionToo() {
+    replicas = B;
+    isr = B;
+    leader = 11;
+    assertThat(next()).isEqualTo(new Step.Reassign(K));
+  }
+
+  @Test
   void noCutBeginsUnlessItIsWishedAndCaughtUp() {
     upstream.setCaughtUp(false);
     assertThat(next()).isEqualTo(REST);
@@ -107,6 +122,7 @@ class ComparisonTest {
   void theElectionWaitsUntilKafkasLeaderIsLogged() {
     joined();
     leader = 1;
+    replicas = List.of(12, 11, 13, 1, 0, 2);
     epoch++;
     assertThat(next()).isEqualTo(REST);
   }

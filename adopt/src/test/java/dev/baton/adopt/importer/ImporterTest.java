@@ -24,10 +24,13 @@ import dev.baton.core.testing.ManualScheduler;
 import dev.baton.core.testing.Samples;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real importer and the real fold, against a model of Kafka. */
 class ImporterTest implements LocalLogs {
@@ -48,6 +51,8 @@ class ImporterTest implements LocalLogs {
   private Context context = new Context(1, scheduler, this, kafka, standbys);
   private Importer importer = new Importer(context, 64 << 20);
   private int repliesToLose;
+  private long tombstoneMs = Long.MAX_VALUE;
+  private long leaseEndMs;
 
   @BeforeEach
   void shadow() {
@@ -277,6 +282,136 @@ class ImporterTest implements LocalLogs {
     assertThat(state.route().getUpstream().getCaughtUp()).isTrue();
   }
 
+  @Test
+  void aCutThatCanBeNeitherProvedNorCancelledGoesBackToTheBrokerWithTheBestLog() {
+    join();
+    var better = new ModelKafka(scheduler);
+    better.log.addAll(kafka.log);
+    kafka.apart.put(101, better);
+    List.of("not", "committed").forEach(kafka::append);
+    kafka.elect(101);
+    better.heardEpoch = kafka.leaderEpoch;
+    better.append("b");
+    kafka.isr = List.of(1);
+    kafka.elect(1);
+    scheduler.runFor(10_000);
+    assertThat(kafka.isr).as("while broker 101 may still lead").containsExactly(1);
+
+    better.heardEpoch = kafka.leaderEpoch;
+    scheduler.runFor(5_000);
+    assertThat(kafka.isr).containsExactly(1, 101);
+  }
+
+  @Test
+  void aProvedCutThatIsNoLongerWantedIsUndone() {
+    proveWithNoLock();
+    wish(false);
+    kafka.isr = List.of(1);
+    kafka.elr = List.of(100);
+    kafka.controllerAnswers = true;
+    scheduler.runFor(5_000);
+
+    assertThat(phase()).isEqualTo(Phase.SHADOWING);
+    assertThat(kafka.isr).containsExactly(1, 100);
+  }
+
+  @Test
+  void brokersThatAllLackCommittedRecordsFetchThemBeforeTheyLead() {
+    join();
+    kafka.log.clear();
+    kafka.isr = List.of(1);
+    kafka.elect(-1);
+    kafka.elect(1);
+    scheduler.runFor(5_000);
+    assertThat(phase()).isEqualTo(Phase.RETURNED);
+    assertThat(kafka.isr).containsExactly(1);
+
+    ModelKafka.BROKERS.forEach(broker -> fetched(broker, 1));
+    settle();
+    assertThat(kafka.isr).containsAll(ModelKafka.BROKERS);
+  }
+
+  @Test
+  void anUncleanElectionIsNoticedThoughItsBrokerNoLongerLeads() {
+    adopt();
+    kafka.isr = List.of(100);
+    kafka.elect(100);
+    kafka.elect(-1);
+
+    assertThat(settle()).isEqualTo(Phase.BROKEN);
+  }
+
+  @Test
+  void aHeldPartitionHasALeaseOnlyWhileNoBrokerCanBeLeading() {
+    adopt();
+    kafka.lastHeardMs = OptionalLong.of(scheduler.nowMs());
+    for (int second = 0; second < 30; second++) {
+      settle();
+      assertThat(hasLease()).as("by the word of its brokers").isTrue();
+    }
+    kafka.apart.put(101, new ModelKafka(scheduler));
+    scheduler.runFor(WriteLease.LENGTH_MS);
+    assertThat(hasLease()).isFalse();
+
+    kafka.lastHeardMs = OptionalLong.empty();
+    settle();
+    assertThat(hasLease()).isTrue();
+    kafka.elect(-1);
+    settle();
+    assertThat(hasLease()).as("while Kafka shows it as offline").isFalse();
+  }
+
+  @Test
+  void aTransactionalProducerThatComesLateHoldsTheCutUntilKafkaForgetsIt() {
+    kafka.producers.add(KafkaProducer.newBuilder().setId(8).build());
+    kafka.transactionalIds.put(8L, "payments");
+    kafka.append(
+        KafkaBatch.newBuilder().setTransactional(true).setPayload(ByteString.copyFromUtf8("t")));
+    kafka.commit();
+    settle();
+    assertThat(state.route().getUpstream().getCaughtUp()).isFalse();
+    assertThat(state.route().getUpstream().getFault()).contains("'payments'");
+    join();
+    kafka.elect(1);
+    assertThat(settle()).isEqualTo(Phase.SHADOWING);
+
+    kafka.cancelReassignment();
+    kafka.producers.clear();
+    scheduler.runFor(6_000);
+    adopt();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowCopyOfACleanedLogIsKeptOnlyIfKafkaStillHasAllOfIt(boolean valueIsDeleted) {
+    tombstoneMs = 0;
+    kafka.maxBatchesInAFetch = 1;
+    List.of("tombstone", "b").forEach(kafka::append);
+    kafka.commit();
+    kafka.empty(1);
+    if (valueIsDeleted) {
+      kafka.empty(0);
+    }
+    settle();
+
+    assertThat(state.route().getUpstream().getDiscarded()).isEqualTo(valueIsDeleted);
+    assertThat(state.route().getUpstream().getCaughtUp()).isEqualTo(!valueIsDeleted);
+  }
+
+  @Test
+  void aBatchThatCannotBeCopiedIsNamedAndSeldomFetched() {
+    kafka.complaint = Optional.of("too large");
+    kafka.fetches = 0;
+    scheduler.runFor(20_000);
+    assertThat(state.route().getUpstream().getFault()).isEqualTo("too large");
+    assertThat(state.route().getUpstream().getCaughtUp()).isFalse();
+    assertThat(kafka.fetches).isBetween(1, 5);
+
+    kafka.complaint = Optional.empty();
+    settle();
+    assertThat(state.route().getUpstream().getFault()).isEmpty();
+  }
+
   @Override
   public Route route(PartitionId id) {
     return state.route();
@@ -289,11 +424,19 @@ class ImporterTest implements LocalLogs {
 
   @Override
   public long tombstoneMs(PartitionId id) {
-    return Long.MAX_VALUE;
+    return tombstoneMs;
   }
 
   @Override
   public void write(PartitionId id, UpstreamChange.Builder change, Consumer<Reply> done) {
+    if (change.hasLease()) {
+      leaseEndMs = change.getLease().getUntilMs();
+      done.accept(Replies.OK);
+      return;
+    }
+    if (change.hasImport()) {
+      change.getImportBuilder().setAppendTimeMs(1_000_000 + scheduler.nowMs());
+    }
     Reply reply = apply(Entry.newBuilder().setUpstream(change));
     boolean isLost = repliesToLose-- > 0;
     scheduler.after(1, () -> done.accept(isLost ? Replies.of(Status.OUTCOME_UNKNOWN) : reply));
@@ -355,6 +498,10 @@ class ImporterTest implements LocalLogs {
     importer.onRoute(PARTITION);
     scheduler.runFor(1_000);
     return phase();
+  }
+
+  private boolean hasLease() {
+    return scheduler.nowMs() < leaseEndMs;
   }
 
   private Phase phase() {

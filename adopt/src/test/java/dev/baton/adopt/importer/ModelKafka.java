@@ -31,6 +31,13 @@ final class ModelKafka implements KafkaSource {
   /** The brokers that have another log than the first, or have heard of another epoch. */
   final Map<Integer, ModelKafka> apart = new HashMap<>();
 
+  /** By producer id. */
+  final Map<Long, String> transactionalIds = new HashMap<>();
+
+  Optional<String> complaint = Optional.empty();
+  OptionalLong lastHeardMs = OptionalLong.empty();
+  int maxBatchesInAFetch = Integer.MAX_VALUE;
+  int fetches;
   long logStart;
   long highWatermark;
 
@@ -56,7 +63,15 @@ final class ModelKafka implements KafkaSource {
   }
 
   void append(KafkaBatch.Builder batch) {
+    batch.setChecksum(batch.getPayload().hashCode());
     log.add(batch.setBaseOffset(log.size()).setCount(1).setLeaderEpoch(heardEpoch).build());
+  }
+
+  /** As the cleaner does to a producer's last batch. */
+  void empty(int offset) {
+    log.set(
+        offset,
+        log.get(offset).toBuilder().clearPayload().clearChecksum().setHasHoles(true).build());
   }
 
   void commit() {
@@ -96,6 +111,26 @@ final class ModelKafka implements KafkaSource {
   }
 
   @Override
+  public long metadataAgeMs() {
+    return scheduler.nowMs() - lastHeardMs.orElse(scheduler.nowMs());
+  }
+
+  @Override
+  public Optional<String> complaint(KafkaPartition partition) {
+    return complaint;
+  }
+
+  @Override
+  public void transactionalIds(Set<Long> producers, Consumer<Optional<List<String>>> done) {
+    List<String> ids =
+        producers.stream()
+            .filter(transactionalIds::containsKey)
+            .map(transactionalIds::get)
+            .toList();
+    scheduler.after(1, () -> done.accept(Optional.of(ids)));
+  }
+
+  @Override
   public boolean isBaton(int broker) {
     return broker >= 0 && !BROKERS.contains(broker);
   }
@@ -119,6 +154,7 @@ final class ModelKafka implements KafkaSource {
   public void fetch(
       int broker, Role role, List<Wanted> wanted, int maxWaitMs, Consumer<List<Fetched>> done) {
     rolesSeen.add(role);
+    fetches++;
     scheduler.after(
         1,
         () -> done.accept(List.of(apart.getOrDefault(broker, this).read(role, wanted.getFirst()))));
@@ -154,7 +190,7 @@ final class ModelKafka implements KafkaSource {
 
   private Fetched read(Role role, Wanted wanted) {
     int from = (int) wanted.offset();
-    if (wanted.partition().leaderEpoch() != heardEpoch) {
+    if (wanted.partition().leaderEpoch() != heardEpoch || complaint.isPresent()) {
       return Refusal.TRY_AGAIN;
     } else if (from < logStart) {
       return Refusal.OUT_OF_RANGE;
@@ -163,6 +199,7 @@ final class ModelKafka implements KafkaSource {
       return Refusal.DIVERGED;
     }
     int to = role == Role.CONSUMER ? (int) Math.max(highWatermark, from) : log.size();
-    return new Batches(List.copyOf(log.subList(from, to)), logStart, highWatermark);
+    return new Batches(
+        log.subList(from, to).stream().limit(maxBatchesInAFetch).toList(), logStart, highWatermark);
   }
 }

@@ -60,7 +60,9 @@ final class Verdicts {
       verdicts.judgeLosses(latest(first));
     }
     Upstream upstream = first.getRoute().getUpstream();
-    if (upstream.getPhase() == Upstream.Phase.BROKEN) {
+    if (upstream.getPhase() != Upstream.Phase.SHADOWING
+        && !upstream.getDiscarded()
+        && !upstream.getFault().isEmpty()) {
       verdicts.note(Verdict.DAMAGED, upstream.getFault());
     }
     boolean isOnKafka =

@@ -34,6 +34,9 @@ public record KafkaMove(Move move) {
     if (upstream.getWish().getMoveId() < move.getFirstId()) {
       return Phase.PLANNED;
     }
+    if (upstream.getPhase() == Upstream.Phase.BROKEN) {
+      return Phase.SHADOWING;
+    }
     if (upstream.getPhase() != Upstream.Phase.ADOPTED
         && upstream.getPhase() != Upstream.Phase.SHADOWING) {
       return Phase.SEALED;
@@ -50,22 +53,28 @@ public record KafkaMove(Move move) {
     return isToBaton() ? Phase.DRAINING : Phase.RELEASED;
   }
 
-  /** A partition that is not to move stays on its side. */
-  Optional<Upstream.Wish> nextWish(Route route, boolean selected) {
+  /**
+   * A partition that is not to move stays on its side, unless its topic must be copied afresh. Only
+   * a move to Kafka gives up a broken copy, which may have records that Kafka lacks.
+   */
+  Optional<Upstream.Wish> nextWish(Route route, boolean selected, FreshCopies.State topic) {
     Upstream.Wish last = route.getUpstream().getWish();
     if (isReleased(route) || route.getMoveId() > move.getId()) {
       return Optional.empty();
     }
     boolean isNews = last.getMoveId() < move.getId();
     boolean moves = selected && move.getState() == Move.State.RUNNING;
-    boolean stays = isNews ? isAdopted(route) : last.getOnBaton();
-    boolean onBaton = moves ? isToBaton() : stays;
+    boolean isBroken = route.getUpstream().getPhase() == Upstream.Phase.BROKEN;
+    boolean stays = (isNews && !isBroken) ? isAdopted(route) : last.getOnBaton();
+    boolean onBaton =
+        (moves ? isToBaton() : stays) && (isBroken || topic != FreshCopies.State.STARTS_AFRESH);
     // Kafka's copies go only once every member has all history.
     boolean released =
         onBaton
             && last.getOnBaton()
             && isAdopted(route)
             && !move.getHold()
+            && topic == FreshCopies.State.ARRIVED
             && !route.getUnreleased();
     if (onBaton == last.getOnBaton() && !released && !(isNews && selected)) {
       return Optional.empty();
@@ -80,7 +89,7 @@ public record KafkaMove(Move move) {
   }
 
   public static boolean isReleased(Route route) {
-    return !route.hasUpstream() || route.getUpstream().getWish().getReleased();
+    return !Adoptions.isUnreleased(route);
   }
 
   private static boolean isAdopted(Route route) {

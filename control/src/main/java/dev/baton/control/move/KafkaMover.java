@@ -2,6 +2,7 @@ package dev.baton.control.move;
 
 import dev.baton.control.placement.PlacementClient;
 import dev.baton.control.placement.Survey;
+import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
@@ -21,6 +22,7 @@ public final class KafkaMover {
   private final CatalogCopy catalog;
   private final PlacementClient placementClient;
   private final Runnable lookAgain;
+  private final FreshCopies freshCopies;
   private double nextReturnMs = Double.NEGATIVE_INFINITY;
 
   public KafkaMover(
@@ -29,6 +31,7 @@ public final class KafkaMover {
     this.catalog = catalog;
     this.placementClient = placementClient;
     this.lookAgain = lookAgain;
+    freshCopies = new FreshCopies(host, catalog, lookAgain);
   }
 
   /** Returns whether the partition has been sent something. */
@@ -38,15 +41,26 @@ public final class KafkaMover {
       return false;
     }
     UpstreamChange.Builder change = UpstreamChange.newBuilder();
-    if (catalog.adoptedKafka().getRetired() && KafkaMove.isReleased(route)) {
+    FreshCopies.State topic = freshCopies.review(item.topic(), scope);
+    if (catalog.adoptedKafka().getAbandoned()) {
+      long nowMs = host.scheduler().wallClockMs();
+      long timeS = RecoveryJumps.timeS(route, catalog.content(), nowMs);
+      change
+          .getAbandonBuilder()
+          .setAtMs(nowMs)
+          .setEpoch(Math.toIntExact(timeS))
+          .setResumeOffset(RecoveryJumps.resumeOffset(0, route.getLeg().getNumber(), timeS));
+    } else if (catalog.adoptedKafka().getRetired() && KafkaMove.isReleased(route)) {
       change.getDetachBuilder().setEpoch(route.getLeaderEpoch());
+    } else if (topic == FreshCopies.State.STARTS_AFRESH && FreshCopies.canDiscard(route)) {
+      change.setDiscard("another partition of its topic must be copied afresh");
     } else if (scope.move().getWithKafka()) {
       new KafkaMove(scope.move())
-          .nextWish(route, scope.selects(item))
+          .nextWish(route, scope.selects(item), topic)
           .filter(wish -> !closesWrites(route, wish) || takeTurn(scope.move()))
           .ifPresent(change::setWish);
     }
-    boolean hasNews = change.hasDetach() || change.hasWish();
+    boolean hasNews = change.getStepCase() != UpstreamChange.StepCase.STEP_NOT_SET;
     if (hasNews) {
       placementClient.changeUpstream(item, change.build());
     }

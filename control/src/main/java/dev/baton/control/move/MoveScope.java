@@ -93,7 +93,9 @@ public final class MoveScope {
   }
 
   public boolean selects(Survey.Item item) {
-    if (move.getId() == 0 || item.id().isControl() || item.topic().getDeleting()) {
+    // A copy from Kafka that is deleted to be made afresh has yet to move.
+    boolean isGone = item.topic().getDeleting() && !item.route().getUpstream().getDiscarded();
+    if (move.getId() == 0 || item.id().isControl() || isGone) {
       return false;
     }
     if (kafka != null && !kafka.canTake(item)) {

@@ -30,10 +30,6 @@ import java.util.function.Consumer;
 
 /** One node's {@link Operator}. */
 public final class NodeOperator implements Operator {
-  /** A salvaged partition would forget that Kafka may lead it, and take writes beside Kafka. */
-  private static final Reply NOT_WHILE_ADOPTING =
-      Replies.refused("partitions cannot be salvaged until Kafka is retired");
-
   private final Host host;
   private final Replicas replicas;
   private final CatalogCopy catalog;
@@ -188,10 +184,6 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void recover(RecoverRequest request, Consumer<RecoveryPlan> done, Consumer<Reply> failed) {
-    if (Adoptions.isUnderWay(catalog.adoptedKafka())) {
-      failed.accept(NOT_WHILE_ADOPTING);
-      return;
-    }
     new CatalogReferral(host, catalog, inquiries)
         .unlessBehind(
             request.acceptLoss(),
@@ -204,8 +196,8 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void abandon(AbandonRequest request, Consumer<Losses> done, Consumer<Reply> failed) {
-    if (Adoptions.isUnderWay(catalog.adoptedKafka())) {
-      failed.accept(NOT_WHILE_ADOPTING);
+    if (Adoptions.isNamedBy(catalog.adoptedKafka(), request.cluster())) {
+      new KafkaAbandonment(host, catalog, adopter.side(), request).run(done, failed);
       return;
     }
     new CatalogReferral(host, catalog, inquiries)

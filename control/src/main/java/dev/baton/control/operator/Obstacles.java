@@ -1,5 +1,6 @@
 package dev.baton.control.operator;
 
+import dev.baton.control.move.FreshCopies;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.move.MoveScope.Phase;
 import dev.baton.control.placement.HealthGate;
@@ -14,6 +15,7 @@ import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Unplaced;
+import dev.baton.core.proto.Upstream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -112,6 +114,9 @@ final class Obstacles {
               "no quorum: most members are restored from backups, or have lost their disks",
               "start them on the disks that they had",
               stillMs);
+    }
+    if (route.getUpstream().getPhase() == Upstream.Phase.BROKEN) {
+      return new Block(route.getUpstream().getFault(), FreshCopies.remedy(item), stillMs);
     }
     if (move.getWithKafka()) {
       return Optional.of(route.getUpstream().getFault())

@@ -2,6 +2,7 @@ package dev.baton.control.salvage;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
@@ -17,6 +18,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.ScheduleLane;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
+import dev.baton.core.proto.Upstream;
 import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.RouteFold;
 import java.util.List;
@@ -57,15 +59,17 @@ public final class RecoveredState {
     Snapshot.Builder first = blank(route);
     long leaps = leg.getNumber() / RecoveryJumps.LEG;
     if (leaps > 0) {
-      leaveGaps(first.getDataBuilder(), first.build(), leg.getNumber(), leg.getLeapTimeS());
+      // An adopted Kafka gives its partitions their offsets and leader epochs.
+      if (!leg.getUpstream()) {
+        leaveGaps(first.getDataBuilder(), first.build(), leg.getNumber(), leg.getLeapTimeS());
+        first
+            .getRouteBuilder()
+            .setLeaderEpoch(RecoveryJumps.epoch(epoch, leaps, leg.getLeapTimeS()))
+            .setRecovered(true);
+      }
       long index = RecoveryJumps.index(0, leaps, leg.getLeapTimeS());
       first.addTermsBuilder().setLeg(leg.getNumber() - 1).setTerm(Ballot.FIRST_TERM).setIndex(1);
-      first
-          .setIndex(index)
-          .getRouteBuilder()
-          .setVersion(index)
-          .setLeaderEpoch(RecoveryJumps.epoch(epoch, leaps, leg.getLeapTimeS()))
-          .setRecovered(true);
+      first.setIndex(index).getRouteBuilder().setVersion(index);
       RecoveryJumps.timed(first.getRouteBuilder(), leg.getLeapTimeS());
     }
     return first.build();
@@ -140,12 +144,26 @@ public final class RecoveredState {
     before.getLegBuilder().setNumber(order.getNext().getNumber() - 1);
     before.setPlacementVersion(lost.getPlacementVersion() + 1);
     int epoch = Math.max(lost.getLeaderEpoch(), next.getRoute().getLeaderEpoch());
+    Route latest = next.getRoute().getVersion() > lost.getVersion() ? next.getRoute() : lost;
+    if (latest.hasUpstream()) {
+      before.setUpstream(afterLoss(latest.getUpstream()));
+    } else {
+      before.clearUpstream();
+    }
     return RouteFold.seal(before.build(), Seal.newBuilder().setNext(order.getNext()).build())
         .setRecovered(next.hasData())
         .clearFormer()
         .addAllFormer(order.getFormerList())
-        .setLeaderEpoch(RecoveryJumps.epoch(epoch, leaps, timeS))
+        .setLeaderEpoch(latest.hasUpstream() ? epoch : RecoveryJumps.epoch(epoch, leaps, timeS))
         .setSealOffset(next.getData().getEndOffset());
+  }
+
+  /** A partition stays on its side of an adoption. Where that is Kafka, it is copied afresh. */
+  private static Upstream afterLoss(Upstream upstream) {
+    return switch (upstream.getPhase()) {
+      case SHADOWING, PROVED -> Adoptions.discardedAfterRecovery(upstream);
+      case ADOPTED, RETURNED, BROKEN, UNRECOGNIZED -> upstream;
+    };
   }
 
   /** The data partitions may have commits of groups that this copy of their shard lacks. */

@@ -2,10 +2,15 @@ package dev.baton.control.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.baton.control.move.MoveScope.Phase;
+import dev.baton.control.placement.Survey;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Upstream;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +26,7 @@ class KafkaMoveTest {
           .setWave(3)
           .setHold(true);
   private final Route.Builder route = Route.newBuilder().setUpstream(Upstream.getDefaultInstance());
+  private FreshCopies.State topic = FreshCopies.State.ARRIVED;
 
   @Test
   void aPartitionIsReleasedOnlyAfterTheHoldAndWithAllItsCopies() {
@@ -41,7 +47,7 @@ class KafkaMoveTest {
 
   @Test
   void aPartitionThatIsNotSelectedStaysOnKafka() {
-    assertThat(new KafkaMove(move.build()).nextWish(route.build(), false)).isEmpty();
+    assertThat(new KafkaMove(move.build()).nextWish(route.build(), false, topic)).isEmpty();
   }
 
   @ParameterizedTest
@@ -65,13 +71,51 @@ class KafkaMoveTest {
     assertThat(MoveScope.takesEverythingFrom(move.build(), "new")).isFalse();
   }
 
+  @Test
+  void aPartitionIsNotReleasedAheadOfItsTopicAndGoesBackIfThatIsCopiedAfresh() {
+    move.setHold(false);
+    tell(true);
+    adopt();
+    var other = Upstream.newBuilder().setWish(Upstream.Wish.newBuilder().setOnBaton(true));
+
+    topic = stateBeside(other);
+    assertThat(tell(true).getReleased()).isFalse();
+    topic = stateBeside(other.setPhase(Upstream.Phase.BROKEN));
+    assertThat(tell(true).getOnBaton()).isTrue();
+    topic = stateBeside(other.setDiscarded(true));
+    assertThat(tell(true).getOnBaton()).isFalse();
+  }
+
+  @Test
+  void onlyAMoveToKafkaGivesUpRecordsThatKafkaLacks() {
+    tell(true);
+    route.getUpstreamBuilder().setPhase(Upstream.Phase.BROKEN);
+    move.setState(Move.State.CANCELLED).setId(4);
+    tell(true);
+    assertThat(FreshCopies.canDiscard(route.build())).isFalse();
+
+    move.setState(Move.State.RUNNING).setFrom("new").setTo("kafka").setId(5).setFirstId(5);
+    tell(true);
+    assertThat(FreshCopies.canDiscard(route.build())).isTrue();
+  }
+
+  private FreshCopies.State stateBeside(Upstream.Builder other) {
+    Topic adopted = Topic.newBuilder().setKafkaId(ByteString.copyFromUtf8("id")).build();
+    return FreshCopies.stateOf(
+        List.of(
+            new Survey.Item(new PartitionId(100, 0), adopted, route.build()),
+            new Survey.Item(
+                new PartitionId(100, 1), adopted, Route.newBuilder().setUpstream(other).build())),
+        new MoveScope(move.build()));
+  }
+
   private void adopt() {
     route.getUpstreamBuilder().setPhase(Upstream.Phase.ADOPTED);
   }
 
   private Upstream.Wish tell(boolean selected) {
     new KafkaMove(move.build())
-        .nextWish(route.build(), selected)
+        .nextWish(route.build(), selected, topic)
         .ifPresent(wish -> route.setMoveId(wish.getMoveId()).getUpstreamBuilder().setWish(wish));
     return route.getUpstream().getWish();
   }

@@ -57,6 +57,12 @@ public interface Adopter {
         BooleanSupplier isWanted,
         Consumer<Compared> done);
 
+    /** Whether this node can read the metadata log at one of Kafka's controllers. */
+    boolean answers();
+
+    /** Of Kafka's brokers that were up when it last could, as HOST:PORT. */
+    List<String> brokerAddresses();
+
     /** Why Kafka's brokers may not be switched off. */
     Optional<String> whyNeeded();
 

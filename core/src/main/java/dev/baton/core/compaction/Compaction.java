@@ -2,6 +2,7 @@ package dev.baton.core.compaction;
 
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.RetentionLimits;
@@ -108,7 +109,8 @@ public final class Compaction {
 
   Window window() {
     ages.advance(replica.state().data(), leader.passedMs(), scheduler.nowMs());
-    return new Window(replica.state().data(), policy, ages);
+    return new Window(
+        replica.state().data(), policy, ages, Adoptions.isUnreleased(replica.route()));
   }
 
   RetentionLimits retention() {

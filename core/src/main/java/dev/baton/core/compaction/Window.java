@@ -8,8 +8,14 @@ import dev.baton.core.state.DataContent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a partition's policy asks to have cleaned at one moment. */
-record Window(DataContent data, CleanupPolicy policy, Ages ages) {
+/**
+ * What a partition's policy asks to have cleaned at one moment.
+ *
+ * @param feedsKafka whether an adopted Kafka's brokers may yet fetch the partition and lead it. One
+ *     that missed a tombstone would bring its key back, and one that missed a marker would keep its
+ *     transaction open for good
+ */
+record Window(DataContent data, CleanupPolicy policy, Ages ages, boolean feedsKafka) {
   /** Kafka's 1 GiB would leave most of a table's bytes to superseded values. */
   private static final long MAX_SEGMENT_BYTES = 64 << 20;
 
@@ -33,6 +39,7 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages) {
   @Nullable Chunk chunkToClose() {
     Chunk open = data.records().open();
     return open != null
+            && !keepsMarkers()
             && open.getFirstOffset() <= data.stableOffset()
             && ages.ofOldestMs(open) >= policy.minLagMs() / CHUNKS_PER_LAG
             && isWorthCleaning(data.records().chunks())
@@ -49,7 +56,7 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages) {
   long tombstonesBefore() {
     long leaseMs = ReadLeases.lengthMs(policy);
     return data.cleaned().marks().stream()
-        .filter(mark -> ages.ofMs(mark) - leaseMs >= policy.tombstoneMs())
+        .filter(mark -> !feedsKafka && ages.ofMs(mark) - leaseMs >= policy.tombstoneMs())
         .mapToLong(mark -> Math.min(mark.getOffset(), data.endOffset() - 1))
         .reduce(0, Math::max);
   }
@@ -69,10 +76,16 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages) {
   /** The chunks that may be cleaned for the first time. Every bound on a window belongs here. */
   private List<Chunk> cleanable() {
     return data.records().chunks().stream()
+        // Every pass removes markers.
+        .takeWhile(_ -> !keepsMarkers())
         // A record that may yet be aborted must not supersede a committed one.
         .takeWhile(chunk -> chunk.getEndOffset() <= data.stableOffset())
         .takeWhile(chunk -> chunk.getClosed() && ages.ofYoungestMs(chunk) >= policy.minLagMs())
         .toList();
+  }
+
+  private boolean keepsMarkers() {
+    return feedsKafka && data.imports().getTransactionalTo() > 0;
   }
 
   private boolean isWorthCleaning(List<Chunk> dirty) {

@@ -2,9 +2,11 @@ package dev.baton.core.model;
 
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
+import dev.baton.core.proto.ImportState;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Upstream;
+import dev.baton.core.proto.UpstreamOrBuilder;
 
 /** Questions about the Apache Kafka cluster that a realm takes over, if it has one. */
 public final class Adoptions {
@@ -44,6 +46,8 @@ public final class Adoptions {
     AdoptedKafka.Builder next = kafka.toBuilder();
     if (change.hasSetProperties()) {
       next.clearProperties().putAllProperties(change.getSetProperties().getAllMap());
+    } else if (change.getAbandon()) {
+      next.setRetired(true).setAbandoned(true).clearProperties();
     } else if (change.hasReleaseGroupPartitions() && kafka.getGroupPartitions() == 0) {
       next.setGroupPartitions(change.getReleaseGroupPartitions());
     } else if (change.hasImportedGroupPartition()
@@ -70,6 +74,38 @@ public final class Adoptions {
   public static boolean isOnBothSides(Route route) {
     Upstream upstream = route.getUpstream();
     return upstream.getAdoptedEpoch() > 0 && !upstream.getWish().getReleased();
+  }
+
+  /** Whether Kafka still has the partition, or may get it back. */
+  public static boolean isUnreleased(Route route) {
+    return route.hasUpstream() && !route.getUpstream().getWish().getReleased();
+  }
+
+  /** Whether the copy is of no more use. Records that Kafka lacks stay until it is moved back. */
+  public static boolean isGivenUp(UpstreamOrBuilder upstream) {
+    return upstream.getPhase() == Upstream.Phase.BROKEN
+        && (upstream.getDiscarded() || !upstream.getWish().getOnBaton());
+  }
+
+  /** A recovery leaps past Kafka's offsets, so its copy cannot follow Kafka any more. */
+  public static Upstream discardedAfterRecovery(Upstream upstream) {
+    return upstream.toBuilder()
+        .setPhase(Upstream.Phase.BROKEN)
+        .clearCaughtUp()
+        .setDiscarded(true)
+        .setFault("Baton's copy has lost records with its disks")
+        .build();
+  }
+
+  /** The offset up to which a copy must have been checked against Kafka before its cut. */
+  public static long needsCheckTo(ImportState copy) {
+    return Math.max(copy.getTransactionalTo(), copy.getDoubtedTo());
+  }
+
+  public static String tooLarge(long offset, int batchBytes, long limitBytes) {
+    return ("Kafka's batch at offset %d has %d bytes, and a node's heap is too small for more than"
+            + " %d: give every node a heap of %d MiB")
+        .formatted(offset, batchBytes, limitBytes, (BatchLimit.heapOf(batchBytes) >> 20) + 1);
   }
 
   /** Clients believe Kafka's metadata, so until it names the leader they cannot be sent there. */

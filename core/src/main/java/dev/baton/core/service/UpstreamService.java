@@ -7,12 +7,16 @@ import dev.baton.core.leg.FullDisks;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Import;
+import dev.baton.core.proto.KafkaBatch;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -29,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * appends the steps of the adoption, and keeps producers' batches out while Kafka takes the writes.
  *
  * <p>Between the two writers it holds batches, as a refused producer would only back off and come
- * back. The fold refuses them too, so nothing here is needed to keep the sides from both writing.
+ * back. The fold refuses them too. Only against an operator's unclean election in Kafka, which no
+ * log can fence, does a held partition also need a lease from the importer.
  */
 final class UpstreamService implements Service {
   /** A cut takes about a third of this. A longer hold would delay a client that is just stale. */
@@ -51,6 +56,7 @@ final class UpstreamService implements Service {
   private long heldBytes;
   private Scheduler.@Nullable Timer holdEnd;
   private int returnsUnderWay;
+  private long leaseEndMs = Long.MIN_VALUE;
 
   UpstreamService(
       Host host,
@@ -102,7 +108,7 @@ final class UpstreamService implements Service {
   private void serveOrRefuse(Request request, Consumer<Reply> done) {
     if (isClosed()) {
       done.accept(Replies.LED_BY_KAFKA);
-    } else if (mayGoBack() && cannotGoBack(request.getWrite())) {
+    } else if (Adoptions.isUnreleased(replica.route()) && cannotGoBack(request.getWrite())) {
       done.accept(
           Replies.refused(
               "a partition takes no transactions or scheduled messages while it can go back to"
@@ -127,16 +133,48 @@ final class UpstreamService implements Service {
 
   private void admit(UpstreamChange change, Consumer<Reply> done) {
     int bytes = change.getSerializedSize();
-    if (!change.hasImport()) {
-      propose(change, done);
+    long nowMs = host.scheduler().nowMs();
+    Reply tooLarge =
+        refusalForSize(change.hasProve() ? change.getProve().getTail() : change.getImport());
+    if (change.hasLease()) {
+      done.accept(takeLease(change.getLease()));
+    } else if (tooLarge != null) {
+      done.accept(tooLarge);
+    } else if (!change.hasImport()) {
+      propose(change, nowMs, done);
     } else if (change.getImport().getIsHistory()) {
-      history.add(bytes, spent -> copy(change, done.andThen(_ -> spent.accept(bytes))));
+      history.add(bytes, spent -> copy(change, nowMs, done.andThen(_ -> spent.accept(bytes))));
     } else {
-      copy(change, done);
+      copy(change, nowMs, done);
     }
   }
 
-  private void copy(UpstreamChange change, Consumer<Reply> done) {
+  private Reply takeLease(UpstreamChange.Lease lease) {
+    if (lease.getNode() != host.node()) {
+      return Replies.refused("the lease is by another node's clock");
+    }
+    leaseEndMs = lease.getUntilMs();
+    releaseIfSettled();
+    return Replies.OK;
+  }
+
+  private @Nullable Reply refusalForSize(Import batches) {
+    for (KafkaBatch batch : batches.getBatchesList()) {
+      int bytes = batch.getPayload().size();
+      long limit =
+          bytes > BatchLimit.MIN_BYTES
+              ? Shares.leastOfAll(host, replica.route(), NodeState::getLargestBatch)
+              : Long.MAX_VALUE;
+      if (bytes > limit) {
+        return Replies.refused(Adoptions.tooLarge(batch.getBaseOffset(), bytes, limit)).toBuilder()
+            .setTooLarge(true)
+            .build();
+      }
+    }
+    return null;
+  }
+
+  private void copy(UpstreamChange change, long arrivedMs, Consumer<Reply> done) {
     int bytes = change.getSerializedSize();
     int full = FullDisks.refusingMember(host.directory(), replica.route().getLeg(), host.node());
     if (full != 0 || bytes > writes.diskRoomBytes()) {
@@ -148,22 +186,22 @@ final class UpstreamService implements Service {
           bytes,
           () -> {
             writes.take(bytes);
-            propose(change, done.andThen(_ -> writes.giveBack(bytes)));
+            propose(change, arrivedMs, done.andThen(_ -> writes.giveBack(bytes)));
           },
           () -> done.accept(Replies.of(Status.NO_LEADER)));
     }
   }
 
-  private void propose(UpstreamChange change, Consumer<Reply> done) {
+  private void propose(UpstreamChange change, long arrivedMs, Consumer<Reply> done) {
     if (!Payloads.areIntact(change)) {
       done.accept(Replies.of(Status.OVERLOADED, "a batch was damaged on its way from Kafka"));
       return;
     }
     UpstreamChange.Builder stamped = change.toBuilder();
     if (change.hasImport()) {
-      stamp(stamped.getImportBuilder());
+      stamp(stamped.getImportBuilder(), arrivedMs);
     } else if (change.hasProve()) {
-      stamp(stamped.getProveBuilder().getTailBuilder());
+      stamp(stamped.getProveBuilder().getTailBuilder(), arrivedMs);
     }
     int returns = change.hasReturn() ? 1 : 0;
     returnsUnderWay += returns;
@@ -177,8 +215,9 @@ final class UpstreamService implements Service {
         });
   }
 
-  private void stamp(Import.Builder batches) {
+  private void stamp(Import.Builder batches, long arrivedMs) {
     batches
+        .setAgeMs(batches.getAgeMs() + host.scheduler().nowMs() - arrivedMs)
         .setAppendTimeMs(clocks.appendMs())
         .setChunkBytes(retention.chunkBytes())
         .setChunkMs(retention.chunkMs());
@@ -214,11 +253,9 @@ final class UpstreamService implements Service {
   }
 
   private boolean isClosed() {
-    return returnsUnderWay > 0 || Routes.isOnKafka(replica.route());
-  }
-
-  private boolean mayGoBack() {
-    return replica.route().hasUpstream() && !replica.route().getUpstream().getWish().getReleased();
+    return returnsUnderWay > 0
+        || Routes.isOnKafka(replica.route())
+        || (Adoptions.isUnreleased(replica.route()) && host.scheduler().nowMs() >= leaseEndMs);
   }
 
   /** Clients can hear that Kafka has elected this node before the node itself does. */

@@ -196,6 +196,9 @@ public final class CatalogContent implements Content {
                   : 0);
       case ADOPTION -> {
         kafka = Adoptions.apply(kafka, change.getAdoption());
+        if (kafka.getAbandoned() && move.getWithKafka()) {
+          move = move.toBuilder().setState(Move.State.RUNNING).clearHold().build();
+        }
         yield Replies.OK;
       }
       case JOIN -> join(change.getJoin());

@@ -134,7 +134,7 @@ public final class DataContent implements Content {
     return cleaned;
   }
 
-  ImportState imports() {
+  public ImportState imports() {
     return imports;
   }
 

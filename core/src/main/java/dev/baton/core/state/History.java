@@ -260,6 +260,11 @@ public final class History {
 
   /** Leaves a gap, so that the next batch gets this offset if it would have got a lower one. */
   void skipTo(long offset) {
+    skipTo(offset, 0);
+  }
+
+  /** The same, for offsets that may have been given to records which were lost in this leg. */
+  void skipTo(long offset, long leg) {
     if (offset > nextOffset()) {
       closeChunk();
       Gap gap =
@@ -267,6 +272,7 @@ public final class History {
               .setFrom(nextOffset())
               .setUnconfirmedFrom(nextOffset())
               .setTo(offset)
+              .setLeg(leg)
               .build();
       gaps = Stream.concat(gaps.stream(), Stream.of(gap)).toList();
       gapEnds = joined(gaps);

@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
@@ -10,8 +11,8 @@ import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.KafkaProducer;
 import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Transaction;
 import dev.baton.core.proto.Trim;
-import java.util.HashSet;
 
 /**
  * Adds batches of Apache Kafka's log to a partition, at their offsets and with their ages.
@@ -40,6 +41,7 @@ final class ImportFold {
         .setOffset(copiedTo())
         .setStartOffset(data.startOffset())
         .setEndedEpoch(data.epochStarts().before(copiedTo()))
+        .setImports(data.imports())
         .build();
   }
 
@@ -63,7 +65,7 @@ final class ImportFold {
    * Whether Kafka's cleaner may have removed a tombstone unread, for a key whose value was copied
    * earlier. That key would come back to life in Baton.
    */
-  boolean mayLackTombstones(Import batches) {
+  private boolean mayLackTombstones(Import batches) {
     long levelAtMs = data.imports().getLevelAtMs();
     if (levelAtMs == 0
         || batches.getAppendTimeMs() - levelAtMs <= batches.getTombstoneMs()
@@ -83,6 +85,8 @@ final class ImportFold {
   void append(Import batches) {
     long copiedTo = batches.getFromOffset();
     long logStart = batches.getLogStartOffset();
+    boolean isInDoubt = mayLackTombstones(batches);
+    ImportState.Builder next = data.imports().toBuilder();
     trim(expiredBefore(batches));
     for (KafkaBatch batch : batches.getBatchesList()) {
       if (batch.getLeaderEpoch() > data.epochStarts().before(Long.MAX_VALUE)) {
@@ -93,33 +97,52 @@ final class ImportFold {
         store(batch, batches);
       }
       copiedTo = endOf(batch);
+      next.setChecksums(next.getChecksums() + batch.getChecksum());
+      if (batch.getTransactional()) {
+        next.setTransactionalTo(copiedTo);
+      }
     }
     for (KafkaProducer known : batches.getProducersList()) {
       data.producers().seed(known.getId(), known.getEpoch(), known.getNextSequence());
     }
     trim(Math.min(logStart, copiedTo));
-    ImportState.Builder next = data.imports().toBuilder().setCopiedTo(copiedTo);
+    next.setCopiedTo(copiedTo);
+    if (isInDoubt) {
+      next.setDoubtedTo(copiedTo).setDoubtedChecksums(next.getChecksums());
+    }
     if (batches.getReachesEnd() || next.getLevelAtMs() == 0) {
-      next.setLevelAtMs(batches.getAppendTimeMs());
+      next.setLevelAtMs(batches.getAppendTimeMs() - batches.getAgeMs());
     }
     data.setImports(next.build());
   }
 
-  /** Kafka's coordinator would send such a transaction's marker to Baton, which takes none. */
-  boolean leavesTransactionOpen(Import tail) {
-    var open = new HashSet<Long>();
-    if (expiredBefore(tail) <= records.endOffset()) {
-      data.transactions().open().forEach(it -> open.add(it.getProducerId()));
+  /**
+   * Whether the copy, with this tail, holds nothing that must first be checked against Kafka. A
+   * transactional producer would hang after the cut, as its coordinator sends markers to Baton.
+   */
+  boolean isCheckedWith(Import tail) {
+    return isChecked()
+        && !data.hasOpenTransactions()
+        && !mayLackTombstones(tail)
+        && tail.getBatchesList().stream().noneMatch(KafkaBatch::getTransactional);
+  }
+
+  boolean isChecked() {
+    return data.imports().getCheckedTo() >= Adoptions.needsCheckTo(data.imports());
+  }
+
+  void noteChecked(long offset) {
+    if (offset > data.imports().getCheckedTo()) {
+      data.setImports(data.imports().toBuilder().setCheckedTo(offset).build());
     }
-    for (KafkaBatch batch : tail.getBatchesList()) {
-      BatchHeaders.Kind kind = BatchHeaders.kindOf(batch.getPayload());
-      if (kind.isMarker()) {
-        open.remove(batch.getProducerId());
-      } else if (kind == BatchHeaders.Kind.TRANSACTIONAL) {
-        open.add(batch.getProducerId());
-      }
+  }
+
+  /** No coordinator is left to end the transactions that the copy has open. */
+  void abortTransactions(int leaderEpoch, long nowMs) {
+    for (Transaction open : data.transactions().open()) {
+      Marker abort = Marker.newBuilder().setTransaction(open).setAppendTimeMs(nowMs).build();
+      new TransactionFold(data).mark(abort, leaderEpoch, store);
     }
-    return !open.isEmpty();
   }
 
   void keepTail(Import tail) {
@@ -133,7 +156,7 @@ final class ImportFold {
   /** Baton's first record must get an offset that Kafka has not used, even for an empty batch. */
   void appendTail() {
     append(data.imports().getTail());
-    data.setImports(data.imports().toBuilder().clearTail().clearLevelAtMs().build());
+    dropTail();
     records.skipTo(copiedTo());
   }
 

@@ -19,12 +19,16 @@ import java.util.TreeSet;
  * <pre>
  * SHADOWING --Prove-->   PROVED      Kafka has elected one of Baton's nodes, and its own leader knows
  * PROVED    --Epoch-->   SHADOWING   a Kafka broker leads again: the cut was cancelled
+ * PROVED    --Undo-->    SHADOWING   the cut is given up, and a Kafka broker may be put in the ISR
+ * SHADOWING --Undo-->    RETURNED    the same, but Kafka's brokers must first fetch from Baton
  * PROVED    --Adopt-->   ADOPTED     Kafka can elect none of its brokers
  * ADOPTED   --Return-->  RETURNED    the operator wants it back on Kafka
  * RETURNED  --Epoch-->   SHADOWING   a Kafka broker leads again
  * ADOPTED   --Epoch-->   BROKEN      a Kafka broker leads, by an unclean election
  * SHADOWING --Diverge--> BROKEN      Kafka has lost records that were copied
- * SHADOWING --Import-->  BROKEN      Kafka may have removed tombstones that were not copied
+ * ADOPTED   --Diverge--> BROKEN      a Kafka broker has got into the ISR, by an unclean election
+ * SHADOWING --Discard--> BROKEN      the topic is to be copied afresh
+ * any       --Abandon-->             Kafka is lost for good: the route has no upstream any more
  * ADOPTED   --Detach-->              once released: the route has no upstream any more
  * </pre>
  *
@@ -54,7 +58,9 @@ final class UpstreamFold {
 
   Reply apply(UpstreamChange change) {
     if (!route.hasUpstream()) {
-      return change.hasDetach() ? Replies.OK : Replies.refused("the partition is not Kafka's");
+      return change.hasDetach() || change.hasAbandon()
+          ? Replies.OK
+          : Replies.refused("the partition is not Kafka's");
     }
     return switch (change.getStepCase()) {
       case WISH -> wish(change.getWish());
@@ -66,7 +72,11 @@ final class UpstreamFold {
       case RETURN -> giveBack(change.getReturn());
       case DIVERGE -> diverge(change.getDiverge());
       case DETACH -> detach(change.getDetach());
-      case STEP_NOT_SET -> Replies.refused("the entry has no step");
+      case UNDO -> undo(change.getUndo());
+      case DISCARD -> discard(change.getDiscard());
+      case LOST_ON_KAFKA -> noteLoss(change.getLostOnKafka());
+      case ABANDON -> abandon(change.getAbandon());
+      case LEASE, STEP_NOT_SET -> Replies.refused("the entry has no step");
     };
   }
 
@@ -108,10 +118,14 @@ final class UpstreamFold {
           "Kafka elected its broker %d in epoch %d while Baton took writes, up to offset %d"
               .formatted(seen.getKafkaLeader(), seen.getEpoch(), data.endOffset()));
     }
+    if (route.getRecovered()) {
+      route.setUpstream(Adoptions.discardedAfterRecovery(route.getUpstream()));
+      return Replies.refused(upstream().getFault());
+    }
     var followers = new TreeSet<>(seen.getFollowersList());
     if (isLater) {
       imports.dropTail();
-      upstream().setPhase(Phase.SHADOWING).clearCaughtUp();
+      upstream().setPhase(Phase.SHADOWING).clearCaughtUp().clearFault();
     } else {
       followers.addAll(upstream().getFollowersList());
     }
@@ -123,11 +137,10 @@ final class UpstreamFold {
     if (!shadows(batches.getEpoch()) || !imports.continuesWith(batches)) {
       return OVERTAKEN;
     }
-    if (imports.mayLackTombstones(batches)) {
-      return fail(
-          "the copy has been behind for longer than delete.retention.ms, so it may keep keys that Kafka has deleted");
-    }
     imports.append(batches);
+    if (!imports.isChecked()) {
+      upstream().clearCaughtUp();
+    }
     return imports.position();
   }
 
@@ -135,7 +148,8 @@ final class UpstreamFold {
     if (!shadows(note.getEpoch())) {
       return OVERTAKEN;
     }
-    upstream().setCaughtUp(note.getCaughtUp());
+    imports.noteChecked(note.getCheckedTo());
+    upstream().setCaughtUp(note.getCaughtUp() && imports.isChecked()).setFault(note.getObstacle());
     return Replies.OK;
   }
 
@@ -147,12 +161,12 @@ final class UpstreamFold {
         || !imports.continuesWith(proof.getTail())) {
       return OVERTAKEN;
     }
-    if (imports.leavesTransactionOpen(proof.getTail())) {
-      return Replies.refused("a transaction is open in Kafka");
+    if (!imports.isCheckedWith(proof.getTail())) {
+      return Replies.refused("a transaction, or Kafka's cleaner, has just changed the log");
     }
     imports.keepTail(proof.getTail());
     route.setLeaderEpoch(proof.getEpoch());
-    upstream().setPhase(Phase.PROVED).clearKafkaLeader();
+    upstream().setPhase(Phase.PROVED).clearKafkaLeader().clearFault();
     return Replies.OK;
   }
 
@@ -193,7 +207,67 @@ final class UpstreamFold {
   }
 
   private Reply diverge(UpstreamChange.Diverge found) {
-    return shadows(found.getEpoch()) ? fail(found.getFault()) : OVERTAKEN;
+    return found.getEpoch() == route.getLeaderEpoch()
+            && (isIn(Phase.SHADOWING) || isIn(Phase.ADOPTED))
+        ? fail(found.getFault())
+        : OVERTAKEN;
+  }
+
+  /**
+   * Once this is logged, no Prove or Adopt is taken until a Kafka broker has led in a later epoch.
+   * Without it, a deposed leader could let Kafka's brokers into the ISR that its successor locked.
+   */
+  private Reply undo(UpstreamChange.Undo order) {
+    if (!(isIn(Phase.SHADOWING) || isIn(Phase.PROVED))
+        || order.getEpoch() < route.getLeaderEpoch()) {
+      return isIn(Phase.BROKEN) ? Replies.OK : OVERTAKEN;
+    }
+    imports.dropTail();
+    route.setLeaderEpoch(order.getEpoch());
+    upstream().setPhase(Phase.SHADOWING).clearKafkaLeader().clearCaughtUp().clearFault();
+    if (order.getKafkaEndOffset() < data.endOffset()
+        && order.getKafkaLastEpoch() <= data.epochStarts().before(data.endOffset())) {
+      beginEpoch(order.getEpoch());
+      upstream().setPhase(Phase.RETURNED).setBatonLeader(order.getBatonLeader());
+    }
+    return Replies.OK;
+  }
+
+  private Reply discard(String cause) {
+    if (isIn(Phase.SHADOWING)) {
+      fail(cause);
+    } else if (!Adoptions.isGivenUp(upstream())) {
+      return Replies.refused("the copy may have records that Kafka lacks");
+    }
+    upstream().setDiscarded(true);
+    return Replies.OK;
+  }
+
+  private Reply noteLoss(String loss) {
+    if (!isIn(Phase.ADOPTED)) {
+      return OVERTAKEN;
+    }
+    upstream().setFault(loss);
+    return Replies.OK;
+  }
+
+  /**
+   * Kafka may have gone further than the copy. So the epoch and the offsets leap, as in a recovery,
+   * and no offset that a consumer has read is given to another record.
+   */
+  private Reply abandon(UpstreamChange.Abandon order) {
+    int epoch = Math.max(route.getLeaderEpoch() + EPOCH_LEAP, order.getEpoch());
+    if (isIn(Phase.PROVED)) {
+      imports.appendTail();
+    }
+    if (!isIn(Phase.ADOPTED)) {
+      data.records().skipTo(order.getResumeOffset(), route.getLeg().getNumber());
+      route.setRecovered(true);
+    }
+    beginEpoch(epoch);
+    imports.abortTransactions(epoch, order.getAtMs());
+    route.clearUpstream();
+    return Replies.OK;
   }
 
   private Reply detach(UpstreamChange.Detach order) {

@@ -233,14 +233,20 @@ class UpstreamFoldTest {
   }
 
   @Test
-  void aTransactionThatIsOpenAtTheEndOfTheTailStopsTheCut() {
+  void aTransactionThatIsOpenOrUncheckedStopsTheCut() {
     copy(from(0, batch(0, 2), inTransaction(2)));
     assertThat(state.data().stability().openFrom()).isEqualTo(2);
+    checkedTo(3);
     prove(EPOCH + 1, from(3));
-    prove(EPOCH + 1, from(3, abortMarker(3), inTransaction(4)));
+    prove(EPOCH + 1, from(3, abortMarker(3)));
+    copy(from(3, abortMarker(3)));
+    assertThat(state.route().getUpstream().getCaughtUp()).isFalse();
+    prove(EPOCH + 1, from(4));
+    checkedTo(4);
+    prove(EPOCH + 1, from(4, inTransaction(4), abortMarker(5)));
     assertThat(phase()).isEqualTo(Phase.SHADOWING);
 
-    adopt(from(3, abortMarker(3)));
+    adopt(from(4));
 
     assertThat(phase()).isEqualTo(Phase.ADOPTED);
     assertThat(state.data().stability().openFrom()).isEqualTo(Long.MAX_VALUE);
@@ -250,34 +256,107 @@ class UpstreamFoldTest {
   @Test
   void aTransactionWhoseMarkerHasExpiredUnreadIsNotOpen() {
     copy(from(0, inTransaction(0)));
-    adopt(from(50).setLogStartOffset(50));
+    copy(from(50).setLogStartOffset(50));
+    checkedTo(1);
+    adopt(from(50));
 
     assertThat(phase()).isEqualTo(Phase.ADOPTED);
   }
 
   @Test
-  void aCopyThatIsBehindForLongerThanTombstonesLastTakesNoCleanedBatch() {
+  void aCopyThatIsBehindForLongerThanTombstonesLastIsInDoubtAfterACleanedBatch() {
     copy(from(0, batch(0, 1)).setTombstoneMs(100));
     copy(
         from(1, batch(5, 1)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 100).setReachesEnd(true));
     copy(from(6, batch(8, 1)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 200));
     copy(from(9, batch(9, 1)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 201));
-    assertThat(stored).hasSize(4);
+    assertThat(state.data().imports().getDoubtedTo()).isZero();
 
     copy(
         from(10, batch(10, 2).setHasHoles(true)).setTombstoneMs(100).setAppendTimeMs(NOW_MS + 201));
+    adopt(from(12));
+    assertThat(state.data().imports().getDoubtedTo()).isEqualTo(12);
+    assertThat(phase()).isEqualTo(Phase.SHADOWING);
+  }
+
+  @Test
+  void theTimeThatABatchWaitedForItsTurnCountsAsBehind() {
+    copy(from(0, batch(0, 1)).setTombstoneMs(100).setAgeMs(101));
+    copy(from(1, batch(5, 1)).setTombstoneMs(100));
+
+    assertThat(state.data().imports().getDoubtedTo()).isEqualTo(6);
+  }
+
+  @Test
+  void anUndoBarsTheProofAndTheAdoptOfADeposedLeader() {
+    prove(EPOCH + 1, from(0));
+    change(it -> it.getUndoBuilder().setEpoch(EPOCH + 1));
+    adopt(from(0));
+    prove(EPOCH + 2, from(0));
+
+    assertThat(phase()).isEqualTo(Phase.SHADOWING);
+  }
+
+  @Test
+  void whatKafkaMayLackIsNeitherUndoneNorDiscarded() {
+    adopt(from(0));
+    assertThat(change(it -> it.getUndoBuilder().setEpoch(EPOCH + 1)).getStatus())
+        .isEqualTo(Status.REFUSED);
+    assertThat(discard()).isFalse();
+    kafkaLeadsIn(EPOCH + 2);
+    assertThat(discard()).isFalse();
+
+    wish(2, false, false);
+    assertThat(discard()).isTrue();
+  }
+
+  @Test
+  void aDiscardedCopyIsNeverAdopted() {
+    discard();
+    kafkaLeadsIn(EPOCH);
+    adopt(from(0));
 
     assertThat(phase()).isEqualTo(Phase.BROKEN);
   }
 
+  @Test
+  void withoutKafkaACopyGoesOnAfterAGapAndAbortsItsTransactions() {
+    copy(from(0, batch(0, 2), inTransaction(2)));
+    change(it -> it.getAbandonBuilder().setEpoch(50_000).setResumeOffset(1L << 32).setAtMs(NOW_MS));
+
+    assertThat(produce().getOffset()).isGreaterThan(1L << 32);
+    assertThat(state.route().getLeaderEpoch()).isEqualTo(50_000);
+    assertThat(state.data().stableOffset()).isEqualTo(state.data().endOffset());
+    assertThat(state.data().stability().abortedBefore()).isGreaterThan(2);
+  }
+
+  @Test
+  void withoutKafkaAnAdoptedPartitionGoesOnAtItsNextOffset() {
+    adopt(from(0, batch(0, 2)));
+    change(it -> it.getAbandonBuilder().setEpoch(50_000).setResumeOffset(1L << 32));
+
+    assertThat(state.route().hasUpstream()).isFalse();
+    assertThat(produce().getOffset()).isEqualTo(2);
+  }
+
+  private boolean discard() {
+    change(it -> it.setDiscard("afresh"));
+    return state.route().getUpstream().getDiscarded();
+  }
+
+  private void checkedTo(long offset) {
+    change(it -> it.getCaughtUpBuilder().setEpoch(EPOCH).setCaughtUp(true).setCheckedTo(offset));
+  }
+
   private static KafkaBatch.Builder inTransaction(long offset) {
     var sent = SampleTransactions.batch(SampleTransactions.name(PRODUCER, 0, 0), 0);
-    return sequenced(offset, 1, 0).setPayload(sent.getPayload());
+    return sequenced(offset, 1, 0).setTransactional(true).setPayload(sent.getPayload());
   }
 
   private static KafkaBatch.Builder abortMarker(long offset) {
     var marker = SampleTransactions.marker(SampleTransactions.name(PRODUCER, 0, 0), false);
     return sequenced(offset, 1, -1)
+        .setTransactional(true)
         .setPayload(ByteString.copyFrom(BatchHeaders.controlBatch(marker)));
   }
 

@@ -7,6 +7,7 @@ import dev.baton.cli.operate.Admin;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.UnheardNode;
+import dev.baton.core.model.Adoptions;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.io.IOException;
@@ -26,7 +27,9 @@ import picocli.CommandLine.Parameters;
 public final class AbandonCommand extends RealmCommand {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  @Parameters(paramLabel = "CLUSTER", description = "The cluster whose disks are gone.")
+  @Parameters(
+      paramLabel = "CLUSTER",
+      description = "The cluster whose disks are gone, or kafka for one that is being adopted.")
   String cluster = "";
 
   @Option(
@@ -42,7 +45,11 @@ public final class AbandonCommand extends RealmCommand {
     Losses losses =
         admin.obtain(client -> client.abandon(new AbandonRequest(cluster, false, List.of())));
     List<UnheardNode> unheard = losses.abandoned() ? List.of() : nodesOfCluster(admin);
-    List<Integer> stopped = stoppedNodes.confirm(admin, unheard, acceptLoss);
+    boolean isKafka = cluster.equals(Adoptions.KAFKA) && unheard.isEmpty() && !losses.abandoned();
+    List<Integer> stopped =
+        isKafka
+            ? stoppedNodes.confirmKafka(losses.mustBeStopped(), acceptLoss)
+            : stoppedNodes.confirm(admin, unheard, acceptLoss);
     // A node of an earlier release asks for no word, and would refuse the field.
     var request =
         new AbandonRequest(cluster, true, losses.mustBeStopped().isEmpty() ? List.of() : stopped);

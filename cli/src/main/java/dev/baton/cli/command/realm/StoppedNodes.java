@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.Option;
@@ -39,11 +40,24 @@ final class StoppedNodes {
 
   /** Returns their ids. A node that answers is never taken for stopped. */
   List<Integer> confirm(Admin admin, List<UnheardNode> nodes, boolean acts) {
-    Map<Finding, List<Integer>> found =
+    return confirm(nodes, node -> probe(admin, node), UnheardNode::id, acts);
+  }
+
+  /** The same for an adopted Kafka's brokers and controllers, which go by their addresses. */
+  List<Integer> confirmKafka(List<UnheardNode> nodes, boolean acts) {
+    return confirm(nodes, StoppedNodes::connect, UnheardNode::admin, acts);
+  }
+
+  private <T> List<Integer> confirm(
+      List<UnheardNode> nodes,
+      Function<UnheardNode, Finding> probe,
+      Function<UnheardNode, T> name,
+      boolean acts) {
+    Map<Finding, List<T>> found =
         nodes.stream()
             .gather(
                 Gatherers.mapConcurrent(
-                    PROBES_AT_ONCE, node -> Map.entry(probe(admin, node), node.id())))
+                    PROBES_AT_ONCE, node -> Map.entry(probe.apply(node), name.apply(node))))
             .collect(
                 Collectors.groupingBy(
                     Map.Entry::getKey,
@@ -63,15 +77,23 @@ final class StoppedNodes {
     return nodes.stream().map(UnheardNode::id).toList();
   }
 
-  private static Finding probe(Admin admin, UnheardNode node) {
+  private static Finding connect(UnheardNode node) {
     Address address = Address.parse(node.admin());
     try (var socket = new Socket()) {
       socket.connect(
           new InetSocketAddress(address.host(), address.port()), (int) PROBE_TIMEOUT.toMillis());
+      return Finding.RUNS;
     } catch (ConnectException _) {
       return Finding.STOPPED;
     } catch (IOException _) {
       return Finding.SILENT;
+    }
+  }
+
+  private static Finding probe(Admin admin, UnheardNode node) {
+    Finding port = connect(node);
+    if (port != Finding.RUNS) {
+      return port;
     }
     try {
       RealmStatus own = admin.client().at(node.admin(), PROBE_TIMEOUT).status();
