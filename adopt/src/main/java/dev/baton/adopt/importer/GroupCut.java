@@ -70,7 +70,8 @@ final class GroupCut {
   private boolean stopped;
   private int failures;
   private String obstacle = "";
-  private long warnAtMs;
+  private long obstacleSinceMs;
+  private boolean warned;
 
   GroupCut(Scheduler scheduler, KafkaSource kafka, IsrRules rules, Target target) {
     this.scheduler = scheduler;
@@ -83,6 +84,11 @@ final class GroupCut {
   /** Whether the log has been read to its end, and its groups could then have been imported. */
   boolean isReady() {
     return ready;
+  }
+
+  /** The cause of its latest failures, if that has lasted. */
+  Optional<String> obstacle() {
+    return Optional.of("the groups of " + target + " cannot be taken: " + obstacle).filter(_ -> warned && failures > 0);
   }
 
   void stop() {
@@ -311,9 +317,10 @@ final class GroupCut {
   private void retry(String cause, Runnable again) {
     if (!cause.equals(obstacle)) {
       obstacle = cause;
-      warnAtMs = scheduler.nowMs() + WARN_AFTER_MS;
-    } else if (scheduler.nowMs() >= warnAtMs) {
-      warnAtMs = Long.MAX_VALUE;
+      obstacleSinceMs = scheduler.nowMs();
+      warned = false;
+    } else if (!warned && scheduler.nowMs() - obstacleSinceMs >= WARN_AFTER_MS) {
+      warned = true;
       LOG.warn("Cannot take the groups of {}: {}", target, cause);
     }
     scheduler.after(Math.min(++failures * PAUSE_MS, MAX_PAUSE_MS), again);

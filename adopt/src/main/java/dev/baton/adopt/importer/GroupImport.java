@@ -89,6 +89,11 @@ public final class GroupImport implements AutoCloseable {
         seats.toBuilder().setLeaderEpoch(partition.leaderEpoch()).setUpstream(upstream).build());
   }
 
+  /** What keeps some groups on Kafka. Only the node that leads the catalog knows. */
+  public Optional<String> obstacle() {
+    return cuts.values().stream().flatMap(cut -> cut.obstacle().stream()).findFirst();
+  }
+
   @Override
   public void close() {
     closed = true;

@@ -63,9 +63,14 @@ class GroupCutTest implements GroupCut.Target {
     kafka.elect(1);
     assertThat(settle()).isEmpty();
 
+    assertThat(cut.obstacle()).isEmpty();
+    scheduler.runFor(5_000);
+    assertThat(cut.obstacle().orElseThrow()).contains("have resigned");
+
     kafka.slowToResign = false;
 
     assertThat(settle()).containsExactly("g=1");
+    assertThat(cut.obstacle()).isEmpty();
   }
 
   @Test
