@@ -143,6 +143,12 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   }
 
   @Override
+  public boolean isSilent() {
+    Parts running = parts;
+    return running == null || running.relay.isSilent();
+  }
+
+  @Override
   public @Nullable Endpoint broker(int id) {
     return Optional.ofNullable(parts)
         .map(it -> it.kafka.view().broker(id))

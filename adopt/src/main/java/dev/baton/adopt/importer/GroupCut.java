@@ -88,7 +88,8 @@ final class GroupCut {
 
   /** The cause of its latest failures, if that has lasted. */
   Optional<String> obstacle() {
-    return Optional.of("the groups of " + target + " cannot be taken: " + obstacle).filter(_ -> warned && failures > 0);
+    return Optional.of("the groups of " + target + " cannot be taken: " + obstacle)
+        .filter(_ -> warned && failures > 0);
   }
 
   void stop() {

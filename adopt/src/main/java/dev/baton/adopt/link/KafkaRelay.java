@@ -2,9 +2,7 @@ package dev.baton.adopt.link;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.errors.BrokerNotAvailableException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Message;
@@ -17,16 +15,23 @@ public final class KafkaRelay {
   /** An admin client's default. */
   private static final int CHANGE_TIMEOUT_MS = 30_000;
 
+  private static final int LOOK_UP_TIMEOUT_MS = 2_000;
+
   private final KafkaCluster cluster;
-  private final KafkaLink lookUps;
+  private final LookUps lookUps;
 
   /** What a broker forwards to its controller may take long, and must not hold up Metadata. */
   private final KafkaLink changes;
 
   public KafkaRelay(KafkaCluster cluster) {
     this.cluster = cluster;
-    lookUps = cluster.newLink("relay");
+    lookUps = new LookUps(cluster.newLink("relay", LOOK_UP_TIMEOUT_MS)::send);
     changes = cluster.newLink("relay-changes", CHANGE_TIMEOUT_MS);
+  }
+
+  /** Whether none of Kafka's brokers answers. Any thread may ask. */
+  public boolean isSilent() {
+    return !lookUps.anyAnswers(cluster.view().liveBrokers());
   }
 
   /**
@@ -35,8 +40,7 @@ public final class KafkaRelay {
   public CompletableFuture<ApiMessage> send(ApiMessage request, short version) {
     List<Node> live = cluster.view().liveBrokers();
     if (live.isEmpty()) {
-      return CompletableFuture.failedFuture(
-          new BrokerNotAvailableException("no broker of Kafka is known to be up"));
+      return LookUps.noBroker();
     }
     ApiKeys key = ApiKeys.forId(request.apiKey());
     Message copy = request.duplicate();
@@ -49,9 +53,9 @@ public final class KafkaRelay {
                 .request;
           }
         };
-    Node any = live.get(ThreadLocalRandom.current().nextInt(live.size()));
-    return (key.forwardable ? changes : lookUps)
-        .send(any, builder)
+    return (key.forwardable
+            ? changes.send(LookUps.anyOf(live), builder)
+            : lookUps.ask(live, builder))
         .thenApply(AbstractResponse::data);
   }
 }

@@ -68,7 +68,7 @@ class GroupAdoptionIT {
       assertThat(offsetPartitions())
           .allMatch(it -> TestKafka.BROKERS.containsAll(it.replicaNodes()));
 
-      realm.baton("move", "release");
+      realm.baton("move", "release", "--accept=clients");
       Program.await("Kafka keeps no group", () -> !any(GroupAdoptionIT::isOnKafka));
       commits.awaitProgress("After the release");
       commits.addGroupWithMember("late static", Map.of("group.instance.id", "one"));
@@ -83,6 +83,35 @@ class GroupAdoptionIT {
 
       assertThat(commits.revocations()).isZero();
       assertThat(kcat.err()).containsOnlyOnce("rebalanced");
+      assertLastOffsets(commits.stop());
+    }
+    realm.assertUnharmed();
+  }
+
+  @Test
+  void groupsRebalanceThroughTheReleaseAndNeedNoKafkaBeforeItIsRetired() throws Exception {
+    start(
+        "group.consumer.min.heartbeat.interval.ms=100", "group.consumer.heartbeat.interval.ms=100");
+    kafka.admin().createTopics(List.of(new NewTopic("other", 1, (short) 3))).all().get();
+    var classic = Map.of("session.timeout.ms", "" + SESSION_MS, "heartbeat.interval.ms", "100");
+    var modern = NEWEST_PROTOCOL.equals("classic") ? classic : Map.of("group.protocol", "consumer");
+    try (var commits = risingCommits(0)) {
+      for (int index = 0; index < 20; index++) {
+        commits.addRebalancingGroup("g" + index, "other", index % 2 == 0 ? classic : modern);
+      }
+      adopted.move("start", "--from", "kafka", "--to", "new", "--hold");
+      commits.awaitProgress("In the hold");
+      realm.baton("move", "release", "--accept=clients");
+      Program.await("Kafka keeps no group", () -> !any(GroupAdoptionIT::isOnKafka));
+      commits.awaitProgress("After the release");
+
+      kafka.killAll();
+
+      try (var newcomer = new CountingWriter(realm.bootstrap("new"), List.of(ORDERS))) {
+        newcomer.awaitProgress();
+        newcomer.assertAllIsRead(realm.bootstrap("new"));
+      }
+      commits.awaitProgress("Without Kafka");
       assertLastOffsets(commits.stop());
     }
     realm.assertUnharmed();
@@ -104,7 +133,9 @@ class GroupAdoptionIT {
       boolean struckAfterLock = false;
       var fresh = closed.and(it -> !struck.contains(it.partitionIndex()));
       Object[] restart = {Program.BATON, "local", "start", realm.dir(), 1001, 1002, 1003};
-      Object[] next = {Program.BATON, "move", "release", "--local", realm.dir()};
+      Object[] next = {
+        Program.BATON, "move", "release", "--accept=clients", "--local", realm.dir()
+      };
       for (var step : List.of(locked, locked.negate(), locked)) {
         // The cuts go on before the command has returned.
         try (var _ = Program.start(next)) {
@@ -155,7 +186,7 @@ class GroupAdoptionIT {
     adopted.move("start", "--from", "kafka", "--to", "new", "--hold");
     try (var commits = risingCommits(8)) {
       commits.awaitProgress("In the hold");
-      realm.baton("move", "release");
+      realm.baton("move", "release", "--accept=clients");
       realm.baton("retire", "kafka", "--wait", "--timeout", "2m");
       commits.awaitProgress("After the release");
       commits.stop();

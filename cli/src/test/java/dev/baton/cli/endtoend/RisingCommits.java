@@ -64,6 +64,33 @@ final class RisingCommits implements AutoCloseable {
     add(group, settings, consumer -> consumer.subscribe(Set.of(partition.topic()), listener));
   }
 
+  /**
+   * One member stays, with another topic. Others join in turn, read the offset, commit and leave,
+   * so the group is nearly always rebalancing.
+   */
+  void addRebalancingGroup(String group, String otherTopic, Map<String, String> settings) {
+    var last = new AtomicLong();
+    acknowledged.put(group, last);
+    var resident = consumer(group, settings);
+    resident.subscribe(Set.of(otherTopic));
+    repeat(group, resident, () -> resident.poll(Duration.ZERO));
+    var visitor = consumer(group, settings);
+    repeat(
+        group,
+        visitor,
+        () -> {
+          if (visitor.subscription().isEmpty()) {
+            visitor.subscribe(Set.of(partition.topic()));
+          }
+          visitor.poll(Duration.ZERO);
+          if (visitor.assignment().contains(partition)) {
+            check(group, visitor, last);
+            commitNext(visitor, last);
+            visitor.unsubscribe();
+          }
+        });
+  }
+
   /** Returns once every group has had more commits acknowledged, and reports on them. */
   void awaitProgress(String step) throws Exception {
     for (var group : acknowledged.entrySet()) {

@@ -12,10 +12,14 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 
 /**
  * Stands before some of a client loop's APIs until Kafka is retired. Baton's nodes are brokers of
@@ -61,9 +65,20 @@ public final class AdoptedApis {
   private Api relayed(Api own) {
     return own.withHandler(
         (exchange, request) ->
-            isUnderWay()
+            isUnderWay() && !(canAnswerAlone(request) && kafka.isSilent())
                 ? () -> answer(exchange, kafka.relay((ApiMessage) request, exchange.version()))
                 : own.handler().prepare(exchange, request));
+  }
+
+  /**
+   * The clients of what Baton has taken must not stall when Kafka is down. But transactions stay
+   * Kafka's until it is retired, or a transactional id could have a producer on each side.
+   */
+  private static boolean canAnswerAlone(Object request) {
+    return request instanceof MetadataRequestData
+        || request instanceof DescribeClusterRequestData
+        || (request instanceof FindCoordinatorRequestData find
+            && find.keyType() == CoordinatorType.GROUP.id());
   }
 
   private Api withFollowers(Api own) {

@@ -14,6 +14,9 @@ public interface KafkaSide {
   /** Has one of its brokers answer a client's request, under Baton's own login. */
   CompletableFuture<ApiMessage> relay(ApiMessage request, short version);
 
+  /** Whether none of its brokers answers this node. It answers at once. */
+  boolean isSilent();
+
   /** Null unless that broker is registered. It answers at once. */
   @Nullable Endpoint broker(int id);
 }

@@ -120,7 +120,10 @@ final class TopicViews {
     var partition = new MetadataResponsePartition().setPartitionIndex(index);
     view.partitions().add(partition);
     Route route = mirror.route(id);
-    if (route == null || mirror.node(route.getLeader()) == null) {
+    // A node answers for an adopted Kafka's partitions only while all its brokers are silent.
+    if (route == null
+        || route.getUpstream().hasKafkaLeader()
+        || mirror.node(route.getLeader()) == null) {
       partition.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()).setLeaderId(-1);
       Leg leg = route == null ? topic.getFirstLegs(index) : route.getLeg();
       addReplicas(partition, topic, leg, serving);

@@ -1,0 +1,93 @@
+package dev.baton.adopt.link;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.BrokerNotAvailableException;
+import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+
+/**
+ * Asks Kafka's brokers what any of them can answer. A client's acknowledgements wait behind its
+ * Metadata request, so that must not wait for a dead broker, which Kafka lists for 9 s more, or for
+ * ever if its controllers are down too. Any thread may call it.
+ */
+final class LookUps {
+  /** After this, another broker is asked as well. */
+  private static final long PATIENCE_MS = 400;
+
+  private final BiFunction<Node, AbstractRequest.Builder<?>, CompletableFuture<AbstractResponse>>
+      link;
+
+  /** Those that failed to answer their last request. */
+  private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+
+  private final Set<Integer> probed = ConcurrentHashMap.newKeySet();
+
+  LookUps(BiFunction<Node, AbstractRequest.Builder<?>, CompletableFuture<AbstractResponse>> link) {
+    this.link = link;
+  }
+
+  /** It also probes the silent ones, so that a later call finds them back. */
+  boolean anyAnswers(List<Node> brokers) {
+    for (Node broker : brokers) {
+      if (silent.contains(broker.id()) && probed.add(broker.id())) {
+        var _ =
+            send(broker, new MetadataRequest.Builder(List.of(), false))
+                .whenComplete((_, _) -> probed.remove(broker.id()));
+      }
+    }
+    return brokers.stream().anyMatch(it -> !silent.contains(it.id()));
+  }
+
+  /** Gives the first answer, and fails only if all the brokers are silent. */
+  CompletableFuture<AbstractResponse> ask(List<Node> brokers, AbstractRequest.Builder<?> request) {
+    List<Node> left = brokers.stream().filter(it -> !silent.contains(it.id())).toList();
+    if (left.isEmpty()) {
+      return noBroker();
+    }
+    Node chosen = anyOf(left);
+    List<Node> others = left.stream().filter(it -> !it.equals(chosen)).toList();
+    CompletableFuture<AbstractResponse> first = send(chosen, request);
+    CompletableFuture<AbstractResponse> answer =
+        first
+            .copy()
+            .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
+            .exceptionallyCompose(_ -> ask(others, request))
+            .exceptionallyCompose(_ -> first);
+    var _ = first.thenAccept(answer::complete);
+    return answer;
+  }
+
+  static Node anyOf(List<Node> brokers) {
+    return brokers.get(ThreadLocalRandom.current().nextInt(brokers.size()));
+  }
+
+  static <T> CompletableFuture<T> noBroker() {
+    return CompletableFuture.failedFuture(
+        new BrokerNotAvailableException("no broker of Kafka is known to be up"));
+  }
+
+  private CompletableFuture<AbstractResponse> send(
+      Node broker, AbstractRequest.Builder<?> request) {
+    return link.apply(broker, request)
+        .whenComplete(
+            (_, failure) -> {
+              // Any other failure is that of the request, such as a version that Kafka lacks.
+              if (failure instanceof DisconnectException
+                  || failure instanceof AuthenticationException) {
+                silent.add(broker.id());
+              } else if (failure == null) {
+                silent.remove(broker.id());
+              }
+            });
+  }
+}
