@@ -87,10 +87,14 @@ public final class BothSides implements Catalog {
   }
 
   public void configureInKafka(String topic, String name, String value) {
+    configureInKafka(new ConfigResource(ConfigResource.Type.TOPIC, topic), name, value);
+  }
+
+  public void configureInKafka(ConfigResource resource, String name, String value) {
     log(
         new ConfigRecord()
-            .setResourceType(ConfigResource.Type.TOPIC.id())
-            .setResourceName(topic)
+            .setResourceType(resource.type().id())
+            .setResourceName(resource.name())
             .setName(name)
             .setValue(value));
   }

@@ -65,7 +65,8 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
     if (!areKnown() || catalog.adoptedKafka().getRetired()) {
       return List.of();
     }
-    List<Change> first = Stream.concat(ofDefaults().stream(), ofAccess().stream()).toList();
+    List<Change> first =
+        Stream.of(ofDefaults(), ofGroups(), ofAccess()).flatMap(Optional::stream).toList();
     if (!first.isEmpty()) {
       return first;
     }
@@ -103,10 +104,29 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
                     !wanted.containsKey(name)
                         && given.getOrDefault(name, Collections.emptySortedSet()).size() == 1)
             .toList();
+    return ofRealm(wanted, unset);
+  }
+
+  private Optional<Change> ofRealm(Map<String, String> wanted, List<String> unset) {
     wanted.entrySet().removeAll(catalog.realmConfigs().entrySet());
     return wanted.isEmpty() && unset.isEmpty()
         ? Optional.empty()
         : Optional.of(new Change.Defaults(wanted, unset));
+  }
+
+  /** A config that is left out here blocks the plan: see {@link Objections#toCluster}. */
+  private Optional<Change> ofGroups() {
+    var wanted = new TreeMap<String, String>();
+    view.groupConfigs()
+        .forEach(
+            (group, given) ->
+                wanted.putAll(ForeignSettings.ofGroup(catalog, group, given).accepted()));
+    return ofRealm(
+        wanted,
+        RealmSettings.groups(catalog.realmConfigs())
+            .map(RealmSettings::sessionTimeoutOf)
+            .filter(it -> !wanted.containsKey(it))
+            .toList());
   }
 
   private Optional<Change> ofTopic(TopicImage theirs) {

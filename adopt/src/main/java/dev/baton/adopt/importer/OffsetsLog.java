@@ -20,9 +20,9 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 
 /** One partition of {@code __consumer_offsets} as far as it was read: each key's last value. */
-final class OffsetsLog {
+public final class OffsetsLog {
   /** Of heap. That is about 250,000 offsets, and Kafka has 50 such partitions by default. */
-  static final long MAX_BYTES = 64 << 20;
+  public static final long MAX_BYTES = 64 << 20;
 
   private static final int OVERHEAD_BYTES = 170;
 

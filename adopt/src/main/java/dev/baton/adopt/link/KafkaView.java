@@ -3,6 +3,7 @@ package dev.baton.adopt.link;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
@@ -104,6 +105,15 @@ public record KafkaView(MetadataImage image, String listener) {
     return image
         .configs()
         .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic));
+  }
+
+  /** By group, for those that have any. */
+  public Map<String, Map<String, String>> groupConfigs() {
+    var all = new TreeMap<String, Map<String, String>>();
+    image.configs().resourceData().keySet().stream()
+        .filter(it -> it.type() == ConfigResource.Type.GROUP)
+        .forEach(it -> all.put(it.name(), image.configs().configMapForResource(it)));
+    return all;
   }
 
   /** By the metadata log, which lacks what the controllers' own files set. */

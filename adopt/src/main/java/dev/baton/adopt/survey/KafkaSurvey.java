@@ -5,14 +5,18 @@ import static dev.baton.adopt.survey.Objections.when;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
+import static org.apache.kafka.common.internals.Topic.GROUP_METADATA_TOPIC_NAME;
 
+import dev.baton.adopt.importer.OffsetsLog;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
+import dev.baton.core.model.Sizes;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +37,7 @@ import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -48,18 +53,26 @@ import org.apache.kafka.metadata.ControllerRegistration;
 public final class KafkaSurvey implements AutoCloseable {
   private static final Set<String> UNSUPPORTED_GROUPS = Set.of("share", "streams");
 
-  /** {@code bytes} are those of each partition's largest replica. */
-  public record Outcome(List<Check> checks, Map<TopicPartition, Long> bytes) {}
+  /**
+   * What the survey has found.
+   *
+   * @param bytes of each partition's largest replica
+   * @param commitBytes the heap that each partition's committed offsets would take
+   */
+  public record Outcome(
+      List<Check> checks, Map<TopicPartition, Long> bytes, Map<TopicPartition, Long> commitBytes) {}
 
   private record Writer(TopicPartition partition, long producerId, boolean inTransaction) {}
 
   private final KafkaCluster kafka;
   private final KafkaLink toBrokers;
   private final KafkaLink toControllers;
+  private final OldFormats oldFormats;
 
   public KafkaSurvey(KafkaCluster kafka) {
     this.kafka = kafka;
     toBrokers = kafka.newLink("survey");
+    oldFormats = new OldFormats(toBrokers);
     toControllers = new KafkaLink("survey-controllers", kafka.settings().forControllers());
   }
 
@@ -79,13 +92,30 @@ public final class KafkaSurvey implements AutoCloseable {
     KafkaView view = kafka.view();
     var transactions = transactionalIds(view.liveBrokers());
     var writers = writers(view.liveBrokers(), taken);
-    var groups = unsupportedGroups(view.liveBrokers());
+    var groups = groups(view.liveBrokers());
+    var commits =
+        groups.thenCompose(
+            listed ->
+                CommitSizes.measure(
+                    toBrokers,
+                    view.liveBrokers(),
+                    broker ->
+                        listed.given().getOrDefault(broker.id(), List.of()).stream()
+                            .map(ListedGroup::groupId)
+                            .toList()));
+    List<KafkaPartition> ofGroups = offsetsPartitions(view);
+    var formats = oldFormats.among(Stream.concat(taken.stream(), ofGroups.stream()).toList(), view);
     var sizes = sizes(view.liveBrokers());
-    return CompletableFuture.allOf(transactions, writers, groups, sizes)
+    return CompletableFuture.allOf(transactions, writers, commits, sizes, formats)
         .thenApply(
             _ -> {
               Stream<String> silent =
-                  Stream.of(transactions.join(), writers.join(), groups.join(), sizes.join())
+                  Stream.of(
+                          transactions.join(),
+                          writers.join(),
+                          groups.join(),
+                          commits.join(),
+                          sizes.join())
                       .flatMap(it -> it.firstMissing().stream());
               var bytes = new HashMap<TopicPartition, Long>();
               sizes
@@ -93,6 +123,12 @@ public final class KafkaSurvey implements AutoCloseable {
                   .given()
                   .values()
                   .forEach(it -> it.forEach((name, size) -> bytes.merge(name, size, Math::max)));
+              Collection<CommitSizes> commitSizes = commits.join().given().values();
+              var commitBytes = new HashMap<TopicPartition, Long>();
+              commitSizes.forEach(
+                  it ->
+                      it.byPartition()
+                          .forEach((name, size) -> commitBytes.merge(name, size, Long::sum)));
               return new Outcome(
                   List.of(
                       check(
@@ -105,8 +141,10 @@ public final class KafkaSurvey implements AutoCloseable {
                           "no transactional producer writes to these partitions"),
                       check(
                           "groups",
-                          groups.join().given().values().stream().flatMap(List::stream),
-                          "Kafka has no share or streams group"),
+                          Stream.concat(
+                              unsupported(groups.join()), oversized(commitSizes, ofGroups.size())),
+                          "Baton can take all of Kafka's groups"),
+                      formats(formats.join()),
                       check(
                           "health",
                           Result.WARNING,
@@ -119,7 +157,8 @@ public final class KafkaSurvey implements AutoCloseable {
                               !view.image().clientQuotas().isEmpty(),
                               "Kafka has client quotas, which Baton does not enforce"),
                           "Kafka has none")),
-                  bytes);
+                  bytes,
+                  commitBytes);
             });
   }
 
@@ -234,7 +273,53 @@ public final class KafkaSurvey implements AutoCloseable {
         });
   }
 
-  private CompletableFuture<Answers<List<String>>> unsupportedGroups(List<Node> brokers) {
+  private static List<KafkaPartition> offsetsPartitions(KafkaView view) {
+    return Stream.ofNullable(view.image().topics().getTopic(GROUP_METADATA_TOPIC_NAME))
+        .flatMap(
+            topic ->
+                topic.partitions().keySet().stream()
+                    .flatMap(index -> Stream.ofNullable(view.partition(topic.id(), index))))
+        .toList();
+  }
+
+  private static Check formats(OldFormats.Found found) {
+    if (found.old().isEmpty() && found.unread() > 0) {
+      return new Check(
+          "formats",
+          Result.WARNING,
+          found.unread() + " logs were not read in time; repeat the plan to go on with them");
+    }
+    return check(
+        "formats",
+        found.old().stream()
+            .map(it -> it + " begins with records in a format from before Kafka 0.11"),
+        "no log begins in a format from before Kafka 0.11");
+  }
+
+  private static Stream<String> unsupported(Answers<List<ListedGroup>> groups) {
+    return groups.given().values().stream()
+        .flatMap(List::stream)
+        .filter(it -> UNSUPPORTED_GROUPS.contains(it.groupType().toLowerCase(Locale.ROOT)))
+        .map(
+            it ->
+                "'%s' is a %s group, which Baton does not support"
+                    .formatted(it.groupId(), it.groupType()));
+  }
+
+  private static Stream<String> oversized(Collection<CommitSizes> sizes, int partitions) {
+    return CommitSizes.byOffsetsPartition(sizes, Math.max(partitions, 1)).entrySet().stream()
+        .filter(it -> it.getValue() > OffsetsLog.MAX_BYTES)
+        .map(
+            it ->
+                "the offsets in %s-%d take %s, and Baton imports up to %s; delete unused groups"
+                    .formatted(
+                        GROUP_METADATA_TOPIC_NAME,
+                        it.getKey(),
+                        Sizes.text(it.getValue()),
+                        Sizes.text(OffsetsLog.MAX_BYTES)));
+  }
+
+  private CompletableFuture<Answers<List<ListedGroup>>> groups(List<Node> brokers) {
     return Answers.of(
         toBrokers,
         brokers,
@@ -242,13 +327,7 @@ public final class KafkaSurvey implements AutoCloseable {
         response -> {
           var answer = (ListGroupsResponseData) response.data();
           Errors.forCode(answer.errorCode()).maybeThrow();
-          return answer.groups().stream()
-              .filter(it -> UNSUPPORTED_GROUPS.contains(it.groupType().toLowerCase(Locale.ROOT)))
-              .map(
-                  it ->
-                      "'%s' is a %s group, which Baton does not support"
-                          .formatted(it.groupId(), it.groupType()))
-              .toList();
+          return answer.groups();
         });
   }
 

@@ -1,7 +1,9 @@
 package dev.baton.adopt.survey;
 
 import static org.apache.kafka.common.config.TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG;
+import static org.apache.kafka.common.internals.Topic.GROUP_METADATA_TOPIC_NAME;
 
+import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.api.Catalog;
@@ -31,6 +33,9 @@ public record Objections(
    */
   private static final int MIN_NODES = 3;
 
+  /** A check names so many of its causes, a line each. */
+  private static final int MAX_NAMED = 50;
+
   private static final String STANDARD_AUTHORIZER =
       "org.apache.kafka.metadata.authorizer.StandardAuthorizer";
   private static final String STANDARD_PRINCIPALS =
@@ -47,6 +52,16 @@ public record Objections(
     }
     return List.of(
         check("versions", untestedVersions(), "Baton is tested with this version of Kafka"),
+        check(
+            "coordinators",
+            Result.WARNING,
+            when(
+                view.image()
+                    .features()
+                    .metadataVersionOrThrow()
+                    .isLessThan(MetadataVersion.IBP_4_0_IV0),
+                "as at any restart of a broker, Kafka 3.9 can tell a consumer that joins just as its group moves that it has no offset; hold deployments during the release"),
+            "Kafka hands its groups over cleanly"),
         check("nodes", unfitNodes(), "no id is used on both sides"),
         check(
             "elections",
@@ -56,7 +71,8 @@ public record Objections(
             "logins",
             Stream.concat(otherProtocols(), otherLogins()),
             "clients log in to Baton as they do to Kafka"),
-        check("defaults", unfitDefaults(), "Baton honours the brokers' defaults for topics"));
+        check("defaults", unfitDefaults(), "Baton honours the brokers' defaults for topics"),
+        check("group configs", unfitGroupConfigs(), "Baton honours the configs of Kafka's groups"));
   }
 
   public Check toTopics(List<Topic> topics) {
@@ -64,6 +80,21 @@ public record Objections(
         "configs",
         topics.stream().flatMap(this::toTopic),
         "Baton honours the configs of these topics");
+  }
+
+  /** A partition has at least three members on Baton, but never more than there are nodes. */
+  public Check toReplication(List<KafkaPartition> taken) {
+    return check(
+        "replication",
+        taken.stream()
+            .filter(
+                it ->
+                    it.replicas().stream()
+                            .filter(id -> !view.isBaton(id) && !it.adding().contains(id))
+                            .count()
+                        > nodes.size())
+            .map(it -> "topic %s has more replicas than Baton has nodes".formatted(it.topic())),
+        "every partition keeps its number of replicas");
   }
 
   public Stream<String> toTopic(Topic topic) {
@@ -81,14 +112,15 @@ public record Objections(
   }
 
   static Check check(String name, Result ifAny, Stream<String> found, String otherwise) {
-    List<String> all = found.distinct().toList();
+    List<String> all = found.map(it -> it.replaceAll("\\p{Cc}", "?")).distinct().toList();
     if (all.isEmpty()) {
       return new Check(name, Result.OK, otherwise);
     }
     return new Check(
         name,
         ifAny,
-        all.getFirst() + (all.size() > 1 ? " (and " + (all.size() - 1) + " more)" : ""));
+        String.join("\n", all.subList(0, Math.min(all.size(), MAX_NAMED)))
+            + (all.size() > MAX_NAMED ? "\nand " + (all.size() - MAX_NAMED) + " more" : ""));
   }
 
   static Stream<String> when(boolean holds, String objection) {
@@ -229,6 +261,18 @@ public record Objections(
         .flatMap(it -> Stream.of(it.split(",", -1)))
         .map(String::strip)
         .filter(it -> !it.isEmpty());
+  }
+
+  private Stream<String> unfitGroupConfigs() {
+    return Stream.concat(
+        when(
+            view.allowsUncleanElection(GROUP_METADATA_TOPIC_NAME),
+            unclean(GROUP_METADATA_TOPIC_NAME)),
+        view.groupConfigs().entrySet().stream()
+            .flatMap(
+                it ->
+                    ForeignSettings.ofGroup(catalog, it.getKey(), it.getValue()).refused().stream()
+                        .map(why -> "group '%s': %s".formatted(it.getKey(), why))));
   }
 
   private Stream<String> unfitDefaults() {

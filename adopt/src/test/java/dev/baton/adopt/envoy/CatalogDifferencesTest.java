@@ -6,6 +6,7 @@ import dev.baton.adopt.BothSides;
 import dev.baton.adopt.envoy.CatalogDifferences.Change;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.survey.ServerConfigs;
+import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Leg;
@@ -16,6 +17,7 @@ import java.util.Map;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.metadata.AccessControlEntryRecord;
 import org.apache.kafka.common.metadata.RemoveAccessControlEntryRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
@@ -44,6 +46,19 @@ class CatalogDifferencesTest {
     sides.configureInKafka("orders", "retention.ms", null);
     assertThat(next())
         .containsExactly(new Change.Configure(copy, Map.of(), List.of("retention.ms")));
+  }
+
+  @Test
+  void aGroupsSessionTimeoutIsCopiedAndRemoved() {
+    var group = new ConfigResource(ConfigResource.Type.GROUP, "billing");
+    String stored = RealmSettings.sessionTimeoutOf("billing");
+    sides.configureInKafka(group, "consumer.session.timeout.ms", "50000");
+    assertThat(next()).containsExactly(new Change.Defaults(Map.of(stored, "50000"), List.of()));
+
+    sides.realmConfigs.put(stored, "50000");
+    assertThat(next()).isEmpty();
+    sides.configureInKafka(group, "consumer.session.timeout.ms", null);
+    assertThat(next()).containsExactly(new Change.Defaults(Map.of(), List.of(stored)));
   }
 
   @Test

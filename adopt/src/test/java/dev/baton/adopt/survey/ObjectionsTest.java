@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.server.common.MetadataVersion;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,33 @@ class ObjectionsTest {
     assertThat(blockers()).isEmpty();
     sides.brokerConfigs.put(name, value);
     assertThat(blockers()).contains(cause);
+  }
+
+  @Test
+  void theControllersListenerMayHaveALoginThatBatonLacks() {
+    port = new OwnPort(true, List.of());
+    sides.register(0, new Uuid(1, 1), SecurityProtocol.SSL);
+    sides.brokerConfigs.put("listener.name.controller.ssl.client.auth", "required");
+
+    assertThat(blockers()).isEmpty();
+  }
+
+  @Test
+  void everyGroupConfigThatBatonLacksIsNamed() {
+    sides.configureInKafka(
+        new ConfigResource(ConfigResource.Type.GROUP, "fit"),
+        "consumer.session.timeout.ms",
+        "50000");
+    assertThat(blockers()).isEmpty();
+
+    for (String group : List.of("one", "other")) {
+      sides.configureInKafka(
+          new ConfigResource(ConfigResource.Type.GROUP, group),
+          "consumer.heartbeat.interval.ms",
+          "6000");
+    }
+    assertThat(blockers())
+        .contains("group 'one'", "group 'other'", "consumer.heartbeat.interval.ms");
   }
 
   private String blockers() {

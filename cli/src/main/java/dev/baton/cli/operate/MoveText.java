@@ -45,7 +45,12 @@ public final class MoveText {
     }
     var checks = new Table("CHECK", "RESULT", "DETAIL");
     for (MovePlan.Check check : plan.checks()) {
-      checks.add(check.name(), check.result().name().toLowerCase(Locale.ROOT), check.detail());
+      check
+          .detail()
+          .lines()
+          .forEach(
+              cause ->
+                  checks.add(check.name(), check.result().name().toLowerCase(Locale.ROOT), cause));
     }
     text.add(checks.toString());
     for (MovePlan.Client client : plan.clients()) {

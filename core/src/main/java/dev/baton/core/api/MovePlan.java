@@ -35,7 +35,10 @@ public record MovePlan(
 
   /** The first check that keeps the move from starting. */
   public Optional<Check> blocker() {
-    return checks.stream().filter(check -> check.result() == Result.BLOCKED).findFirst();
+    return checks.stream()
+        .filter(check -> check.result() == Result.BLOCKED)
+        .findFirst()
+        .map(Check::inOneLine);
   }
 
   /** A move does not start while a check is {@code BLOCKED}. */
@@ -45,7 +48,15 @@ public record MovePlan(
     BLOCKED
   }
 
-  public record Check(String name, Result result, String detail) {}
+  /** {@code detail} has a line for each cause. */
+  public record Check(String name, Result result, String detail) {
+    public Check inOneLine() {
+      int end = detail.indexOf('\n');
+      return end < 0
+          ? this
+          : new Check(name, result, detail.substring(0, end) + " (baton move plan lists more)");
+    }
+  }
 
   /**
    * The connections that share a library and a risk.

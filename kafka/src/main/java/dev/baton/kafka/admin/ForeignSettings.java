@@ -2,6 +2,7 @@ package dev.baton.kafka.admin;
 
 import dev.baton.core.api.Catalog;
 import dev.baton.core.model.HostPattern;
+import dev.baton.core.model.RealmSettings;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 
@@ -23,12 +25,26 @@ public final class ForeignSettings {
   public static Sorted ofTopic(
       Catalog catalog, int replicas, int nodes, Map<String, String> given) {
     var rules = new TopicConfigs(catalog, Topic.newBuilder().setReplicas(replicas).build(), nodes);
+    return sort(given, rules::checkValue);
+  }
+
+  /** What is accepted has the name under which the realm's configs keep it. */
+  public static Sorted ofGroup(Catalog catalog, String group, Map<String, String> given) {
+    var rules = new GroupConfigs(catalog, new RealmConfigs(catalog, 1), group);
+    Sorted sorted = sort(given, (name, value) -> rules.key(name).parse(value));
+    String timeout = sorted.accepted().get(RealmSettings.SESSION_TIMEOUT);
+    return new Sorted(
+        timeout == null ? Map.of() : Map.of(RealmSettings.sessionTimeoutOf(group), timeout),
+        sorted.refused());
+  }
+
+  private static Sorted sort(Map<String, String> given, BinaryOperator<String> check) {
     var sorted = new Sorted(new TreeMap<>(), new ArrayList<>());
     new TreeMap<>(given)
         .forEach(
             (name, value) -> {
               try {
-                sorted.accepted().put(name, rules.checkValue(name, value));
+                sorted.accepted().put(name, check.apply(name, value));
               } catch (InvalidConfigurationException e) {
                 sorted.refused().add(String.valueOf(e.getMessage()));
               }
