@@ -3,6 +3,8 @@ package dev.baton.cli.comparison;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
+import org.apache.kafka.common.message.AlterClientQuotasResponseData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialDeletion;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialUpsertion;
@@ -116,10 +118,38 @@ record AccessRequests(Session session, Topics topics, boolean secured) {
     session.compare(request, version, DescribeUserScramCredentialsResponseData.class);
   }
 
+  void alterQuota() {
+    short version = session.nextVersion(ApiKeys.ALTER_CLIENT_QUOTAS);
+    var user =
+        new AlterClientQuotasRequestData.EntityData()
+            .setEntityType(session.odd("unknown entity") ? "team" : "user")
+            .setEntityName(session.odd("empty user") ? "" : anyUser());
+    var op =
+        new AlterClientQuotasRequestData.OpData()
+            .setKey("producer_byte_rate")
+            .setValue(session.pick(List.of(1e6, 2e6, 3e6, 1.5, 0.0)))
+            .setRemove(session.oneIn(4));
+    var entry =
+        new AlterClientQuotasRequestData.EntryData().setEntity(List.of(user)).setOps(List.of(op));
+    var request =
+        new AlterClientQuotasRequestData()
+            .setEntries(List.of(entry))
+            .setValidateOnly(session.odd("validate only"));
+    session.compare(request, version, AlterClientQuotasResponseData.class);
+    topics.changed();
+  }
+
   void describeQuotas() {
     short version = session.nextVersion(ApiKeys.DESCRIBE_CLIENT_QUOTAS);
-    session.compare(
-        new DescribeClientQuotasRequestData(), version, DescribeClientQuotasResponseData.class);
+    var user =
+        new DescribeClientQuotasRequestData.ComponentData()
+            .setEntityType("user")
+            .setMatch(anyUser());
+    var request =
+        new DescribeClientQuotasRequestData()
+            .setComponents(session.odd("named twice") ? List.of(user, user) : List.of(user))
+            .setStrict(session.oneIn(2));
+    session.compare(request, version, DescribeClientQuotasResponseData.class);
   }
 
   void logIn() {

@@ -207,6 +207,7 @@ public final class Comparison {
         access::deleteAcls,
         access::alterUser,
         access::describeUsers,
+        access::alterQuota,
         access::describeQuotas,
         access::logIn);
   }

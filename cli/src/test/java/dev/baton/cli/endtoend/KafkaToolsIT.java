@@ -158,7 +158,9 @@ class KafkaToolsIT {
         Files.writeString(
             Files.createTempFile(realm.dir(), "scram", ""), "SCRAM-SHA-256=password=" + password);
     tools.run("configs --alter --user clerk --add-config-file " + scram);
+    tools.run("configs --alter --user clerk --add-config producer_byte_rate=1024");
     assertThat(tools.run("configs --describe --user clerk"))
+        .anyMatch(line -> line.endsWith("producer_byte_rate=1024.0"))
         .anyMatch(line -> line.endsWith("SCRAM-SHA-256=iterations=4096"));
     var clerk =
         new KafkaTools(tools.bootstrap(), Logins.clientConfig(realm.dir(), "clerk", password));
