@@ -19,6 +19,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
+import dev.baton.core.proto.KafkaNotes;
 import dev.baton.core.proto.Reply;
 import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.routing.Endpoint;
@@ -54,6 +55,7 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   private volatile @Nullable Parts parts;
   private long lastHeardMs;
   private String lastFailure = "";
+  private Optional<String> lateChange = Optional.empty();
 
   public Adoption(Broker broker, Adopter adopter, OwnPort port, Executor loop) {
     this.broker = broker;
@@ -87,6 +89,7 @@ public final class Adoption implements KafkaSide, AutoCloseable {
       return;
     }
     forgetIfGone(wanted);
+    report();
     var _ =
         CompletableFuture.supplyAsync(() -> settings.poll(wanted.getPropertiesMap()))
             .whenComplete(
@@ -101,6 +104,23 @@ public final class Adoption implements KafkaSide, AutoCloseable {
                             noteFailure("" + Errors.maybeUnwrapException(failure).getMessage());
                           }
                         }));
+  }
+
+  private void report() {
+    Parts running = parts;
+    KafkaNotes.Builder notes = KafkaNotes.newBuilder().setConnection(lastFailure);
+    if (running != null) {
+      notes
+          .setConnection(running.kafka.problem().orElse(lastFailure))
+          .setCatalog(running.envoy.refusal());
+      running.groups.obstacle().ifPresent(notes::setGroups);
+      Optional<String> late = running.outlook.lateChange();
+      if (!late.equals(lateChange)) {
+        late.ifPresent(LOG::warn);
+      }
+      lateChange = late;
+    }
+    adopter.report(notes.build());
   }
 
   private void noteFailure(String failure) {
@@ -181,6 +201,7 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   private final class Parts {
     private final KafkaCluster kafka;
     private final KafkaSurvey survey;
+    private final Outlook outlook;
     private final Envoy envoy;
     private final KafkaRelay relay;
     private final StandbyPort standbyPort;
@@ -195,7 +216,7 @@ public final class Adoption implements KafkaSide, AutoCloseable {
       standbyPort = new StandbyPort(broker, standbys);
       importer = Importer.start(broker, kafka, standbys, loop);
       groups = new GroupImport(broker, adopter, kafka, relay, importer);
-      var outlook = new Outlook(broker, kafka, survey, groups::routeOf, port, loop);
+      outlook = new Outlook(broker, kafka, survey, groups::routeOf, port, loop);
       adopter.attach(outlook);
       envoy = new Envoy(broker, adopter, kafka, outlook, port, loop);
       envoy.start();

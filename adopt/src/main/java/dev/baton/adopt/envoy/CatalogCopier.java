@@ -30,6 +30,10 @@ final class CatalogCopier {
     nextTryMs = broker.scheduler().nowMs();
   }
 
+  String lastRefusal() {
+    return lastRefusal;
+  }
+
   boolean isBusy() {
     return inFlight > 0 || broker.scheduler().nowMs() < nextTryMs;
   }

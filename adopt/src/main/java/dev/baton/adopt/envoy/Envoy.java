@@ -46,6 +46,7 @@ public final class Envoy {
   private Cuts cuts;
   private long heartbeatDueMs;
   private boolean isCopied;
+  private boolean isUpToDate;
   private boolean stopped;
 
   public Envoy(
@@ -76,6 +77,11 @@ public final class Envoy {
 
   public void stop() {
     stopped = true;
+  }
+
+  /** Why the catalog refuses some of Kafka's metadata, or nothing. */
+  public String refusal() {
+    return isInCharge() && !isUpToDate ? copier.lastRefusal() : "";
   }
 
   private boolean isInCharge() {
@@ -143,7 +149,8 @@ public final class Envoy {
           .differences(view)
           .ifPresent(
               changes -> {
-                isCopied |= changes.isEmpty();
+                isUpToDate = changes.isEmpty();
+                isCopied |= isUpToDate;
                 if (!changes.isEmpty()) {
                   copier.make(changes, view.offset());
                 }
@@ -184,6 +191,17 @@ public final class Envoy {
                     || (broker.departedNodes().contains(id)
                         && !look.view.hasReplicaOn(it -> it == id)))
         .forEach(registrations::remove);
+    dismissBrokers(look.view);
+  }
+
+  /**
+   * A retired broker would go on taking changes and transactions that never reach Baton. Once it is
+   * unregistered, it tells the clients that start there only of Baton's nodes.
+   */
+  private void dismissBrokers(KafkaView view) {
+    if (broker.catalog().adoptedKafka().getRetired() && outlook.listsOwnBrokers()) {
+      view.liveBrokers().forEach(it -> registrations.remove(it.id()));
+    }
   }
 
   private boolean hasRival(KafkaView view) {
@@ -197,7 +215,9 @@ public final class Envoy {
 
   private void steer() {
     changed.addAll(cuts.watched());
-    cuts.advance(broker.scheduler().nowMs(), Adoptions.cutsPerSecond(adopter.move()));
+    cuts.advance(
+        broker.scheduler().nowMs(),
+        adopter.allowsCuts() ? Adoptions.cutsPerSecond(adopter.move()) : 0);
     Outlook.Look look = outlook.new Look(cuts);
     var orders = new Orders(calls, cuts, look.brokers);
     if (!hasRival(look.view)) {

@@ -1,8 +1,5 @@
 package dev.baton.adopt.envoy;
 
-import static org.apache.kafka.common.internals.Topic.GROUP_METADATA_TOPIC_NAME;
-import static org.apache.kafka.common.internals.Topic.isInternal;
-
 import dev.baton.adopt.envoy.CatalogDifferences.Change;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaPartition;
@@ -18,6 +15,7 @@ import dev.baton.core.api.Catalog;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
@@ -26,13 +24,14 @@ import dev.baton.groups.request.TopicIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.image.MetadataImage;
@@ -47,6 +46,7 @@ public final class Outlook implements Adopter.KafkaSide {
 
   private static final long CONFIGS_RETRY_MS = 250;
   private static final long CHECKS_INTERVAL_MS = 250;
+  private static final long SIZES_INTERVAL_MS = 10_000;
 
   private final Broker broker;
   private final KafkaCluster kafka;
@@ -55,8 +55,11 @@ public final class Outlook implements Adopter.KafkaSide {
   private final Function<KafkaPartition, Optional<Route>> groupRoutes;
   private final OwnPort port;
   private final Executor loop;
+  private final LateChanges lateChanges = new LateChanges();
   private ServerConfigs configs = ServerConfigs.UNKNOWN;
   private long configsDueMs;
+  private Map<TopicPartition, Long> sizes = Map.of();
+  private long sizesDueMs = Long.MIN_VALUE;
   private List<MovePlan.Check> ofCluster = List.of();
   private long checksDueMs = Long.MIN_VALUE;
   private List<Object> copiedFrom = List.of();
@@ -104,7 +107,8 @@ public final class Outlook implements Adopter.KafkaSide {
                     loop.execute(
                         () -> {
                           configs = fresh;
-                          done.accept(findings(taken, outcome));
+                          sizes = outcome.bytes();
+                          done.accept(findings(taken, theirs, outcome));
                         }));
   }
 
@@ -137,18 +141,40 @@ public final class Outlook implements Adopter.KafkaSide {
             () ->
                 Optional.of("Kafka's consumer groups are still being imported")
                     .filter(_ -> Adoptions.hasGroupsOnKafka(broker.catalog().adoptedKafka())))
-        .or(
-            () ->
-                view.image().topics().topicsById().values().stream()
-                    .filter(
-                        it -> !isInternal(it.name()) || it.name().equals(GROUP_METADATA_TOPIC_NAME))
-                    .filter(
-                        it ->
-                            !it.partitions().values().stream()
-                                .flatMapToInt(each -> IntStream.of(each.replicas))
-                                .allMatch(view::isBaton))
-                    .findFirst()
-                    .map(it -> "Kafka's brokers still keep " + it.name()));
+        .or(() -> view.topicOnOwnBrokers().map(it -> "Kafka's brokers still keep " + it));
+  }
+
+  @Override
+  public Map<String, Long> digests() {
+    return lateChanges.digests(kafka.view().image());
+  }
+
+  @Override
+  public Optional<String> lateChange() {
+    AdoptedKafka adopted = broker.catalog().adoptedKafka();
+    KafkaView view = kafka.view();
+    return adopted.getRetired()
+            && adopted.getPropertiesCount() > 0
+            && view.offset() >= adopted.getMetadataOffset()
+        ? lateChanges.since(adopted.getLastDigestsMap(), view)
+        : Optional.empty();
+  }
+
+  @Override
+  public boolean listsOwnBrokers() {
+    KafkaView view = kafka.view();
+    return kafka.problem().isEmpty()
+        && !view.liveBrokers().isEmpty()
+        && view.topicOnOwnBrokers().isEmpty();
+  }
+
+  @Override
+  public long bytesOf(PartitionId partition) {
+    if (broker.scheduler().nowMs() >= sizesDueMs) {
+      sizesDueMs = broker.scheduler().nowMs() + SIZES_INTERVAL_MS;
+      var _ = survey.sizes().thenAccept(fresh -> loop.execute(() -> sizes = fresh));
+    }
+    return inKafka(partition).map(it -> sizes.get(it.name())).orElse(0L);
   }
 
   @Override
@@ -216,7 +242,8 @@ public final class Outlook implements Adopter.KafkaSide {
     return new Objections(view, configs(), port, broker.catalog(), nodes);
   }
 
-  private Findings findings(List<PartitionId> taken, KafkaSurvey.Outcome outcome) {
+  private Findings findings(
+      List<PartitionId> taken, List<KafkaPartition> theirs, KafkaSurvey.Outcome outcome) {
     Objections objections = objections(kafka.view());
     List<Topic> topics =
         taken.stream()
@@ -227,13 +254,18 @@ public final class Outlook implements Adopter.KafkaSide {
     var checks = new ArrayList<>(objections.toCluster());
     checks.add(objections.toTopics(topics));
     checks.addAll(outcome.checks());
-    var bytes = new HashMap<PartitionId, Long>();
-    taken.forEach(
-        id ->
-            inKafka(id)
-                .map(it -> outcome.bytes().get(it.name()))
-                .ifPresent(it -> bytes.put(id, it)));
-    return new Findings(checks, bytes);
+    checks.add(objections.toReplication(theirs));
+    return new Findings(checks, byId(outcome.bytes()), byId(outcome.commitBytes()));
+  }
+
+  private Map<PartitionId, Long> byId(Map<TopicPartition, Long> byName) {
+    var byId = new HashMap<PartitionId, Long>();
+    byName.forEach(
+        (name, value) ->
+            Optional.ofNullable(broker.catalog().topic(name.topic()))
+                .ifPresent(
+                    it -> byId.put(new PartitionId(it.getNumber(), name.partition()), value)));
+    return byId;
   }
 
   private Optional<KafkaPartition> inKafka(PartitionId partition) {

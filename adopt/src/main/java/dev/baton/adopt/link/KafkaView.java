@@ -1,5 +1,8 @@
 package dev.baton.adopt.link;
 
+import static org.apache.kafka.common.internals.Topic.GROUP_METADATA_TOPIC_NAME;
+import static org.apache.kafka.common.internals.Topic.isInternal;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -98,6 +101,19 @@ public record KafkaView(MetadataImage image, String listener) {
     return image.topics().topicsById().values().stream()
         .flatMap(topic -> topic.partitions().values().stream())
         .anyMatch(partition -> IntStream.of(partition.replicas).anyMatch(broker));
+  }
+
+  /** Any with records or groups of which Kafka's own brokers keep a replica. */
+  public Optional<String> topicOnOwnBrokers() {
+    return image.topics().topicsById().values().stream()
+        .filter(it -> !isInternal(it.name()) || it.name().equals(GROUP_METADATA_TOPIC_NAME))
+        .filter(
+            it ->
+                !it.partitions().values().stream()
+                    .flatMapToInt(each -> IntStream.of(each.replicas))
+                    .allMatch(this::isBaton))
+        .map(TopicImage::name)
+        .findFirst();
   }
 
   /** The configs that are set on the topic itself. */

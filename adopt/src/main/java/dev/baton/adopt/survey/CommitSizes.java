@@ -1,14 +1,14 @@
 package dev.baton.adopt.survey;
 
 import dev.baton.adopt.link.KafkaLink;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -16,64 +16,93 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 
-/** Estimates of the heap that Kafka's committed offsets take on Baton. */
-record CommitSizes(Map<String, Long> byGroup, Map<TopicPartition, Long> byPartition) {
+/** One estimate of the heap that Kafka's committed offsets would take on Baton. */
+final class CommitSizes {
   /** Besides its names and metadata, both while it is imported and in a partition's state. */
   private static final int COMMIT_BYTES = 270;
 
-  /** {@code groups} are those that each broker coordinates. */
-  static CompletableFuture<Answers<CommitSizes>> measure(
+  /** A broker's groups together may have more offsets than one answer may hold. */
+  private static final int GROUPS_IN_A_REQUEST = 50;
+
+  /** The plan must be answered before an operator's request times out. */
+  private static final long PATIENCE_MS = 5_000;
+
+  private final KafkaLink link;
+  private final long deadlineMs = Time.SYSTEM.hiResClockMs() + PATIENCE_MS;
+  private final Map<String, Long> byGroup = new ConcurrentHashMap<>();
+  private final Map<TopicPartition, Long> byPartition = new ConcurrentHashMap<>();
+  private final AtomicInteger unmeasured = new AtomicInteger();
+
+  private CommitSizes(KafkaLink link) {
+    this.link = link;
+  }
+
+  /** {@code groups} are those that each broker coordinates. The result never fails. */
+  static CompletableFuture<CommitSizes> measure(
       KafkaLink link, List<Node> brokers, Function<Node, List<String>> groups) {
-    return Answers.of(
-        link,
-        brokers.stream().filter(it -> !groups.apply(it).isEmpty()).toList(),
-        broker -> {
-          var request = new OffsetFetchRequestData();
-          groups
-              .apply(broker)
-              .forEach(
-                  id ->
-                      request
-                          .groups()
-                          .add(
-                              new OffsetFetchRequestData.OffsetFetchRequestGroup()
-                                  .setGroupId(id)
-                                  .setTopics(null)));
-          return OffsetFetchRequest.Builder.forTopicNames(request, false);
-        },
-        response -> of((OffsetFetchResponseData) response.data()));
+    var sizes = new CommitSizes(link);
+    brokers.forEach(it -> sizes.unmeasured.addAndGet(groups.apply(it).size()));
+    return CompletableFuture.allOf(
+            brokers.stream()
+                .map(it -> sizes.ask(it, groups.apply(it), 0))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> sizes);
+  }
+
+  Map<TopicPartition, Long> byPartition() {
+    return byPartition;
+  }
+
+  /** The groups for which the time ran out, or whose coordinator did not answer. */
+  int unmeasured() {
+    return unmeasured.get();
   }
 
   /** By the index of a partition of {@code __consumer_offsets}, which has so many. */
-  static SortedMap<Integer, Long> byOffsetsPartition(Collection<CommitSizes> all, int partitions) {
+  SortedMap<Integer, Long> byOffsetsPartition(int partitions) {
     var sums = new TreeMap<Integer, Long>();
-    all.forEach(
-        it ->
-            it.byGroup.forEach(
-                (group, bytes) ->
-                    sums.merge(Utils.abs(group.hashCode()) % partitions, bytes, Long::sum)));
+    byGroup.forEach(
+        (group, bytes) -> sums.merge(Utils.abs(group.hashCode()) % partitions, bytes, Long::sum));
     return sums;
   }
 
-  private static CommitSizes of(OffsetFetchResponseData answer) {
-    var sizes = new CommitSizes(new HashMap<>(), new HashMap<>());
-    for (var group : answer.groups()) {
-      Errors.forCode(group.errorCode()).maybeThrow();
-      for (var topic : group.topics()) {
-        for (var commit : topic.partitions()) {
-          long bytes =
-              (long) COMMIT_BYTES
-                  + Utils.utf8Length(group.groupId())
-                  + topic.name().length()
-                  + Utils.utf8Length(Objects.requireNonNullElse(commit.metadata(), ""));
-          sizes.byGroup.merge(group.groupId(), bytes, Long::sum);
-          sizes.byPartition.merge(
-              new TopicPartition(topic.name(), commit.partitionIndex()), bytes, Long::sum);
-        }
+  private CompletableFuture<Void> ask(Node broker, List<String> groups, int first) {
+    if (first >= groups.size() || Time.SYSTEM.hiResClockMs() > deadlineMs) {
+      return CompletableFuture.allOf();
+    }
+    var request = new OffsetFetchRequestData();
+    for (String id : groups.subList(first, Math.min(first + GROUPS_IN_A_REQUEST, groups.size()))) {
+      request
+          .groups()
+          .add(new OffsetFetchRequestData.OffsetFetchRequestGroup().setGroupId(id).setTopics(null));
+    }
+    return link.send(broker, OffsetFetchRequest.Builder.forTopicNames(request, false))
+        .thenCompose(
+            response -> {
+              ((OffsetFetchResponseData) response.data())
+                  .groups().stream()
+                      .filter(it -> it.errorCode() == Errors.NONE.code())
+                      .forEach(this::add);
+              return ask(broker, groups, first + GROUPS_IN_A_REQUEST);
+            });
+  }
+
+  private void add(OffsetFetchResponseData.OffsetFetchResponseGroup group) {
+    unmeasured.decrementAndGet();
+    for (var topic : group.topics()) {
+      for (var commit : topic.partitions()) {
+        long bytes =
+            (long) COMMIT_BYTES
+                + Utils.utf8Length(group.groupId())
+                + topic.name().length()
+                + Utils.utf8Length(Objects.requireNonNullElse(commit.metadata(), ""));
+        byGroup.merge(group.groupId(), bytes, Long::sum);
+        byPartition.merge(
+            new TopicPartition(topic.name(), commit.partitionIndex()), bytes, Long::sum);
       }
     }
-    return sizes;
   }
 }

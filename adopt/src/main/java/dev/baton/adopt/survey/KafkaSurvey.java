@@ -16,7 +16,6 @@ import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.model.Sizes;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -110,25 +109,9 @@ public final class KafkaSurvey implements AutoCloseable {
         .thenApply(
             _ -> {
               Stream<String> silent =
-                  Stream.of(
-                          transactions.join(),
-                          writers.join(),
-                          groups.join(),
-                          commits.join(),
-                          sizes.join())
+                  Stream.of(transactions.join(), writers.join(), groups.join(), sizes.join())
                       .flatMap(it -> it.firstMissing().stream());
-              var bytes = new HashMap<TopicPartition, Long>();
-              sizes
-                  .join()
-                  .given()
-                  .values()
-                  .forEach(it -> it.forEach((name, size) -> bytes.merge(name, size, Math::max)));
-              Collection<CommitSizes> commitSizes = commits.join().given().values();
-              var commitBytes = new HashMap<TopicPartition, Long>();
-              commitSizes.forEach(
-                  it ->
-                      it.byPartition()
-                          .forEach((name, size) -> commitBytes.merge(name, size, Long::sum)));
+
               return new Outcome(
                   List.of(
                       check(
@@ -139,27 +122,37 @@ public final class KafkaSurvey implements AutoCloseable {
                           "transactions",
                           transactional(transactions.join(), writers.join()),
                           "no transactional producer writes to these partitions"),
-                      check(
-                          "groups",
-                          Stream.concat(
-                              unsupported(groups.join()), oversized(commitSizes, ofGroups.size())),
-                          "Baton can take all of Kafka's groups"),
+                      ofGroups(groups.join(), commits.join(), ofGroups.size()),
                       formats(formats.join()),
-                      check(
+                      Check.of(
                           "health",
                           Result.WARNING,
                           unsettled(taken, view),
                           "all of Kafka's replicas are in sync"),
-                      check(
+                      Check.of(
                           "quotas",
                           Result.WARNING,
                           when(
                               !view.image().clientQuotas().isEmpty(),
                               "Kafka has client quotas, which Baton does not enforce"),
                           "Kafka has none")),
-                  bytes,
-                  commitBytes);
+                  largest(sizes.join()),
+                  commits.join().byPartition());
             });
+  }
+
+  /** Of each partition's largest replica on the brokers that answer. */
+  public CompletableFuture<Map<TopicPartition, Long>> sizes() {
+    return sizes(kafka.view().liveBrokers()).thenApply(KafkaSurvey::largest);
+  }
+
+  private static Map<TopicPartition, Long> largest(Answers<Map<TopicPartition, Long>> sizes) {
+    var bytes = new HashMap<TopicPartition, Long>();
+    sizes
+        .given()
+        .values()
+        .forEach(it -> it.forEach((name, size) -> bytes.merge(name, size, Math::max)));
+    return bytes;
   }
 
   @Override
@@ -306,8 +299,23 @@ public final class KafkaSurvey implements AutoCloseable {
                     .formatted(it.groupId(), it.groupType()));
   }
 
-  private static Stream<String> oversized(Collection<CommitSizes> sizes, int partitions) {
-    return CommitSizes.byOffsetsPartition(sizes, Math.max(partitions, 1)).entrySet().stream()
+  private static Check ofGroups(
+      Answers<List<ListedGroup>> groups, CommitSizes sizes, int partitions) {
+    Check found =
+        check(
+            "groups",
+            Stream.concat(unsupported(groups), oversized(sizes, partitions)),
+            "Baton can take all of Kafka's groups");
+    return found.result() == Result.OK && sizes.unmeasured() > 0
+        ? new Check(
+            found.name(),
+            Result.WARNING,
+            "the offsets of " + sizes.unmeasured() + " groups were not measured in time")
+        : found;
+  }
+
+  private static Stream<String> oversized(CommitSizes sizes, int partitions) {
+    return sizes.byOffsetsPartition(Math.max(partitions, 1)).entrySet().stream()
         .filter(it -> it.getValue() > OffsetsLog.MAX_BYTES)
         .map(
             it ->

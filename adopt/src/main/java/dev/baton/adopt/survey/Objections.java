@@ -33,9 +33,6 @@ public record Objections(
    */
   private static final int MIN_NODES = 3;
 
-  /** A check names so many of its causes, a line each. */
-  private static final int MAX_NAMED = 50;
-
   private static final String STANDARD_AUTHORIZER =
       "org.apache.kafka.metadata.authorizer.StandardAuthorizer";
   private static final String STANDARD_PRINCIPALS =
@@ -52,7 +49,7 @@ public record Objections(
     }
     return List.of(
         check("versions", untestedVersions(), "Baton is tested with this version of Kafka"),
-        check(
+        Check.of(
             "coordinators",
             Result.WARNING,
             when(
@@ -108,19 +105,7 @@ public record Objections(
   }
 
   static Check check(String name, Stream<String> objections, String otherwise) {
-    return check(name, Result.BLOCKED, objections, otherwise);
-  }
-
-  static Check check(String name, Result ifAny, Stream<String> found, String otherwise) {
-    List<String> all = found.map(it -> it.replaceAll("\\p{Cc}", "?")).distinct().toList();
-    if (all.isEmpty()) {
-      return new Check(name, Result.OK, otherwise);
-    }
-    return new Check(
-        name,
-        ifAny,
-        String.join("\n", all.subList(0, Math.min(all.size(), MAX_NAMED)))
-            + (all.size() > MAX_NAMED ? "\nand " + (all.size() - MAX_NAMED) + " more" : ""));
+    return Check.of(name, Result.BLOCKED, objections, otherwise);
   }
 
   static Stream<String> when(boolean holds, String objection) {

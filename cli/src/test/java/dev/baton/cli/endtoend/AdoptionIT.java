@@ -87,11 +87,13 @@ class AdoptionIT {
       producer.commitTransaction();
     }
 
-    assertThat(refusal("move", "start", "--from", "kafka", "--to", "new", "--topics", "risky"))
+    assertThat(
+            realm.refusal("move", "start", "--from", "kafka", "--to", "new", "--topics", "risky"))
         .contains("topic risky", "unclean.leader.election.enable");
-    assertThat(refusal("move", "start", "--from", "kafka", "--to", "new", "--topics", "ledger"))
+    assertThat(
+            realm.refusal("move", "start", "--from", "kafka", "--to", "new", "--topics", "ledger"))
         .contains("transactional producer 'books'");
-    assertThat(refusal("retire", "kafka")).contains("first move everything");
+    assertThat(realm.refusal("retire", "kafka")).contains("first move everything");
     System.out.println(
         realm.baton("move", "plan", "--from", "kafka", "--to", "new", "--topics", "orders"));
     assertThat(
@@ -178,7 +180,7 @@ class AdoptionIT {
     try (var writer = new CountingWriter(kafka.bootstrap(), ORDERS)) {
       report("before any move", writer);
       move(writer, "start", "--from", "kafka", "--to", "new");
-      assertThat(refusal("move", "back")).contains("are released");
+      assertThat(realm.refusal("move", "back")).contains("are released");
       realm.baton("retire", "kafka", "--wait", "--timeout", "1m");
       report("retire", writer);
       kafka.killAll();
@@ -211,7 +213,7 @@ class AdoptionIT {
     Program.await(
         "the status shows it",
         () -> realm.baton("move", "status").contains("Kafka elected its broker"));
-    assertThat(refusal("move", "report")).contains("Kafka elected its broker");
+    assertThat(realm.refusal("move", "report")).contains("Kafka elected its broker");
     for (NodeListing node : realm.nodes()) {
       try (var client = new RawClient(node.kafka())) {
         assertThat(probe(client, partition, new ArrayList<>())).isFalse();
@@ -343,7 +345,7 @@ class AdoptionIT {
     }
     asBroker.put("controller.security.protocol", "PLAINTEXT");
     kafka.adoptBy(realm, 3, asBroker);
-    assertThat(refusal("move", "start", "--from", "kafka", "--to", "new"))
+    assertThat(realm.refusal("move", "start", "--from", "kafka", "--to", "new"))
         .contains("is SASL_PLAINTEXT");
 
     realm.local("down");
@@ -354,7 +356,8 @@ class AdoptionIT {
           StandardOpenOption.APPEND);
     }
     kafka.adoptBy(realm, 3, asBroker);
-    assertThat(refusal("move", "start", "--from", "kafka", "--to", "new")).contains("super.users");
+    assertThat(realm.refusal("move", "start", "--from", "kafka", "--to", "new"))
+        .contains("super.users");
     asBroker.put("super.users", "User:broker");
     kafka.adoptBy(realm, 3, asBroker);
 
@@ -433,17 +436,6 @@ class AdoptionIT {
   private static void report(String step, CountingWriter writer) throws Exception {
     writer.awaitProgress();
     System.out.printf("Worst wait, %s: %d ms%n", step, writer.takeWorstWait().toMillis());
-  }
-
-  private String refusal(Object... words) throws Exception {
-    Object[] line =
-        Stream.of(List.of(Program.BATON), List.of(words), List.of("--local", realm.dir()))
-            .flatMap(List::stream)
-            .toArray();
-    try (Program command = Program.start(line)) {
-      assertThat(command.awaitExit()).as(command.out()).isNotZero();
-      return command.out() + command.err();
-    }
   }
 
   private static List<TopicPartition> partitions(String topic, int count) {

@@ -62,7 +62,7 @@ class KafkaRunbookIT {
       both.move("start", "--from", "kafka", "--to", "new");
       assertLedByBaton(writer, true);
       realm.baton("move", "report");
-      both.move("release");
+      both.move("release", "--accept", "clients");
       System.out.println(realm.baton("retire", "kafka", "--wait"));
       writer.awaitProgress();
 

@@ -80,6 +80,18 @@ final class TestRealm implements BeforeEachCallback, AfterEachCallback {
     return Program.run(join(List.of(join(List.of(Program.BATON), words)), "--local", dir));
   }
 
+  /** Runs {@code baton ...}, which must fail, and returns all that it printed. */
+  String refusal(Object... words) throws Exception {
+    Object[] line =
+        Stream.of(List.of(Program.BATON), List.of(words), List.of("--local", dir))
+            .flatMap(List::stream)
+            .toArray();
+    try (Program command = Program.start(line)) {
+      assertThat(command.awaitExit()).as(command.out()).isNotZero();
+      return command.out() + command.err();
+    }
+  }
+
   List<NodeListing> nodes() throws IOException, InterruptedException {
     return List.of(JSON.readValue(local("nodes", "--json"), NodeListing[].class));
   }

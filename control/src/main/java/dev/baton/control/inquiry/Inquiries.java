@@ -12,6 +12,7 @@ import dev.baton.core.proto.ClientFinding;
 import dev.baton.core.proto.DiskReport;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.KafkaNotes;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
@@ -21,6 +22,7 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.StatsRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -44,6 +46,7 @@ public final class Inquiries {
   private final CensusAnswer census;
   private final PendingReplies<Finding> awaited = new PendingReplies<>(NOTHING);
   private long retiringUntilMs = Long.MIN_VALUE;
+  private Optional<KafkaNotes> kafkaNotes = Optional.empty();
   private Broker.ClientPort clients = (_, done) -> done.accept(ClientFinding.getDefaultInstance());
 
   public Inquiries(
@@ -99,6 +102,11 @@ public final class Inquiries {
 
   public void setClientPort(Broker.ClientPort port) {
     clients = port;
+  }
+
+  /** They go with each count. */
+  public void setKafkaNotes(KafkaNotes notes) {
+    kafkaNotes = Optional.of(notes);
   }
 
   public void askForDisk(int node, Consumer<Finding> done) {
@@ -215,7 +223,11 @@ public final class Inquiries {
     switch (inquiry.getKindCase()) {
       case COUNT ->
           counter.count(
-              inquiry.getCount(), count -> done.accept(Finding.newBuilder().setCount(count)));
+              inquiry.getCount(),
+              count ->
+                  done.accept(
+                      Finding.newBuilder()
+                          .setCount(kafkaNotes.map(count::setKafka).orElse(count))));
       case DISK -> disk.report(report -> done.accept(Finding.newBuilder().setDisk(report)));
       case EXAMINE -> inspector.examine(partition, inquiry.getExamine(), done);
       case CLIENTS ->

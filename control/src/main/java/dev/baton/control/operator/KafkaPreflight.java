@@ -1,5 +1,6 @@
 package dev.baton.control.operator;
 
+import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.move.KafkaMove;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Survey;
@@ -11,16 +12,21 @@ import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
 import dev.baton.core.state.CatalogContent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Checks and estimates a move from or to an adopted Kafka. */
 record KafkaPreflight(
@@ -30,6 +36,9 @@ record KafkaPreflight(
     Move move,
     List<Risk> accepted,
     Map<Integer, NodeCount> counts) {
+  /** The checks that a restart or an election blocks for a moment. */
+  private static final Set<String> PASSING = Set.of("reachability", "brokers", "connections");
+
   /** {@code conflict} is the other work that keeps this move from starting, if any. */
   void plan(Optional<String> conflict, Consumer<MovePlan> done) {
     var scope = new MoveScope(move);
@@ -58,7 +67,60 @@ record KafkaPreflight(
   }
 
   private static Findings only(Check check) {
-    return new Findings(List.of(check), Map.of());
+    return new Findings(List.of(check), Map.of(), Map.of());
+  }
+
+  /** The survey knows neither the move's terms nor what the operator has accepted. */
+  private Check weigh(Check check, Findings found) {
+    boolean movesCommits = KafkaWatch.takesGroups(move) && !found.commitBytes().isEmpty();
+    if (check.name().equals("coordinators") && check.result() != Result.OK && movesCommits) {
+      return Preflight.risk(accepted, Risk.CLIENTS, check.detail());
+    }
+    return check.name().equals("replication") ? unlessAccepted(Risk.REPLICATION, check) : check;
+  }
+
+  private Check unlessAccepted(Risk risk, Check check) {
+    return check.result() == Result.BLOCKED
+        ? Preflight.risk(accepted, risk, check.detail())
+        : check;
+  }
+
+  private Check connections() {
+    List<Integer> silent =
+        Inquiries.nodesOf(host, move).stream().filter(it -> !counts.containsKey(it)).toList();
+    Stream<String> causes =
+        counts.entrySet().stream()
+            .flatMap(
+                count ->
+                    Stream.of(
+                            count.getValue().getKafka().getConnection(),
+                            count.getValue().getKafka().getCatalog())
+                        .filter(it -> !it.isEmpty())
+                        .map(it -> "node " + count.getKey() + ": " + it));
+    Check found =
+        Check.of("connections", Result.BLOCKED, causes, "every node follows Kafka's metadata");
+    return found.result() == Result.OK && !silent.isEmpty()
+        ? new Check(found.name(), Result.WARNING, "nodes " + silent + " do not answer")
+        : found;
+  }
+
+  /**
+   * Groups leave Kafka only after the release, which is final. So what has come to stand against
+   * them during the hold must be found before it.
+   */
+  static Reply verdictOnRelease(MovePlan plan) {
+    return plan.checks().stream()
+        .filter(it -> it.result() == Result.BLOCKED && !it.name().equals("other work"))
+        .findFirst()
+        .map(
+            it ->
+                Replies.of(
+                    PASSING.contains(it.name()) ? Status.NOT_YET : Status.REFUSED,
+                    it.inOneLine().detail()
+                        + (it.name().equals("clients")
+                            ? ""
+                            : "; to release anyway, add --accept health")))
+        .orElse(Replies.OK);
   }
 
   private static Check wayBack(int released, int selected) {
@@ -76,11 +138,10 @@ record KafkaPreflight(
     var byTopic = new TreeMap<String, List<Survey.Item>>();
     taken.forEach(
         it -> byTopic.computeIfAbsent(it.topic().getName(), _ -> new ArrayList<>()).add(it));
-    ToLongFunction<Survey.Item> bytes = it -> found.bytes().getOrDefault(it.id(), 0L);
-    long replicaBytes =
-        taken.stream()
-            .mapToLong(it -> bytes.applyAsLong(it) * it.route().getLeg().getMembersCount())
-            .sum();
+    var fit = new KafkaFit(counts, found);
+    ToLongFunction<Survey.Item> bytes = fit::bytesToCopy;
+    Map<Integer, Long> byNode = fit.diskBytes(taken);
+    long replicaBytes = byNode.values().stream().mapToLong(it -> it).sum();
     var room =
         new TargetRoom(
             move.getTo(), host.directory().keepersOf(move.getTo()), counts, replicaBytes);
@@ -89,18 +150,28 @@ record KafkaPreflight(
         conflict
             .map(work -> new Check("other work", Result.BLOCKED, work))
             .orElse(new Check("other work", Result.OK, "none is in the way")));
-    checks.addAll(found.checks());
+    found.checks().stream().map(it -> weigh(it, found)).forEach(checks::add);
     if (new KafkaMove(move).isToBaton()) {
       checks.add(
           new Check(
               "clients",
               Result.WARNING,
               "Baton cannot see Kafka's clients. Each cut is an election of Kafka's, in which producers without idempotence can double or reorder records"));
-      Check disk = room.check();
+      checks.add(connections());
       checks.add(
-          disk.result() == Result.BLOCKED
-              ? Preflight.risk(accepted, Risk.DISK, disk.detail())
-              : disk);
+          unlessAccepted(
+              Risk.DISK,
+              room.misfit(byNode)
+                  .map(it -> new Check("disk", Result.BLOCKED, it))
+                  .orElseGet(room::check)));
+      checks.add(
+          Check.of(
+              "heap",
+              Result.BLOCKED,
+              Stream.concat(
+                  fit.oversizedBatches(taken),
+                  fit.oversizedCommits(Survey.of(catalog, host.routes()))),
+              move.getTo() + " can hold the offsets and the batches"));
       checks.add(
           move.getHold()
               ? new Check(

@@ -3,16 +3,20 @@ package dev.baton.control.operator;
 import dev.baton.control.move.KafkaMove;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.api.Adopter;
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Selection;
+import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -20,7 +24,7 @@ import java.util.function.Predicate;
  * Decides whether an adopted Kafka may be switched off for good. A release is final, so an old
  * route can only delay that.
  */
-record KafkaRetirement(Host host, CatalogCopy catalog, NodeAdopter adopter) {
+record KafkaRetirement(Host host, CatalogCopy catalog, NodeAdopter adopter, List<Risk> accepted) {
   /** Time for the controller to tell the partitions of a small realm. */
   private static final long DETACH_MS = 1_000;
 
@@ -30,10 +34,20 @@ record KafkaRetirement(Host host, CatalogCopy catalog, NodeAdopter adopter) {
           Route::hasUpstream,
           "have yet to leave Kafka's leader epochs",
           done,
-          () -> done.accept(Replies.OK));
+          () -> done.accept(adopter.side().map(this::verdict).orElse(Replies.OK)));
     } else {
       catalog.confirm(Replies.then(_ -> checkAndRecord(done), done));
     }
+  }
+
+  private Reply verdict(Adopter.KafkaSide side) {
+    return side.lateChange()
+        .filter(_ -> !accepted.contains(Risk.CLIENTS))
+        .map(it -> Replies.refused(it + "; make it on Baton too, and add --accept clients"))
+        .orElse(
+            side.listsOwnBrokers()
+                ? Replies.of(Status.NOT_YET, "Kafka still sends clients to its own brokers")
+                : Replies.OK);
   }
 
   private void checkAndRecord(Consumer<Reply> done) {
@@ -53,7 +67,19 @@ record KafkaRetirement(Host host, CatalogCopy catalog, NodeAdopter adopter) {
     }
   }
 
+  /**
+   * The digests are taken first, so a change in Kafka is either in the catalog or differs from
+   * them.
+   */
   private void record(Adopter.KafkaSide side, Consumer<Reply> done) {
+    Map<String, Long> digests = side.digests();
+    if (!digests.equals(catalog.adoptedKafka().getLastDigestsMap())) {
+      var change =
+          AdoptionChange.newBuilder()
+              .setSetLastDigests(AdoptionChange.Digests.newBuilder().putAllAll(digests));
+      adopter.change(change.build(), Replies.then(_ -> retire(done), done));
+      return;
+    }
     var retire =
         CatalogChange.Retire.newBuilder()
             .setCluster(Adoptions.KAFKA)

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Reports on the latest move, from this node's routes and the bytes that all nodes count. */
 final class MoveWatch {
@@ -145,7 +146,7 @@ final class MoveWatch {
   private MoveStatus status(Tally tally, boolean confirmed) {
     Move move = tally.scope.move();
     int planned = tally.inPhase.getOrDefault(Phase.PLANNED, 0);
-    int shadowing = tally.inPhase.getOrDefault(Phase.SHADOWING, 0);
+    int shadowing = tally.inPhase.getOrDefault(Phase.SHADOWING, 0) + tally.kafka.groupsLeft();
     int draining = tally.inPhase.getOrDefault(Phase.DRAINING, 0);
     boolean running = move.getState() == Move.State.RUNNING;
     Optional<HealthGate.Closure> gate =
@@ -153,7 +154,12 @@ final class MoveWatch {
             ? HealthGate.check(host, move, tally.withoutQuorum)
                 .or(() -> new TargetHeap(host.directory(), move, counts).shortage())
             : HealthGate.strandedBy(move, host.directory());
-    List<MoveStatus.Stuck> stuck = tally.obstacles.found();
+    List<MoveStatus.Stuck> stuck =
+        Stream.concat(
+                tally.obstacles.found().stream(),
+                tally.kafka.stuckGroups(host.scheduler().wallClockMs() - termsAgeMs()))
+            .toList();
+    boolean advancing = running && gate.isEmpty() && stuck.isEmpty();
     return new MoveStatus(
         move.getFirstId(),
         move.getFrom(),
@@ -166,7 +172,7 @@ final class MoveWatch {
         tally.inPhase.getOrDefault(Phase.SEALED, 0),
         draining,
         tally.inPhase.getOrDefault(Phase.HELD, 0),
-        tally.inPhase.getOrDefault(Phase.RELEASED, 0),
+        tally.inPhase.getOrDefault(Phase.RELEASED, 0) + tally.kafka.groupsTaken(),
         Inquiries.nodesOf(host, move).stream().filter(this::isMissed).toList(),
         tally.unsettled,
         gate.map(closure -> closure.cause() + "; " + closure.remedy()).orElse(""),
@@ -179,9 +185,11 @@ final class MoveWatch {
             move.getBack(),
             move.getHandoffsPerSecond(),
             MoveScope.copyBytesPerSecond(move)),
-        progress(move, tally.unsealedCost, draining, running && gate.isEmpty() && stuck.isEmpty()),
+        tally.kafka.isFromKafka()
+            ? tally.kafka.progress(advancing)
+            : progress(move, tally.unsealedCost, draining, advancing),
         stuck,
-        tally.makeup,
+        tally.kafka.withGroups(tally.makeup),
         wayBack(tally));
   }
 
@@ -247,6 +255,7 @@ final class MoveWatch {
     final MoveScope scope;
     final MoveScope back;
     final Obstacles obstacles;
+    final KafkaWatch kafka;
     final Map<Phase, Integer> inPhase = new EnumMap<>(Phase.class);
     final List<Survey.Item> withoutQuorum = new ArrayList<>();
     final Set<Integer> returningLeaders = new HashSet<>();
@@ -259,7 +268,8 @@ final class MoveWatch {
     Tally(Move move) {
       scope = new MoveScope(move);
       back = new MoveScope(MoveScope.wayBack(move).build());
-      obstacles = new Obstacles(host, scope, adopter.obstacles());
+      kafka = new KafkaWatch(host, catalog.adoptedKafka(), adopter, scope, counts);
+      obstacles = new Obstacles(host, scope, kafka.obstacles());
     }
 
     void add(Survey.Item item) {
@@ -273,6 +283,7 @@ final class MoveWatch {
       }
       if (scope.selects(item)) {
         makeup = makeup.plus(item.id(), scope.wasGoneBefore(item));
+        kafka.add(item);
         Phase phase = scope.phase(item.route());
         inPhase.merge(phase, 1, Integer::sum);
         unsealedCost += phase == Phase.PLANNED || phase == Phase.SHADOWING ? costOf(item.id()) : 0;

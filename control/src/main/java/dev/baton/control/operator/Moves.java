@@ -34,6 +34,8 @@ import java.util.stream.Stream;
 final class Moves {
   private static final int MAX_TOPIC_PATTERNS = 1_000;
   private static final long COUNT_PATIENCE_MS = 1_000;
+  private static final Reply NO_WAIT_LIMIT =
+      Replies.refused("a move to Kafka takes no --max-wait; limit it with --handoffs-per-second");
 
   private final Host host;
   private final CatalogCopy catalog;
@@ -93,12 +95,25 @@ final class Moves {
                           current.getFrom(),
                           accept,
                           Replies.then(_ -> record.run(), done));
+          Runnable ifKafkaFits =
+              isKafka(current.getFrom())
+                  ? () ->
+                      check(
+                          current,
+                          current.toBuilder().clearHold(),
+                          Stream.concat(accept.stream(), Stream.of(Risk.DISK, Risk.REPLICATION))
+                              .toList(),
+                          plan ->
+                              Replies.then(_ -> release.run(), done)
+                                  .accept(KafkaPreflight.verdictOnRelease(plan)))
+                  : release;
           if (accept.contains(Risk.HEALTH)) {
             release.run();
           } else {
             new HeldHealth(host, catalog, inquiries)
                 .firstProblem(
-                    problem -> problem.map(Moves::tooWeakToRelease).ifPresentOrElse(done, release));
+                    problem ->
+                        problem.map(Moves::tooWeakToRelease).ifPresentOrElse(done, ifKafkaFits));
           }
         });
   }
@@ -117,6 +132,10 @@ final class Moves {
         done,
         current -> {
           Move.Builder next = current.toBuilder();
+          if (limits.maxWaitMs() > 0 && isKafka(current.getTo())) {
+            done.accept(NO_WAIT_LIMIT);
+            return;
+          }
           if (limits.handoffsPerSecond() > 0) {
             next.setHandoffsPerSecond(limits.handoffsPerSecond());
           }
@@ -225,6 +244,9 @@ final class Moves {
         || move.getCopyBytesPerSecond() < 0
         || move.getMaxWaitMs() < 0) {
       return Replies.refused("a move's limits cannot be negative");
+    }
+    if (move.getMaxWaitMs() > 0 && isKafka(move.getTo())) {
+      return NO_WAIT_LIMIT;
     }
     if (move.getPercent() < 0 || move.getPercent() > 100) {
       return Replies.refused("a share is from 1 to 100 percent");

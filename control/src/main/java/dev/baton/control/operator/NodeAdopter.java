@@ -1,20 +1,27 @@
 package dev.baton.control.operator;
 
 import dev.baton.control.controller.TopicAdmin;
+import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.lifecycle.ClusterBootstrap;
+import dev.baton.control.placement.HealthGate;
+import dev.baton.control.placement.Survey;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.RealmStatus;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.KafkaNotes;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,13 +31,22 @@ final class NodeAdopter implements Adopter {
   private static final long PATIENCE_MS = 2_000;
   private static final long POLL_MS = 100;
 
+  /** A look at the gates takes in every route. */
+  private static final long GATE_MS = 250;
+
   private final Host host;
   private final CatalogCopy catalog;
   private final ClusterBootstrap bootstrap;
   private final TopicAdmin topics;
+  private final Inquiries inquiries;
+  private KafkaNotes notes = KafkaNotes.getDefaultInstance();
+  private boolean isGateOpen;
+  private long gateDueMs = Long.MIN_VALUE;
+  private long gatedNonce;
   private Optional<KafkaSide> side = Optional.empty();
 
-  NodeAdopter(Host host, CatalogCopy catalog, ClusterBootstrap bootstrap) {
+  NodeAdopter(Host host, CatalogCopy catalog, ClusterBootstrap bootstrap, Inquiries inquiries) {
+    this.inquiries = inquiries;
     this.host = host;
     this.catalog = catalog;
     this.bootstrap = bootstrap;
@@ -53,7 +69,9 @@ final class NodeAdopter implements Adopter {
       done.accept(
           Replies.refused(
               "bootstrap.servers must stay at Kafka's listener " + known.getListener()));
-    } else if (known.getRetired() || known.getPropertiesMap().equals(kafka.getPropertiesMap())) {
+    } else if (known.getRetired()) {
+      done.accept(Replies.OK);
+    } else if (known.getPropertiesMap().equals(kafka.getPropertiesMap())) {
       withSide(done, _ -> done.accept(Replies.OK));
     } else {
       var properties = AdoptionChange.Properties.newBuilder().putAllAll(kafka.getPropertiesMap());
@@ -86,8 +104,37 @@ final class NodeAdopter implements Adopter {
     side = Optional.of(attached);
   }
 
+  @Override
+  public boolean allowsCuts() {
+    Move move = move();
+    if (host.scheduler().nowMs() >= gateDueMs || gatedNonce != move.getNonce()) {
+      gateDueMs = host.scheduler().nowMs() + GATE_MS;
+      gatedNonce = move.getNonce();
+      isGateOpen =
+          HealthGate.check(host, move, Survey.of(catalog.content(), host.routes())).isEmpty();
+    }
+    return isGateOpen && move.getState() == Move.State.RUNNING;
+  }
+
+  @Override
+  public void report(KafkaNotes latest) {
+    notes = latest;
+    inquiries.setKafkaNotes(latest);
+  }
+
   Optional<KafkaSide> side() {
     return side;
+  }
+
+  List<RealmStatus.Problem> problems() {
+    return side
+        .flatMap(KafkaSide::lateChange)
+        .map(
+            it ->
+                new RealmStatus.Problem(
+                    Adoptions.KAFKA, it, "make that change on Baton too, and then stop Kafka"))
+        .stream()
+        .toList();
   }
 
   Function<PartitionId, Optional<String>> obstacles() {
@@ -98,6 +145,9 @@ final class NodeAdopter implements Adopter {
   private void withSide(Consumer<Reply> notYet, Consumer<KafkaSide> action) {
     side.map(KafkaSide::whyNotCopied)
         .orElse(Optional.of("this node has not connected to Kafka"))
+        .map(
+            why -> side.isEmpty() && !notes.getConnection().isEmpty() ? notes.getConnection() : why)
+        .map(why -> notes.getCatalog().isEmpty() ? why : why + ": " + notes.getCatalog())
         .ifPresentOrElse(
             why -> notYet.accept(Replies.of(Status.NOT_YET, why)),
             () -> action.accept(side.orElseThrow()));

@@ -58,7 +58,7 @@ public final class NodeOperator implements Operator {
     this.bootstrap = bootstrap;
     this.calls = calls;
     this.inquiries = inquiries;
-    this.adopter = new NodeAdopter(host, catalog, bootstrap);
+    this.adopter = new NodeAdopter(host, catalog, bootstrap, inquiries);
     this.moves = new Moves(host, catalog, inquiries, adopter);
     this.moveWatch = new MoveWatch(host, catalog, inquiries, adopter);
     this.inspections = new Inspections(host, catalog, calls, inquiries, adopter::side);
@@ -98,7 +98,8 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void status(Consumer<RealmStatus> done) {
-    new StatusReport(host, catalog).build(status -> done.accept(status.ledBy(lineage.problems())));
+    new StatusReport(host, catalog)
+        .build(status -> done.accept(status.ledBy(adopter.problems()).ledBy(lineage.problems())));
   }
 
   @Override
@@ -176,7 +177,7 @@ public final class NodeOperator implements Operator {
   @Override
   public void retire(String cluster, List<Risk> accept, Consumer<Reply> done) {
     if (Adoptions.isNamedBy(catalog.adoptedKafka(), cluster)) {
-      new KafkaRetirement(host, catalog, adopter).retire(done);
+      new KafkaRetirement(host, catalog, adopter, accept).retire(done);
     } else {
       retirement.retire(cluster, accept, done);
     }

@@ -82,6 +82,20 @@ final class TargetRoom {
         need(tightest, bytes, " with a zone down"));
   }
 
+  /** Why a placement that gives each node so many bytes would not fit, if it would not. */
+  Optional<String> misfit(Map<Integer, Long> bytesByNode) {
+    return targets.stream()
+        .flatMap(
+            node -> {
+              long bytes = bytesByNode.getOrDefault(node.getId(), 0L);
+              return roomOn(node)
+                  .filter(room -> bytes > room)
+                  .map(_ -> need(node, bytes, ""))
+                  .stream();
+            })
+        .findFirst();
+  }
+
   private String need(NodeInfo node, long bytes, String when) {
     return "node %s needs %s%s, and has room for %s"
         .formatted(node.getId(), Sizes.text(bytes), when, Sizes.text(roomOn(node).orElseThrow()));

@@ -3,6 +3,7 @@ package dev.baton.core.api;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
+import dev.baton.core.proto.KafkaNotes;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
@@ -34,10 +35,24 @@ public interface Adopter {
 
   void attach(KafkaSide side);
 
+  /** False while the move is paused or cancelled, or a health gate is closed. */
+  boolean allowsCuts();
+
+  /** Replaces what this node tells others' plans and statuses. */
+  void report(KafkaNotes notes);
+
   /** What operators' commands ask about Kafka. It is asked, and answers, on the protocol loop. */
   interface KafkaSide {
-    /** {@code bytes} has the size of one replica of each partition that Kafka has measured. */
-    record Findings(List<MovePlan.Check> checks, Map<PartitionId, Long> bytes) {}
+    /**
+     * What a survey has found.
+     *
+     * @param bytes the size of one replica of each partition that Kafka has measured
+     * @param commitBytes the heap that each partition's committed offsets would take
+     */
+    record Findings(
+        List<MovePlan.Check> checks,
+        Map<PartitionId, Long> bytes,
+        Map<PartitionId, Long> commitBytes) {}
 
     /** {@code flaw} is empty if the verdict is {@code INTACT}. */
     record Compared(Inspection.Verdict verdict, String flaw) {
@@ -65,6 +80,18 @@ public interface Adopter {
 
     /** Why Kafka's brokers may not be switched off. */
     Optional<String> whyNeeded();
+
+    /** Of each kind of thing that is copied into the catalog, as Kafka has it now. */
+    Map<String, Long> digests();
+
+    /** What has been changed in Kafka since its retirement, and so has not reached Baton. */
+    Optional<String> lateChange();
+
+    /** Whether Kafka is running, and still sends clients to its own brokers. */
+    boolean listsOwnBrokers();
+
+    /** The size of one replica in Kafka some seconds ago, or zero. Asking keeps it fresh. */
+    long bytesOf(PartitionId partition);
 
     /**
      * What now keeps each partition from the side that it is meant for, if that lies with Kafka.

@@ -2,6 +2,7 @@ package dev.baton.core.api;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,21 @@ public record MovePlan(
 
   /** {@code detail} has a line for each cause. */
   public record Check(String name, Result result, String detail) {
+    private static final int MAX_NAMED = 50;
+
+    /** It has the result {@code ifAny} unless nothing is found. */
+    public static Check of(String name, Result ifAny, Stream<String> found, String otherwise) {
+      List<String> all = found.map(it -> it.replaceAll("\\p{Cc}", "?")).distinct().toList();
+      if (all.isEmpty()) {
+        return new Check(name, Result.OK, otherwise);
+      }
+      return new Check(
+          name,
+          ifAny,
+          String.join("\n", all.subList(0, Math.min(all.size(), MAX_NAMED)))
+              + (all.size() > MAX_NAMED ? "\nand " + (all.size() - MAX_NAMED) + " more" : ""));
+    }
+
     public Check inOneLine() {
       int end = detail.indexOf('\n');
       return end < 0

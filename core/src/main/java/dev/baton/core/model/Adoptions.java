@@ -48,6 +48,8 @@ public final class Adoptions {
       next.clearProperties().putAllProperties(change.getSetProperties().getAllMap());
     } else if (change.getAbandon()) {
       next.setRetired(true).setAbandoned(true).clearProperties();
+    } else if (change.hasSetLastDigests() && !kafka.getRetired()) {
+      next.clearLastDigests().putAllLastDigests(change.getSetLastDigests().getAllMap());
     } else if (change.hasReleaseGroupPartitions() && kafka.getGroupPartitions() == 0) {
       next.setGroupPartitions(change.getReleaseGroupPartitions());
     } else if (change.hasImportedGroupPartition()

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * shuts no other out. Past one and a half times the limit, nothing grows. Shares take a second or
  * two to spread, so a leader lets offsets grow by only a little in each.
  */
-final class GroupBudget {
+public final class GroupBudget {
   private static final long RECOUNT_MS = 1_000;
   private static final int GROWTH_PER_RECOUNT_ONE_IN = 16;
 
@@ -45,11 +45,20 @@ final class GroupBudget {
   GroupBudget(Host host, Replicas replicas, long heapBytes) {
     this.host = host;
     this.replicas = replicas;
-    commitLimit = heapBytes / 8;
+    commitLimit = commitLimit(heapBytes);
     shardLimit = heapBytes / 16;
     coordinatorLimit = heapBytes / 8;
     loadLimit = heapBytes / 3;
     host.scheduler().after(RECOUNT_MS, this::recount);
+  }
+
+  public static long commitLimit(long heapBytes) {
+    return heapBytes / 8;
+  }
+
+  /** A checkpoint holds one partition's state several times over. */
+  public static long ofOnePartition(long commitLimit) {
+    return commitLimit / 4;
   }
 
   /** The answer for a commit that there is no room for, or null. */
@@ -59,9 +68,10 @@ final class GroupBudget {
     if (growth <= 0) {
       return null;
     }
-    // A checkpoint holds one partition's state several times over.
     long share =
-        Math.min(commitLimit / 4, Shares.least(host, replica.route(), NodeState::getCommitShare));
+        Math.min(
+            ofOnePartition(commitLimit),
+            Shares.least(host, replica.route(), NodeState::getCommitShare));
     if (table.heapBytes() >= share) {
       return Replies.refused("a node of the partition has no room for more committed offsets");
     }

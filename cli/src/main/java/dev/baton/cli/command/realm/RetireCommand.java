@@ -4,10 +4,13 @@ import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.Admin;
 import dev.baton.cli.option.MoveOptions;
+import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.Adoptions;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -19,11 +22,15 @@ import picocli.CommandLine.Parameters;
     name = "retire",
     description = "Retire a cluster. Its nodes go on as signposts to the remaining ones.")
 public final class RetireCommand extends RealmCommand {
+  private static final int NODES_NAMED = 5;
   private static final String KAFKA_RETIRED =
       """
-      Kafka is retired, and its data is no longer needed. Stop its brokers and controllers now:
-      topics, configs, users and ACLs that are changed there no longer reach Baton.
-      Then run 'baton signpost' at its brokers' addresses, for as long as any client is configured with them.""";
+      Kafka is retired, and its data is no longer needed. Its brokers now name only Baton's nodes.
+      Their addresses must keep answering for as long as any client is configured with them:
+      clients start there, and go back there after a fault. Baton cannot see which clients those are.
+      So stop the brokers one at a time, and point each one's name at Baton, or run in its place:
+        baton signpost --listen HOST:PORT --to NODES
+      With TLS, Baton's certificates must name the brokers' hosts too. Stop the controllers last.""";
 
   @Parameters(paramLabel = "CLUSTER", description = "The cluster's name.")
   String cluster = "";
@@ -51,9 +58,18 @@ public final class RetireCommand extends RealmCommand {
     } else {
       admin.client().retire(cluster, accept.get());
     }
-    if (cluster.equals(Adoptions.KAFKA)
-        && admin.client().status().clusters().stream().noneMatch(it -> it.name().equals(cluster))) {
-      output.print(new Result(cluster, true), KAFKA_RETIRED);
+    List<RealmStatus.ClusterStatus> own =
+        cluster.equals(Adoptions.KAFKA) ? admin.client().status().clusters() : List.of();
+    if (!own.isEmpty() && own.stream().noneMatch(it -> it.name().equals(cluster))) {
+      String nodes =
+          own.stream()
+              .filter(it -> !it.retired())
+              .flatMap(it -> it.nodes().stream())
+              .filter(it -> it.duty().isEmpty())
+              .limit(NODES_NAMED)
+              .map(RealmStatus.NodeStatus::kafka)
+              .collect(Collectors.joining(","));
+      output.print(new Result(cluster, true), KAFKA_RETIRED.replace("NODES", nodes));
       return ExitCode.OK;
     }
     output.print(

@@ -1,0 +1,92 @@
+package dev.baton.control.operator;
+
+import dev.baton.control.placement.Survey;
+import dev.baton.core.api.Adopter.KafkaSide.Findings;
+import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.Routes;
+import dev.baton.core.model.Sizes;
+import dev.baton.core.model.TopicSetting;
+import dev.baton.core.proto.NodeCount;
+import dev.baton.core.service.GroupBudget;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Whether what Kafka has would fit the nodes on which its partitions have their seats already. */
+record KafkaFit(Map<Integer, NodeCount> counts, Findings found) {
+  /** Of the partitions that a wave would take. */
+  Stream<String> oversizedBatches(List<Survey.Item> taken) {
+    return taken.stream()
+        .flatMap(
+            item -> {
+              long asked = TopicSetting.MAX_MESSAGE_BYTES.of(item.topic());
+              long limit = BatchLimit.of(leastHeap(item));
+              return asked <= limit
+                  ? Stream.empty()
+                  : Stream.of(
+                      "%s takes batches of %d bytes, and its nodes' heaps only %d; enlarge them, or lower max.message.bytes"
+                          .formatted(item.topic().getName(), asked, limit));
+            });
+  }
+
+  /** Of all partitions, as groups come at the release, when no wave can go back. */
+  Stream<String> oversizedCommits(List<Survey.Item> all) {
+    ToLongFunction<Survey.Item> bytes = it -> found.commitBytes().getOrDefault(it.id(), 0L);
+    Stream<String> ofNodes =
+        byNode(all, bytes).entrySet().stream()
+            .flatMap(
+                it ->
+                    ifOver(
+                        "node " + it.getKey(),
+                        it.getValue(),
+                        GroupBudget.commitLimit(heapOf(it.getKey()))));
+    return Stream.concat(
+        ofNodes,
+        all.stream()
+            .flatMap(
+                it ->
+                    ifOver(
+                        it.name(),
+                        bytes.applyAsLong(it),
+                        GroupBudget.ofOnePartition(GroupBudget.commitLimit(leastHeap(it))))));
+  }
+
+  /** What each node has yet to copy. A partition that has gone back to Kafka keeps its copy. */
+  Map<Integer, Long> diskBytes(List<Survey.Item> taken) {
+    return byNode(taken, this::bytesToCopy);
+  }
+
+  long bytesToCopy(Survey.Item item) {
+    return item.route().getUpstream().getCaughtUp() ? 0 : found.bytes().getOrDefault(item.id(), 0L);
+  }
+
+  private static Stream<String> ifOver(String holder, long bytes, long limit) {
+    return bytes <= limit
+        ? Stream.empty()
+        : Stream.of(
+            "%s needs %s of heap for groups' offsets, and has room for %s; enlarge the heaps, or delete unused groups"
+                .formatted(holder, Sizes.text(bytes), Sizes.text(limit)));
+  }
+
+  private static Map<Integer, Long> byNode(
+      List<Survey.Item> items, ToLongFunction<Survey.Item> bytes) {
+    var sums = new TreeMap<Integer, Long>();
+    for (Survey.Item item : items) {
+      Routes.nodes(item.route().getLeg())
+          .forEach(node -> sums.merge(node, bytes.applyAsLong(item), Long::sum));
+    }
+    return sums;
+  }
+
+  private long leastHeap(Survey.Item item) {
+    return Routes.nodes(item.route().getLeg()).stream().mapToLong(this::heapOf).min().orElseThrow();
+  }
+
+  /** The plan warns elsewhere of a node that has not answered. */
+  private long heapOf(int node) {
+    NodeCount count = counts.get(node);
+    return count == null ? Long.MAX_VALUE : count.getHeap().getHeapBytes();
+  }
+}
