@@ -1,8 +1,8 @@
 package dev.baton.kafka;
 
 import dev.baton.kafka.access.AccessGate;
+import dev.baton.kafka.listener.PortSettings;
 import dev.baton.kafka.login.SaslApi;
-import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
@@ -26,22 +26,21 @@ final class AccessServices {
   private Runnable stop = () -> {};
   private BooleanSupplier holdsLease = () -> true;
 
-  /** Without SASL no API is wrapped, so requests pay nothing. */
+  /** Without ACLs no API is wrapped, so requests pay nothing. */
   AccessServices(
       Mirror mirror,
       Map<ApiKeys, Api> apis,
       Clients clients,
       LoopCounters counters,
       MetadataCache metadataCache,
-      Optional<SaslSettings> sasl,
+      PortSettings settings,
       Executor loop) {
     this.mirror = mirror;
     this.apis = apis;
     this.clients = clients;
     this.counters = counters;
-    if (sasl.isPresent()) {
-      protect(
-          new AccessGate(mirror, clients, metadataCache, sasl.get().leaseMs()), sasl.get(), loop);
+    if (settings.hasAcls()) {
+      protect(new AccessGate(mirror, clients, metadataCache, settings.leaseMs()), loop);
     } else {
       apis.put(ApiKeys.SASL_HANDSHAKE, Api.of(0, 1, ApiMessage.class, SaslApi::refuse));
       apis.put(ApiKeys.SASL_AUTHENTICATE, Api.of(0, 2, ApiMessage.class, SaslApi::refuse));
@@ -61,8 +60,8 @@ final class AccessServices {
     stop.run();
   }
 
-  private void protect(AccessGate gate, SaslSettings settings, Executor loop) {
-    var logins = new SaslApi(mirror, settings, gate, counters, loop);
+  private void protect(AccessGate gate, Executor loop) {
+    var logins = new SaslApi(mirror, gate, counters, loop);
     apis.put(
         ApiKeys.SASL_HANDSHAKE, Api.of(0, 1, SaslHandshakeRequestData.class, logins::handshake));
     apis.put(

@@ -97,10 +97,9 @@ final class AdminApis {
         Api.of(0, 1, AlterClientQuotasRequestData.class, quotas::alter));
   }
 
-  /** {@code enforced} is whether the port checks logins and ACLs. */
-  static void addUsersAndAcls(Map<ApiKeys, Api> apis, Mirror mirror, boolean enforced) {
-    var acls = new AclsApi(mirror, enforced);
-    var users = new UsersApi(mirror, enforced);
+  static void addUsersAndAcls(Map<ApiKeys, Api> apis, Mirror mirror) {
+    var acls = new AclsApi(mirror);
+    var users = new UsersApi(mirror);
     apis.put(ApiKeys.DESCRIBE_ACLS, Api.of(1, 3, DescribeAclsRequestData.class, acls::describe));
     apis.put(ApiKeys.CREATE_ACLS, Api.of(1, 3, CreateAclsRequestData.class, acls::create));
     apis.put(ApiKeys.DELETE_ACLS, Api.of(1, 3, DeleteAclsRequestData.class, acls::delete));

@@ -56,7 +56,10 @@ record ClientInquiries(
           loop.getKey(),
           () ->
               listing.addConnections(
-                  own.clients(), own.scheduler(), () -> list(listing, loops, done)));
+                  own.clients(),
+                  own::isListenerMissingElsewhere,
+                  own.scheduler(),
+                  () -> list(listing, loops, done)));
     } else {
       var check = new RejoinCheck(broker, shared.groups());
       TaskQueue.offer(protocolLoop, () -> listing.finish(check, broker.scheduler(), done));

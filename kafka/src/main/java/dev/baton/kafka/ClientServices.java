@@ -11,7 +11,7 @@ import dev.baton.kafka.fetch.FetchApi;
 import dev.baton.kafka.fetch.FetchMessage;
 import dev.baton.kafka.fetch.ListOffsetsApi;
 import dev.baton.kafka.group.GroupHandler;
-import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.listener.PortSettings;
 import dev.baton.kafka.metadata.ApiVersionsApi;
 import dev.baton.kafka.metadata.MetadataApi;
 import dev.baton.kafka.metrics.LoopCounters;
@@ -38,8 +38,8 @@ import dev.baton.kafka.transaction.MarkersApi;
 import dev.baton.kafka.transaction.TransactionApi;
 import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.Api;
+import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
-import dev.baton.kafka.wire.ConnectionPhase;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Throttles;
 import java.util.Collections;
@@ -71,7 +71,7 @@ final class ClientServices implements AutoCloseable {
    * @param sessionPartitions how many partitions all fetch sessions hold
    */
   record Shared(
-      Optional<SaslSettings> sasl,
+      PortSettings settings,
       Optional<KafkaSide> adopted,
       GroupApi groups,
       AnswerRooms answerRooms,
@@ -103,16 +103,12 @@ final class ClientServices implements AutoCloseable {
   ClientServices(Mirror mirror, Shared shared, Executor loop) {
     this.shared = shared;
     this.mirror = mirror;
-    this.clients =
-        new Clients(
-            mirror,
-            shared.sasl().isPresent() ? ConnectionPhase.LOGGING_IN : ConnectionPhase.OPEN,
-            shared.roster());
+    this.clients = new Clients(mirror, shared.settings().hasAcls(), shared.roster());
     this.metadataCache = new MetadataCache(mirror);
     this.leaders = new Leaders(mirror);
 
     this.shedder = new Shedder(mirror, clients, leaders, shared.shedding());
-    this.detours = new Detours(mirror, shared.sent());
+    this.detours = new Detours(mirror, metadataCache, shared.sent());
     this.redirects =
         new Redirects(
             mirror,
@@ -137,12 +133,12 @@ final class ClientServices implements AutoCloseable {
     addMetadataApis();
     addDataApis();
     AdminApis.addTo(apis, mirror, metadataCache, redirects);
-    AdminApis.addUsersAndAcls(apis, mirror, shared.sasl().isPresent());
+    AdminApis.addUsersAndAcls(apis, mirror);
     addCoordinatorApis();
     shared.adopted().ifPresent(kafka -> new AdoptedApis(mirror, kafka).wrap(apis));
     // This comes last, because it guards the APIs that the table has by now.
     this.access =
-        new AccessServices(mirror, apis, clients, counters, metadataCache, shared.sasl(), loop);
+        new AccessServices(mirror, apis, clients, counters, metadataCache, shared.settings(), loop);
     shedder.start();
   }
 
@@ -158,6 +154,10 @@ final class ClientServices implements AutoCloseable {
 
   Clients clients() {
     return clients;
+  }
+
+  boolean isListenerMissingElsewhere(Client client) {
+    return !detours.endpointsFor(client).lacking().isEmpty();
   }
 
   Scheduler scheduler() {

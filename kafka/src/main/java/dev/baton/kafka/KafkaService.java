@@ -8,7 +8,7 @@ import dev.baton.core.proto.Request;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.adopted.KafkaSide;
-import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.listener.PortSettings;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.Publisher;
@@ -20,7 +20,6 @@ import dev.baton.kafka.roster.Roster;
 import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.socket.Platform;
 import dev.baton.kafka.socket.Stalls;
-import dev.baton.kafka.socket.TlsPort;
 import dev.baton.kafka.stranding.ArrivalWatch;
 import dev.baton.kafka.stranding.SentClients;
 import dev.baton.kafka.wire.Acceptor;
@@ -63,26 +62,20 @@ public final class KafkaService implements AutoCloseable {
   private final ArrivalWatch arrivals;
 
   /** Call it off the event loops, once the node may serve. */
-  public KafkaService(
-      Broker broker,
-      Loops loops,
-      Platform platform,
-      Optional<TlsPort> tls,
-      Optional<SaslSettings> sasl) {
-    this(broker, loops, platform, tls, sasl, Optional.empty());
+  public KafkaService(Broker broker, Loops loops, Platform platform, PortSettings settings) {
+    this(broker, loops, platform, settings, Optional.empty());
   }
 
   KafkaService(
       Broker broker,
       Loops loops,
       Platform platform,
-      Optional<TlsPort> tls,
-      Optional<SaslSettings> sasl,
+      PortSettings settings,
       Optional<KafkaSide> adopted) {
     protocolLoop = loops.protocol();
     shared =
         new ClientServices.Shared(
-            sasl,
+            settings,
             adopted,
             on(protocolLoop, () -> new GroupApi(broker)),
             new AnswerRooms(broker.scheduler(), Runtime.getRuntime().maxMemory()),
@@ -107,8 +100,7 @@ public final class KafkaService implements AutoCloseable {
     all.add(protocolLoop);
     stalls = new Stalls(all, platform.bootNanos(), broker.scheduler()::lostMs);
     acceptor =
-        new Acceptor(
-            handlers, protocolLoop, broker.scheduler()::nowMs, platform.random(), stalls, tls);
+        new Acceptor(handlers, protocolLoop, broker.scheduler()::nowMs, platform.random(), stalls);
     arrivals = new ArrivalWatch(broker, shared.roster(), shared.sent());
   }
 

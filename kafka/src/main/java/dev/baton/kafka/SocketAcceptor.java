@@ -2,6 +2,7 @@ package dev.baton.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.kafka.listener.Listener;
 import dev.baton.kafka.socket.ClientSocket;
 import dev.baton.kafka.socket.SocketLoop;
 import dev.baton.kafka.wire.Acceptor;
@@ -17,9 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 
-/** The port's handler. It takes each socket out of the channel that Netty has made for it. */
-@ChannelHandler.Sharable
-final class SocketAcceptor extends ChannelInboundHandlerAdapter {
+/** Takes each accepted socket out of the channel that Netty has made for it. */
+final class SocketAcceptor {
   private final Acceptor acceptor;
   private final Map<ScheduledExecutorService, SocketLoop> sockets = new HashMap<>();
   private final List<EventLoop> loops;
@@ -30,11 +30,26 @@ final class SocketAcceptor extends ChannelInboundHandlerAdapter {
     loops.forEach(loop -> sockets.put(loop, new SocketLoop((IoEventLoop) loop)));
   }
 
-  @Override
-  public void channelRead(ChannelHandlerContext port, Object socket) throws IOException {
-    var channel = (EpollSocketChannel) socket;
+  /** The handler of that listener's port. */
+  ChannelHandler handlerFor(Listener listener) {
+    return new ChannelInboundHandlerAdapter() {
+      // A port that has been paused is bound again.
+      @Override
+      public boolean isSharable() {
+        return true;
+      }
+
+      @Override
+      public void channelRead(ChannelHandlerContext port, Object socket) throws IOException {
+        accept(listener, (EpollSocketChannel) socket);
+      }
+    };
+  }
+
+  private void accept(Listener listener, EpollSocketChannel channel) throws IOException {
     int fd = channel.fd().intValue();
     if (!acceptor.accept(
+        listener,
         channel.remoteAddress().getAddress(),
         // Nothing has been sent yet, so this counts from the handshake.
         channel.tcpInfo().lastDataSent(),

@@ -23,7 +23,8 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.AccessTable;
-import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.listener.Listener;
+import dev.baton.kafka.listener.PortSettings;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
@@ -100,6 +101,8 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   private final List<KafkaListener> listeners = new ArrayList<>();
   final List<Throwable> failures = new CopyOnWriteArrayList<>();
   static final long REFUSAL_INDEX = 77;
+  static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   private final AtomicLong lostMs = new AtomicLong();
   private final long originNanos = System.nanoTime();
@@ -110,24 +113,22 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     this(false);
   }
 
-  FakeRealm(SaslSettings sasl) {
-    this(false, Optional.of(sasl));
+  FakeRealm(PortSettings settings) {
+    this(false, settings);
   }
 
   FakeRealm(boolean protocolLoopServesClients) {
-    this(protocolLoopServesClients, Optional.empty());
+    this(protocolLoopServesClients, PortSettings.of(Listener.open(ANY_PORT)));
   }
 
-  private FakeRealm(boolean protocolLoopServesClients, Optional<SaslSettings> sasl) {
+  private FakeRealm(boolean protocolLoopServesClients, PortSettings settings) {
     loop = protocolLoopServesClients ? clientLoops.next() : new HaltingLoop();
-    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
     for (FakeBroker broker : List.of(old, fresh)) {
       var server = new ServerBootstrap().group(clientLoops).channel(EpollServerSocketChannel.class);
-      var listener =
-          KafkaListener.start(
-              broker, loop, server, anyPort, Optional.empty(), sasl, Optional.empty());
+      var listener = KafkaListener.start(broker, loop, server, settings, Optional.empty());
       listeners.add(listener);
-      run(() -> broker.listenOn(listener.address()));
+      run(() -> broker.listenOn(listener.addresses().getFirst()));
     }
   }
 

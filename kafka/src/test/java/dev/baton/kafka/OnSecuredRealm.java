@@ -3,10 +3,13 @@ package dev.baton.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.Listeners;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.ListenerInfo;
+import dev.baton.kafka.listener.Listener;
+import dev.baton.kafka.listener.PortSettings;
 import dev.baton.kafka.login.Credentials;
-import dev.baton.kafka.login.SaslSettings;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -30,13 +33,24 @@ abstract class OnSecuredRealm {
   @AutoClose final FakeRealm realm;
 
   OnSecuredRealm() {
-    this(SaslSettings.DEFAULT_LEASE_MS);
+    this(PortSettings.DEFAULT_LEASE_MS);
   }
 
   OnSecuredRealm(long leaseMs) {
     realm =
         new FakeRealm(
-            new SaslSettings(List.of("SCRAM-SHA-256", "SCRAM-SHA-512", "PLAIN"), leaseMs));
+            new PortSettings(
+                List.of(
+                    new Listener(
+                        ListenerInfo.newBuilder()
+                            .setName(Listeners.DEFAULT)
+                            .addAllMechanisms(List.of("SCRAM-SHA-256", "SCRAM-SHA-512", "PLAIN"))
+                            .build(),
+                        FakeRealm.ANY_PORT,
+                        Listener.Authentication.SASL,
+                        null,
+                        null)),
+                leaseMs));
   }
 
   @BeforeEach

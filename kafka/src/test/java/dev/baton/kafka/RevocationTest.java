@@ -15,8 +15,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Status;
+import dev.baton.kafka.listener.PortSettings;
 import dev.baton.kafka.login.Credentials;
-import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.memory.Limits;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -197,7 +197,7 @@ class RevocationTest extends OnSecuredRealm {
       assertThat(write(late, 0, batch(1)).errorCode()).isZero();
     }
 
-    realm.skipMs(SaslSettings.DEFAULT_LEASE_MS);
+    realm.skipMs(PortSettings.DEFAULT_LEASE_MS);
     ann.send(produce(0, batch(1)), BY_NAME);
 
     assertThat(ann.isClosedByBroker()).isTrue();
@@ -215,7 +215,7 @@ class RevocationTest extends OnSecuredRealm {
   @Test
   void aNodeThatCannotReachTheCatalogRenewsItsLeaseInItsOwnCluster() throws Exception {
     realm.run(() -> realm.old.confirmation = done -> done.accept(Replies.of(Status.NO_LEADER)));
-    realm.skipMs(SaslSettings.DEFAULT_LEASE_MS);
+    realm.skipMs(PortSettings.DEFAULT_LEASE_MS);
     realm.await(() -> realm.old.leaseLapsed);
 
     realm.run(() -> realm.old.clusterConfirmsRevocations = true);
@@ -232,7 +232,7 @@ class RevocationTest extends OnSecuredRealm {
         () ->
             realm.old.confirmation =
                 done -> {
-                  realm.skipMs(SaslSettings.DEFAULT_LEASE_MS);
+                  realm.skipMs(PortSettings.DEFAULT_LEASE_MS);
                   done.accept(Replies.OK);
                 });
 

@@ -73,7 +73,9 @@ class ThrottlingTest extends OnFakeRealm {
   private void awaitSighting() throws Exception {
     realm.skipMs(1_000);
     var question = ClientInquiry.newBuilder();
-    question.getSightingsBuilder().addClients(KnownClient.of("greedy", "", "127.0.0.1").key());
+    question
+        .getSightingsBuilder()
+        .addClients(KnownClient.of("greedy", "", "127.0.0.1", "default").key());
     realm.await(
         () -> {
           var finding = new CompletableFuture<ClientFinding>();

@@ -5,10 +5,7 @@ import dev.baton.server.net.SmallFiles;
 import dev.baton.server.security.Pem;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,19 +23,10 @@ public record AdminAccess(String secret, @Nullable SSLSocketFactory tls) {
   /** With a file of certificate authorities, it uses TLS and trusts only those. */
   public static AdminAccess read(Path secretFile, @Nullable Path caFile) throws IOException {
     try {
-      return new AdminAccess(SmallFiles.read(secretFile), caFile == null ? null : trusting(caFile));
+      return new AdminAccess(
+          SmallFiles.read(secretFile), caFile == null ? null : Pem.read(caFile).sockets());
     } catch (IllegalArgumentException e) {
       throw new IOException(secretFile + ": " + e.getMessage(), e);
-    }
-  }
-
-  private static SSLSocketFactory trusting(Path caFile) throws IOException {
-    try {
-      var context = SSLContext.getInstance("TLS");
-      context.init(null, new TrustManager[] {Pem.read(caFile).trust()}, null);
-      return context.getSocketFactory();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("every JDK has TLS", e);
     }
   }
 

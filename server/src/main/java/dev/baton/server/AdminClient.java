@@ -191,6 +191,10 @@ public final class AdminClient {
     call(AdminRoute.SET_USER, Bodies.write(new Users.Setting(name, password, superUser)));
   }
 
+  public void setExternalUser(String name, boolean superUser) throws AdminException {
+    call(AdminRoute.SET_USER, Bodies.write(new Users.ExternalSetting(name, true, superUser)));
+  }
+
   public void removeUser(String name) throws AdminException {
     call(AdminRoute.REMOVE_USER, Bodies.write(new Users.Removal(name)));
   }

@@ -1,12 +1,15 @@
 package dev.baton.server;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.Listeners;
+import dev.baton.core.proto.ListenerInfo;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.kafka.KafkaListener;
 import dev.baton.kafka.adopted.KafkaSide;
-import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.listener.Listener;
+import dev.baton.kafka.listener.PortSettings;
 import dev.baton.kafka.metrics.PortCounts;
-import dev.baton.kafka.socket.TlsPort;
 import dev.baton.server.net.Address;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Sockets;
@@ -14,9 +17,10 @@ import dev.baton.server.signpost.Signpost;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,27 +33,19 @@ import org.slf4j.LoggerFactory;
 final class KafkaPort {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaPort.class);
 
-  private final InetSocketAddress address;
-  private final String advertised;
-  private final Optional<TlsPort> tls;
-  private final Optional<SaslSettings> sasl;
+  private final PortSettings settings;
   private final ProtocolLoop protocolLoop;
   private final EventLoopGroup acceptLoop;
   private final EventLoopGroup clientLoops;
   private volatile @Nullable KafkaListener listener;
-  private @Nullable Signpost signpost;
+  private final List<Signpost> signposts = new ArrayList<>();
 
   KafkaPort(
-      NodeConfig.Endpoint config,
-      Optional<TlsPort> tls,
-      Optional<SaslSettings> sasl,
+      PortSettings settings,
       ProtocolLoop protocolLoop,
       EventLoopGroup acceptLoop,
       EventLoopGroup clientLoops) {
-    this.address = config.listen();
-    this.advertised = config.advertise().toString();
-    this.tls = tls;
-    this.sasl = sasl;
+    this.settings = settings;
     this.protocolLoop = protocolLoop;
     this.acceptLoop = acceptLoop;
     this.clientLoops = clientLoops;
@@ -69,14 +65,17 @@ final class KafkaPort {
               broker,
               protocolLoop,
               Sockets.server(acceptLoop, clientLoops, protocolLoop::fail),
-              address,
-              tls,
-              sasl,
+              settings,
               adopted);
     } catch (UncheckedIOException e) {
       throw new StartupException(String.valueOf(e.getMessage()));
     }
-    LOG.info("Serving Kafka clients on port {}", address.getPort());
+    for (Listener each : settings.listeners()) {
+      LOG.info(
+          "Serving Kafka clients on port {}: {}",
+          each.bind().getPort(),
+          Listeners.describe(each.info()));
+    }
   }
 
   /** Any thread but an event loop may call it. */
@@ -88,26 +87,36 @@ final class KafkaPort {
   }
 
   /** Drops all clients, and passes those that come from now on through to the given nodes. */
-  void becomeSignpost(List<String> nodes) throws StartupException {
+  void becomeSignpost(List<NodeInfo> nodes) throws StartupException {
     dismissClients();
     close();
+    for (Listener each : settings.listeners()) {
+      signposts.add(signpost(each, nodes));
+    }
+  }
+
+  /** It leads to the same listener of the other nodes. It cannot see a client's SASL mechanism. */
+  private static Signpost signpost(Listener listener, List<NodeInfo> nodes)
+      throws StartupException {
+    ListenerInfo own = listener.info().toBuilder().clearMechanisms().build();
     List<Address> targets =
-        nodes.stream().filter(node -> !node.equals(advertised)).map(Address::parse).toList();
+        nodes.stream()
+            .flatMap(node -> Stream.ofNullable(Listeners.addressFor(node, own)))
+            .filter(address -> !address.equals(own.getAddress()))
+            .map(Address::parse)
+            .toList();
     try {
-      signpost =
-          Signpost.start(
-              List.of(new Address(address.getHostString(), address.getPort())),
-              targets,
-              tls.isPresent() ? Address.parse(advertised).host() : null);
+      return Signpost.start(
+          List.of(new Address(listener.bind().getHostString(), listener.bind().getPort())),
+          targets,
+          listener.tls() == null ? null : Address.parse(own.getAddress()).host());
     } catch (IOException e) {
       throw new StartupException(String.valueOf(e.getMessage()));
     }
   }
 
   void closeSignpost() {
-    if (signpost != null) {
-      signpost.close();
-    }
+    signposts.forEach(Signpost::close);
   }
 
   /** For the protocol loop. */

@@ -14,10 +14,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +37,7 @@ public record NodeConfig(
     String host,
     Path dataDir,
     String store,
-    Endpoint kafka,
+    List<ListenerConfig> listeners,
     Endpoint peer,
     Endpoint admin,
     Optional<InetAddress> peerConnectFrom,
@@ -50,7 +53,7 @@ public record NodeConfig(
   /** Where a listener binds, and how others should dial it. */
   public record Endpoint(InetSocketAddress listen, Address advertise) {}
 
-  static final Set<String> KEYS =
+  private static final Set<String> NODE_KEYS =
       Set.of(
           "node.id",
           "cluster",
@@ -58,11 +61,8 @@ public record NodeConfig(
           "host",
           "data.dir",
           "store",
-          "kafka.listen",
-          "kafka.advertise",
-          "kafka.sasl",
+          Settings.ANY_LISTENER + "protocol",
           "kafka.sasl.lease.ms",
-          "kafka.allow.unauthenticated",
           "peer.listen",
           "peer.advertise",
           "peer.connect.from",
@@ -82,6 +82,13 @@ public record NodeConfig(
           "data.threads",
           "checkpoint.bytes",
           "scrub.period.hours");
+
+  static final Set<String> KEYS =
+      Stream.concat(
+              NODE_KEYS.stream(),
+              ListenerConfig.KEYS.stream()
+                  .flatMap(key -> Stream.of("kafka." + key, Settings.ANY_LISTENER + key)))
+          .collect(Collectors.toUnmodifiableSet());
 
   private static final long DEFAULT_CHECKPOINT_BYTES = 128 << 20;
 
@@ -104,7 +111,7 @@ public record NodeConfig(
   public static NodeConfig load(@Nullable Path file, Map<String, String> environment)
       throws StartupException {
     var settings = Settings.read(file, environment, KEYS);
-    var kafka = endpoint(settings, "kafka", 9092);
+    var security = SecurityConfig.from(settings);
     var peer = endpoint(settings, "peer", 9192);
     var admin = endpoint(settings, "admin", 9292);
     long cores = Runtime.getRuntime().availableProcessors();
@@ -116,14 +123,14 @@ public record NodeConfig(
             settings.optional("host", NodeConfig::name).orElse(peer.advertise().host()),
             settings.required("data.dir", settings::folder),
             settings.optional("store", either("segments", "packs", s -> s)).orElse("segments"),
-            kafka,
+            ListenerConfig.allFrom(settings, security),
             peer,
             admin,
             settings.optional("peer.connect.from", host -> InetAddress.getAllByName(host)[0]),
             settings.optional("seeds", NodeConfig::addresses).orElse(List.of(peer.advertise())),
             settings.optional("link", NodeConfig::addresses).orElse(List.of()),
             settings.required("secret.file", settings::path),
-            SecurityConfig.from(settings),
+            security,
             settings
                 .optional("client.threads", number(0, 1024))
                 .orElse(clientThreadsFor(cores))
@@ -142,6 +149,20 @@ public record NodeConfig(
     return config;
   }
 
+  /** That of the first listener. */
+  public Endpoint kafka() {
+    return listeners.getFirst().endpoint();
+  }
+
+  /** Every address that the node binds, by its setting. */
+  Map<String, InetSocketAddress> ports() {
+    var ports = new LinkedHashMap<String, InetSocketAddress>();
+    listeners.forEach(it -> ports.put(it.key("listen"), it.endpoint().listen()));
+    ports.put("peer.listen", peer.listen());
+    ports.put("admin.listen", admin.listen());
+    return ports;
+  }
+
   Watched<Secret.Values> readSecret() throws StartupException {
     try {
       return new Watched<>(
@@ -152,22 +173,13 @@ public record NodeConfig(
   }
 
   private void checkTogether(Settings settings) throws StartupException {
-    boolean allowUnauthenticated =
-        settings
-            .optional("kafka.allow.unauthenticated", either("true", "false", Boolean::valueOf))
-            .orElse(false);
-    if (!kafka.listen().getAddress().isLoopbackAddress()
-        && security.sasl().isEmpty()
-        && !allowUnauthenticated) {
-      throw settings.error(
-          "kafka.listen is beyond loopback, and clients are not authenticated;"
-              + " set kafka.sasl, or to accept that, set kafka.allow.unauthenticated=true");
-    }
-    security.checkExposure(Port.KAFKA, kafka.listen(), settings);
     security.checkExposure(Port.PEER, peer.listen(), settings);
     security.checkExposure(Port.ADMIN, admin.listen(), settings);
-    if (Set.copyOf(List.of(kafka.listen(), peer.listen(), admin.listen())).size() < 3) {
-      throw settings.error("kafka.listen, peer.listen and admin.listen must all differ");
+    Map<String, InetSocketAddress> ports = ports();
+    if (Set.copyOf(ports.values()).size() < ports.size()) {
+      String kafka =
+          listeners.stream().map(it -> it.key("listen")).collect(Collectors.joining(", "));
+      throw settings.error(kafka + ", peer.listen and admin.listen must all differ");
     }
     for (Address address : link) {
       if (seeds.contains(address) || address.equals(peer.advertise())) {
@@ -176,7 +188,7 @@ public record NodeConfig(
     }
   }
 
-  private static Endpoint endpoint(Settings settings, String name, int defaultPort)
+  static Endpoint endpoint(Settings settings, String name, int defaultPort)
       throws StartupException {
     String listenKey = name + ".listen";
     String advertiseKey = name + ".advertise";

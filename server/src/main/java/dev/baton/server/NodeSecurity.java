@@ -1,13 +1,18 @@
 package dev.baton.server;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.baton.kafka.listener.Listener;
+import dev.baton.kafka.listener.PortSettings;
 import dev.baton.kafka.socket.TlsPort;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.Secret;
 import dev.baton.server.security.Caller;
 import dev.baton.server.security.Caller.Role;
 import dev.baton.server.security.Certificates;
+import dev.baton.server.security.JwtVerifier;
+import dev.baton.server.security.MutualTls;
 import dev.baton.server.security.Operators;
 import dev.baton.server.security.Tls;
 import dev.baton.server.security.TlsChangeover;
@@ -16,6 +21,7 @@ import dev.baton.server.security.TlsFiles.Port;
 import dev.baton.server.security.Watched;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's secret, certificates and operators. It keeps them up to date until closed. */
@@ -33,6 +40,7 @@ final class NodeSecurity implements AutoCloseable {
   private static final String SECRET_HOLDER = "(realm secret)";
 
   private final Secret secret;
+  private final PortSettings kafka;
   private final Map<Port, Tls> encryption = new EnumMap<>(Port.class);
   private final Optional<TlsChangeover.Step> changeover;
   private final ScheduledExecutorService watcher =
@@ -47,6 +55,7 @@ final class NodeSecurity implements AutoCloseable {
 
   /**
    * Earlier releases started with a certificate that lacks the admin host, so a start still does.
+   * Nor does it wait for an OAuth issuer.
    */
   NodeSecurity(NodeConfig config, boolean strict) throws StartupException {
     changeover = config.security().changeover();
@@ -58,8 +67,8 @@ final class NodeSecurity implements AutoCloseable {
             keepWatching(
                 Certificates.watch(
                     files,
-                    hosts(config, files, port -> strict || port != Port.ADMIN),
-                    hosts(config, files, port -> port == Port.ADMIN)));
+                    hosts(config, port -> strict || port != Port.ADMIN),
+                    hosts(config, port -> port == Port.ADMIN)));
         for (Port port : files.ports()) {
           encryption.put(port, new Tls(port, certificates));
         }
@@ -67,6 +76,11 @@ final class NodeSecurity implements AutoCloseable {
       if (config.security().operatorsFile().isPresent()) {
         operators = keepWatching(Operators.watch(config.security().operatorsFile().get()));
       }
+      var listeners = new ArrayList<Listener>();
+      for (ListenerConfig listener : config.listeners()) {
+        listeners.add(listener(listener, strict));
+      }
+      kafka = new PortSettings(listeners, config.security().leaseMs());
     } catch (IOException e) {
       watcher.shutdownNow();
       throw new StartupException(String.valueOf(e.getMessage()));
@@ -85,8 +99,8 @@ final class NodeSecurity implements AutoCloseable {
     return changeover.isPresent() ? new TlsChangeover(tls, changeover.get()) : tls;
   }
 
-  Optional<TlsPort> onKafkaPort() {
-    return Optional.ofNullable(encryption.get(Port.KAFKA));
+  PortSettings kafka() {
+    return kafka;
   }
 
   /** In epoch seconds, or NaN without TLS. */
@@ -110,16 +124,37 @@ final class NodeSecurity implements AutoCloseable {
     watcher.shutdownNow();
   }
 
-  /** Those that others are told to dial. */
-  private static List<String> hosts(NodeConfig config, TlsFiles files, Predicate<Port> which) {
-    return files.ports().stream()
+  private Listener listener(ListenerConfig config, boolean strict) throws IOException {
+    TlsPort tls = null;
+    if (config.clientTrust().isPresent()) {
+      tls =
+          new MutualTls(
+              requireNonNull(certificates), keepWatching(config.clientTrust().get().watch()));
+    } else if (config.encrypted()) {
+      tls = new Tls(Port.KAFKA, requireNonNull(certificates));
+    }
+    JwtVerifier tokens = config.issuer().isEmpty() ? null : new JwtVerifier(config.issuer().get());
+    if (tokens != null && strict) {
+      tokens.checkKeys();
+    }
+    return new Listener(
+        config.info(), config.endpoint().listen(), config.authentication(), tls, tokens);
+  }
+
+  /** Those that others are told to dial with TLS. */
+  private static List<String> hosts(NodeConfig config, Predicate<Port> which) {
+    return Stream.of(Port.values())
         .filter(which)
-        .map(
+        .filter(port -> port == Port.KAFKA || config.security().encrypts(port))
+        .flatMap(
             port ->
                 switch (port) {
-                  case KAFKA -> config.kafka();
-                  case PEER -> config.peer();
-                  case ADMIN -> config.admin();
+                  case KAFKA ->
+                      config.listeners().stream()
+                          .filter(ListenerConfig::encrypted)
+                          .map(ListenerConfig::endpoint);
+                  case PEER -> Stream.of(config.peer());
+                  case ADMIN -> Stream.of(config.admin());
                 })
         .map(endpoint -> endpoint.advertise().host())
         .distinct()

@@ -104,6 +104,7 @@ record Recovery(
         .setZone(config.zone())
         .setHost(config.host())
         .setKafkaAddress(config.kafka().advertise().toString())
+        .addAllListeners(config.listeners().stream().map(ListenerConfig::info).toList())
         .setPeerAddress(config.peer().advertise().toString())
         .setAdminAddress(config.admin().advertise().toString())
         .setStore(config.store())

@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.baton.adopt.Adoption;
 import dev.baton.adopt.survey.OwnPort;
 import dev.baton.control.node.Node;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState.Stage;
 import dev.baton.kafka.cleaner.CleanerWorker;
-import dev.baton.kafka.login.SaslSettings;
 import dev.baton.server.admin.AdminApi;
 import dev.baton.server.admin.AdminGate;
 import dev.baton.server.admin.AdminListener;
@@ -54,7 +54,7 @@ final class RunningNode implements AutoCloseable {
   private sealed interface Turn {
     record Staged(Stage stage) implements Turn {}
 
-    record Retired(List<String> successors) implements Turn {}
+    record Retired(List<NodeInfo> successors) implements Turn {}
 
     record Refused(String reason) implements Turn {}
 
@@ -96,14 +96,7 @@ final class RunningNode implements AutoCloseable {
 
     clientLoops =
         config.clientThreads() == 0 ? loop : Sockets.newLoops("clients", config.clientThreads());
-    kafka =
-        new KafkaPort(
-            config.kafka(),
-            security.onKafkaPort(),
-            config.security().sasl(),
-            loop,
-            acceptLoop,
-            clientLoops);
+    kafka = new KafkaPort(security.kafka(), loop, acceptLoop, clientLoops);
   }
 
   /** Returns once the journal is replayed, and the peer and admin ports are open. */
@@ -113,9 +106,9 @@ final class RunningNode implements AutoCloseable {
     if (noEpoll.isPresent()) {
       throw new StartupException(noEpoll.get());
     }
-    checkFree("kafka.listen", config.kafka().listen());
-    checkFree("peer.listen", config.peer().listen());
-    checkFree("admin.listen", config.admin().listen());
+    for (var port : config.ports().entrySet()) {
+      checkFree(port.getKey(), port.getValue());
+    }
     if (config.peerConnectFrom().isPresent()) {
       checkFree("peer.connect.from", new InetSocketAddress(config.peerConnectFrom().get(), 0));
     }
@@ -136,7 +129,7 @@ final class RunningNode implements AutoCloseable {
         case Turn.Staged(Stage next) when next == Stage.SERVING ->
             kafka.open(requireNonNull(core).broker(), Optional.ofNullable(adoption));
         case Turn.Staged _ -> kafka.close();
-        case Turn.Retired(List<String> successors) -> kafka.becomeSignpost(successors);
+        case Turn.Retired(List<NodeInfo> successors) -> kafka.becomeSignpost(successors);
         case Turn.Refused(String reason) -> throw new StartupException(reason);
         case Turn.Stopped _ -> {
           return;
@@ -247,7 +240,7 @@ final class RunningNode implements AutoCloseable {
             node.metricsSource(),
             () -> whyNotReady(node).isEmpty());
     var monitor = new Monitor(subject, loop, adminLoop);
-    var users = new Users(node.broker(), config.security().sasl().isPresent());
+    var users = new Users(node.broker(), security.kafka().hasAcls());
     var api =
         new AdminApi(
             loop, node.operator(), node.maintenance(), monitor, users, () -> whyNotReady(node));
@@ -289,15 +282,14 @@ final class RunningNode implements AutoCloseable {
     }
     turns.add(
         next == Stage.RETIRED
-            ? new Turn.Retired(requireNonNull(core).activeKafkaAddresses())
+            ? new Turn.Retired(requireNonNull(core).activeNodes())
             : new Turn.Staged(next));
   }
 
   private void startAdoptionIfAny(Node node) {
     if (node.broker().catalog().adoptedKafka().getPropertiesCount() > 0) {
-      List<String> mechanisms =
-          config.security().sasl().map(SaslSettings::mechanisms).orElse(List.of());
-      var port = new OwnPort(security.onKafkaPort().isPresent(), mechanisms);
+      ListenerConfig first = config.listeners().getFirst();
+      var port = new OwnPort(first.encrypted(), first.mechanisms());
       var started = new Adoption(node.broker(), node.operator().adopter(), port, loop);
       adoption = started;
       loop.execute(started::start);

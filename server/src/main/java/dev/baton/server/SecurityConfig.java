@@ -2,23 +2,22 @@ package dev.baton.server;
 
 import static dev.baton.server.Settings.either;
 
-import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.listener.PortSettings;
 import dev.baton.server.security.TlsChangeover;
 import dev.baton.server.security.TlsFiles;
 import dev.baton.server.security.TlsFiles.Port;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 
-/** The settings for TLS, Kafka's logins and operators. */
+/** The settings for TLS, users and operators that all of a node's ports share. */
 public record SecurityConfig(
     Optional<TlsFiles> tls,
     Optional<TlsChangeover.Step> changeover,
-    Optional<SaslSettings> sasl,
+    long leaseMs,
     Optional<Path> operatorsFile,
     boolean allowUnencrypted) {
 
@@ -26,35 +25,41 @@ public record SecurityConfig(
     return new SecurityConfig(
         tls(settings),
         changeover(settings),
-        sasl(settings),
-        settings.optional("operators.file", settings::path),
         settings
-            .optional("allow.unencrypted", either("true", "false", Boolean::valueOf))
-            .orElse(false));
+            .optional("kafka.sasl.lease.ms", Settings.number(3_000, 7 * 86_400_000L))
+            .orElse(PortSettings.DEFAULT_LEASE_MS),
+        settings.optional("operators.file", settings::path),
+        settings.flag("allow.unencrypted"));
+  }
+
+  boolean encrypts(Port port) {
+    return tls.isPresent() && tls.get().ports().contains(port);
   }
 
   /** Without TLS, secrets and records could be read on the way, and connections taken over. */
   void checkExposure(Port port, InetSocketAddress listen, Settings settings)
       throws StartupException {
-    boolean encrypted = tls.isPresent() && tls.get().ports().contains(port);
-    boolean carriesPasswords =
-        port == Port.KAFKA && sasl.filter(SaslSettings::offersPlain).isPresent();
-    if (!encrypted && carriesPasswords && !listen.getAddress().isLoopbackAddress()) {
-      throw settings.error(
-          "kafka.sasl has PLAIN, which beyond loopback needs TLS on the Kafka port");
+    if (listen.getAddress().isLoopbackAddress()) {
+      return;
     }
-    if (changeover.isPresent()
-        && port != Port.KAFKA
-        && !allowUnencrypted
-        && !listen.getAddress().isLoopbackAddress()) {
+    if (changeover.isPresent() && port != Port.KAFKA && !allowUnencrypted) {
       throw settings.error("tls.changeover lets plaintext in, so it needs allow.unencrypted=true");
     }
-    if (!encrypted && !allowUnencrypted && !listen.getAddress().isLoopbackAddress()) {
+    if (!encrypts(port)) {
+      checkUnencrypted(
+          port.name().toLowerCase(Locale.ROOT) + ".listen",
+          tls.isPresent() ? "tls.ports" : "tls.cert.file, tls.key.file and tls.ca.file",
+          settings);
+    }
+  }
+
+  /** For a port beyond loopback that has no TLS. {@code remedy} is what to set to give it that. */
+  void checkUnencrypted(String listenKey, String remedy, Settings settings)
+      throws StartupException {
+    if (!allowUnencrypted) {
       throw settings.error(
-          port.name().toLowerCase(Locale.ROOT)
-              + ".listen is beyond loopback, and has no TLS; set "
-              + (tls.isPresent() ? "tls.ports" : "tls.cert.file, tls.key.file and tls.ca.file")
-              + ", or to accept that, allow.unencrypted=true");
+          "%s is beyond loopback, and has no TLS; set %s, or to accept that, allow.unencrypted=true"
+              .formatted(listenKey, remedy));
     }
   }
 
@@ -89,25 +94,11 @@ public record SecurityConfig(
     return step;
   }
 
-  /** As with TLS, a lease without mechanisms is a mistake, and never means an open port. */
-  private static Optional<SaslSettings> sasl(Settings settings) throws StartupException {
-    if (!settings.anySetUnder("kafka.sasl")) {
-      return Optional.empty();
-    }
-    long leaseMs =
-        settings
-            .optional("kafka.sasl.lease.ms", Settings.number(3_000, 7 * 86_400_000L))
-            .orElse(SaslSettings.DEFAULT_LEASE_MS);
-    return Optional.of(
-        settings.required(
-            "kafka.sasl",
-            value ->
-                new SaslSettings(
-                    List.of(value.toUpperCase(Locale.ROOT).split("\\s*,\\s*")), leaseMs)));
-  }
-
   private static Set<Port> ports(String value) {
     Set<Port> ports = EnumSet.noneOf(Port.class);
+    if (value.equalsIgnoreCase("none")) {
+      return ports;
+    }
     for (String item : value.split(",", -1)) {
       if (!item.strip().matches("(?i)kafka|peer|admin")) {
         throw new IllegalArgumentException("'" + item.strip() + "' is not kafka, peer or admin");

@@ -13,8 +13,11 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,12 @@ final class Settings {
    * {@code BATON_} alone is taken: by the commands' own variables, and by Kubernetes for a service.
    */
   private static final String VARIABLE_PREFIX = "BATON_CFG_";
+
+  /** A name has no punctuation, so that it can be part of a variable's name too. */
+  private static final Pattern LISTENER = Pattern.compile("^listener\\.([a-z][a-z0-9]{0,31})\\.");
+
+  /** Stands for every listener's name among the known keys. */
+  static final String ANY_LISTENER = "listener.NAME.";
 
   private final @Nullable Path file;
   private final Map<String, String> variablesByKey = new HashMap<>();
@@ -98,7 +107,13 @@ final class Settings {
 
   private void add(String spelling, String value, Set<String> knownKeys) {
     String key = spelling.toLowerCase(Locale.ROOT);
-    if (!knownKeys.contains(key)) {
+    if (key.startsWith("listener.") && !LISTENER.matcher(key).find()) {
+      throw new IllegalArgumentException(
+          "'"
+              + spelling
+              + "' is not listener.NAME.SETTING, where a name is a letter and up to 31 more letters or digits");
+    }
+    if (!knownKeys.contains(LISTENER.matcher(key).replaceFirst(ANY_LISTENER))) {
       // A word by itself may be a secret, in a file that was given by mistake.
       boolean mayBeSecret = value.replace("=", "").isEmpty() && !key.matches("[a-z.]{0,15}");
       throw new IllegalArgumentException(
@@ -122,6 +137,29 @@ final class Settings {
     } catch (IOException | IllegalArgumentException e) {
       throw new StartupException(variablesByKey.getOrDefault(key, file + ": " + key), e);
     }
+  }
+
+  /** False unless it is set. */
+  boolean flag(String key) throws StartupException {
+    return optional(key, either("true", "false", Boolean::valueOf)).orElse(false);
+  }
+
+  boolean isSet(String key) {
+    return !values.getOrDefault(key, "").isEmpty();
+  }
+
+  void require(String key) throws StartupException {
+    var _ = required(key, value -> value);
+  }
+
+  /** Those for which anything is set, in alphabetical order. */
+  Set<String> listenerNames() {
+    return values.keySet().stream()
+        .filter(this::isSet)
+        .map(LISTENER::matcher)
+        .filter(Matcher::find)
+        .map(match -> match.group(1))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   boolean anySetUnder(String prefix) {

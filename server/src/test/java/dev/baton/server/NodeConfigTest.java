@@ -161,7 +161,13 @@ class NodeConfigTest {
   void theManualListsEverySetting() throws IOException {
     String manual = Files.readString(Path.of("../docs/reference.md"));
 
-    assertThat(NodeConfig.KEYS).allSatisfy(key -> assertThat(manual).contains("`" + key + "`"));
+    assertThat(NodeConfig.KEYS)
+        .allSatisfy(
+            key ->
+                assertThat(manual)
+                    .containsAnyOf(
+                        "`" + key + "`",
+                        "`" + key.replaceFirst("^(kafka|listener.NAME)\\.", "") + "`"));
   }
 
   private NodeConfig load(String text) throws IOException {

@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.joining;
 
 import dev.baton.cli.console.Table;
 import dev.baton.core.api.ClientStatus;
+import dev.baton.core.model.Listeners;
 import dev.baton.core.model.Sizes;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 
 /** A list of clients, for people. */
@@ -24,6 +26,7 @@ public final class ClientsText {
             "CLIENT",
             "USER",
             "HOST",
+            "LISTENER",
             "LIBRARY",
             "TOPICS",
             "WRITES/S",
@@ -38,6 +41,8 @@ public final class ClientsText {
           orDash(client.clientId()),
           orDash(client.user()),
           client.host(),
+          // Nodes before 0.7.0 leave it out.
+          Objects.requireNonNullElse(client.listener(), Listeners.DEFAULT),
           client.library(),
           orDash(topics(client)),
           client.messagesPerSecond(),

@@ -9,9 +9,11 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.ClientRecord;
 import dev.baton.core.proto.ClientRisk;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -52,7 +54,7 @@ public record ClientGate(Host host, CatalogCopy catalog, Inquiries inquiries) {
             client -> {
               Set<ClientRisk> harms = client.risks();
               harms.retainAll(Risks.OF_LEAVING);
-              harmed.add(client, harms);
+              harmed.add(client, withLostListener(harms, client, nodes));
             },
             () -> {
               // A stranded client that is trying the other cluster again may have no connection.
@@ -77,7 +79,7 @@ public record ClientGate(Host host, CatalogCopy catalog, Inquiries inquiries) {
     var fetchers = new ArrayList<RealmClient>(1);
     poll.forEach(
         client -> {
-          harmed.add(client, client.harmsOfStopping(stopping));
+          harmed.add(client, withLostListener(client.harmsOfStopping(stopping), client, stopping));
           if (fetchers.isEmpty() && client.records().anyMatch(ClientRecord::getFragileFetch)) {
             fetchers.add(client);
           }
@@ -92,6 +94,21 @@ public record ClientGate(Host host, CatalogCopy catalog, Inquiries inquiries) {
             done.accept(Replies.refused(harmed.refusal(step)));
           }
         });
+  }
+
+  /** Adds a harm if the client's listener goes with the leaving nodes. */
+  private Set<ClientRisk> withLostListener(
+      Set<ClientRisk> harms, RealmClient client, Collection<Integer> leaving) {
+    if (client.risks().contains(ClientRisk.LISTENER_MISSING)) {
+      List<NodeInfo> staying =
+          catalog.content().maintenance().activeNodes().stream()
+              .filter(node -> !leaving.contains(node.getId()))
+              .toList();
+      if (client.isShutOutOf(staying, it -> leaving.contains(it.node()))) {
+        harms.add(ClientRisk.LISTENER_MISSING);
+      }
+    }
+    return harms;
   }
 
   /** A node that only others reach still has its clients. */

@@ -3,6 +3,7 @@ package dev.baton.control.clients;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.core.api.ClientStatus;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Listeners;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.ClientRecord;
 import dev.baton.core.proto.NodeInfo;
@@ -45,7 +46,9 @@ public record ClientList(Host host, CatalogContent catalog, Inquiries inquiries)
   }
 
   private static boolean isWanted(ClientStatus client, ClientStatus.Query query) {
-    List<String> names = List.of(client.clientId(), client.user(), client.host(), client.library());
+    List<String> names =
+        List.of(
+            client.clientId(), client.user(), client.host(), client.listener(), client.library());
     return (query.cluster().isEmpty() || client.lastSeenMs().containsKey(query.cluster()))
         && !(query.atRisk() && client.risks().isEmpty())
         && Stream.of(names, client.topics(), client.groups())
@@ -76,6 +79,7 @@ public record ClientList(Host host, CatalogContent catalog, Inquiries inquiries)
         client.first().getClientId(),
         client.first().getUser(),
         client.first().getHost(),
+        client.first().hasListener() ? client.first().getListener().getName() : Listeners.DEFAULT,
         client.library(),
         topics.stream().limit(ClientStatus.MAX_TOPICS).toList(),
         topics.size() > ClientStatus.MAX_TOPICS

@@ -11,6 +11,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Selection;
 import dev.baton.core.proto.ClientRisk;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeInfo;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,11 +41,14 @@ public final class MoveClients {
   private final boolean takesEverything;
   private final Set<Integer> topics;
   private final List<Integer> source;
+  private final List<NodeInfo> targets;
   private final Map<Kind, Tally> kinds = new LinkedHashMap<>();
   private final Harmed harmed = new Harmed();
   private int atRisk;
 
-  MoveClients(boolean takesEverything, Set<Integer> topics, List<Integer> source) {
+  MoveClients(
+      boolean takesEverything, Set<Integer> topics, List<Integer> source, List<NodeInfo> targets) {
+    this.targets = targets;
     this.source = source;
     this.takesEverything = takesEverything;
     this.topics = topics;
@@ -62,7 +66,8 @@ public final class MoveClients {
         new MoveClients(
             Selection.isEverything(move),
             topics,
-            ClientPoll.idsOf(host.directory().nodesOf(move.getFrom())));
+            ClientPoll.idsOf(host.directory().nodesOf(move.getFrom())),
+            host.directory().keepersOf(move.getTo()));
     new ClientPoll(host, inquiries, nodes, true).forEach(found::add, () -> done.accept(found));
   }
 
@@ -70,6 +75,10 @@ public final class MoveClients {
     Set<ClientRisk> harms = client.harmsToFetches(this::concerns, Risks.OF_HANDOFF);
     if (client.risksOf(it -> source.contains(it.node())).contains(ClientRisk.STRANDED)) {
       harms.add(ClientRisk.STRANDED);
+    }
+    if (client.risks().contains(ClientRisk.LISTENER_MISSING)
+        && targets.stream().anyMatch(node -> client.isShutOutOf(List.of(node), this::concerns))) {
+      harms.add(ClientRisk.LISTENER_MISSING);
     }
     harmed.add(client, harms);
     Set<ClientRisk> risks = client.risksOf(this::concerns);

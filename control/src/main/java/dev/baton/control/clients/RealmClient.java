@@ -4,8 +4,11 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.baton.core.api.ClientStatus;
+import dev.baton.core.model.Listeners;
 import dev.baton.core.proto.ClientRecord;
 import dev.baton.core.proto.ClientRisk;
+import dev.baton.core.proto.NodeInfo;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -70,6 +73,15 @@ record RealmClient(List<Connection> connections) {
     harms.retainAll(Risks.OF_STOP);
     harms.addAll(harmsToFetches(stopped, Risks.OF_LEADERS_STOP));
     return harms;
+  }
+
+  /** Whether one of the concerned connections could not be made to any of the nodes. */
+  boolean isShutOutOf(Collection<NodeInfo> nodes, Predicate<Connection> concerned) {
+    return connections.stream()
+        .filter(concerned)
+        .map(Connection::record)
+        .filter(it -> it.getRisksList().contains(ClientRisk.LISTENER_MISSING))
+        .anyMatch(it -> nodes.stream().noneMatch(node -> Listeners.offers(node, it.getListener())));
   }
 
   /** Those of the given risks that it has, if one of the concerned connections sets them off. */

@@ -62,6 +62,9 @@ final class Risks {
           "not arrived: it has just been sent to the other cluster, which has yet to hear from it";
       case STRANDED ->
           "stranded: it was sent to the other cluster and never arrived, so check firewalls, advertised names and certificates";
+      case LISTENER_MISSING ->
+          "listener missing: some nodes lack its listener, protocol or SASL mechanism, so others must"
+              + " forward for them";
       case USES_SIGNPOST -> "uses an old address: it has come through a signpost";
       case UNRECOGNIZED -> "unknown: ask a node of the newest release";
     };

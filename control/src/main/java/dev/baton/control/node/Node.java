@@ -369,15 +369,13 @@ public final class Node {
     host.peers().connectionLost(peer);
   }
 
-  /** The Kafka addresses of the realm's nodes that are not removed, retired or superseded. */
-  public List<String> activeKafkaAddresses() {
-    List<String> successors = lineage.successors();
+  /** The realm's nodes that are not removed, retired or superseded. */
+  public List<NodeInfo> activeNodes() {
+    List<NodeInfo> successors = lineage.successors();
     if (!successors.isEmpty()) {
       return successors;
     }
-    return catalog.content().maintenance().activeNodes().stream()
-        .map(NodeInfo::getKafkaAddress)
-        .toList();
+    return List.copyOf(catalog.content().maintenance().activeNodes());
   }
 
   /** For use once {@link Observer#stageChanged} has said {@code SERVING}. */

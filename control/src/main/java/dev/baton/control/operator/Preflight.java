@@ -19,6 +19,7 @@ import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Listeners;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Checks a move that has not started, and estimates it, from what its nodes have counted. */
 final class Preflight {
@@ -135,17 +137,20 @@ final class Preflight {
         room.replicaBytes(),
         move.getCopyFirst() ? seconds : handoffSeconds,
         seconds,
-        List.of(
-            conflict
-                .map(work -> new Check("other work", Result.BLOCKED, work))
-                .orElseGet(this::otherWork),
-            reachability(),
-            versions(),
-            health(status),
-            replication(),
-            disk(),
-            heap(),
-            clients.check(accepted)),
+        Stream.concat(
+                Stream.of(
+                    conflict
+                        .map(work -> new Check("other work", Result.BLOCKED, work))
+                        .orElseGet(this::otherWork),
+                    reachability(),
+                    versions(),
+                    health(status),
+                    replication(),
+                    disk(),
+                    heap(),
+                    clients.check(accepted)),
+                missingListener().stream())
+            .toList(),
         clients.kinds(),
         move.getHold(),
         makeup,
@@ -200,6 +205,23 @@ final class Preflight {
     return source.size() > 1 || target.size() > 1
         ? new Check("versions", Result.WARNING, detail + "; finish the upgrade first")
         : new Check("versions", Result.OK, detail);
+  }
+
+  /** Only a warning: the check of clients bars the move if one that is connected needs it. */
+  private Optional<Check> missingListener() {
+    return host.directory().keepersOf(move.getFrom()).stream()
+        .flatMap(node -> node.getListenersList().stream())
+        .flatMap(
+            listener ->
+                targets.stream()
+                    .filter(node -> !Listeners.offers(node, listener))
+                    .map(
+                        node ->
+                            "node %d lacks the listener %s of %s"
+                                .formatted(
+                                    node.getId(), Listeners.describe(listener), move.getFrom())))
+        .findFirst()
+        .map(detail -> new Check("listeners", Result.WARNING, detail));
   }
 
   private Set<String> buildsOf(String cluster) {

@@ -1,7 +1,7 @@
 package dev.baton.control.placement;
 
+import dev.baton.core.model.Listeners;
 import dev.baton.core.peer.NodeDirectory;
-import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.StrandedClients;
 import java.util.List;
@@ -36,7 +36,7 @@ public final class StrandedNotes {
             .distinct()
             .sorted()
             .flatMap(node -> Stream.ofNullable(directory.info(node)))
-            .map(NodeInfo::getKafkaAddress)
+            .map(node -> String.join(" or ", Listeners.addresses(node)))
             .limit(MAX_ADDRESSES)
             .toList();
     return Optional.of(

@@ -20,7 +20,7 @@ class HarmsTest {
   private static final int MOVING = 7;
   private static final int STAYING = 8;
 
-  private final MoveClients wave = new MoveClients(false, Set.of(MOVING), List.of(1));
+  private final MoveClients wave = new MoveClients(false, Set.of(MOVING), List.of(1), List.of());
 
   @Test
   void aStopHarmsOnlyTheClientsOfItsNodes() {

@@ -24,7 +24,7 @@ public interface Access {
 
   List<Acl> acls();
 
-  /** A user that does not exist has none, whatever ACLs name it. */
+  /** The user need not be one of the {@link #users}: not every login takes a password. */
   Rights rightsOf(String user);
 
   /** A copy that never changes, and that any thread may read. */

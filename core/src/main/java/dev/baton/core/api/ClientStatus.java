@@ -4,10 +4,11 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A Kafka client, as all nodes together know it. Processes that share a client id, a user and a
- * host count as one.
+ * A Kafka client, as all nodes together know it. Processes that share a client id, a user, a host
+ * and a listener count as one.
  *
  * @param user empty where clients do not log in
+ * @param listener the name of the one that it connects to
  * @param topics the first {@link #MAX_TOPICS} that it has written or read, in alphabetical order
  * @param connections those that are open now
  * @param messagesPerSecond that it has written, over the last 10 to 20 s
@@ -18,6 +19,7 @@ public record ClientStatus(
     String clientId,
     String user,
     String host,
+    String listener,
     String library,
     List<String> topics,
     boolean moreTopics,
@@ -46,7 +48,8 @@ public record ClientStatus(
    * Asks for one page of clients.
    *
    * @param cluster only those that this cluster has seen, unless it is empty
-   * @param match only those with this text in their id, user, host, library, topics or groups
+   * @param match only those with this text in their id, user, host, listener, library, topics or
+   *     groups
    * @param from zero, or the last page's {@code next}
    */
   public record Query(String cluster, boolean atRisk, String match, long from) {}

@@ -99,11 +99,11 @@ public final class LineageGate {
     return false;
   }
 
-  /** The Kafka addresses of the nodes that have superseded this one. None if none has. */
-  public List<String> successors() {
+  /** The nodes that have superseded this one. None if none has. */
+  public List<NodeInfo> successors() {
     return successor == null
         ? List.of()
-        : heard().filter(Peer::prevails).map(peer -> peer.info.getKafkaAddress()).toList();
+        : heard().filter(Peer::prevails).map(peer -> peer.info).toList();
   }
 
   /** Says how this node is known to lack what the realm had committed, if it is. */

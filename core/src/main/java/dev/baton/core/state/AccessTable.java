@@ -64,10 +64,10 @@ public final class AccessTable implements Access {
   @Override
   public Rights rightsOf(String name) {
     User user = users.get(name);
-    return user == null
-        ? Rights.NONE
-        : new Rights(
-            user.getSuperUser(), aclsOf(USER_PRINCIPAL + name), aclsOf(USER_PRINCIPAL + "*"));
+    return new Rights(
+        user != null && user.getSuperUser(),
+        aclsOf(USER_PRINCIPAL + name),
+        aclsOf(USER_PRINCIPAL + "*"));
   }
 
   @Override
@@ -163,6 +163,7 @@ public final class AccessTable implements Access {
           User.newBuilder()
               .setName(name)
               .addAllCredentials(credentials.values())
+              .setExternal(change.hasExternal() ? change.getExternal() : old.getExternal())
               .setSuperUser(change.hasSuperUser() ? change.getSuperUser() : old.getSuperUser())
               .build());
     }
@@ -214,6 +215,6 @@ public final class AccessTable implements Access {
   }
 
   private static boolean exists(User user) {
-    return user.getCredentialsCount() > 0;
+    return user.getCredentialsCount() > 0 || user.getExternal();
   }
 }

@@ -56,7 +56,8 @@ class AccessTableTest {
     assertThat(may(READ, "ord") && may(READ, "orders") && may(WRITE, "anything")).isTrue();
     assertThat(may(READ, "or") || may(ALTER_CONFIGS, "orders")).isFalse();
     assertThat(may(DESCRIBE_CONFIGS, "*s")).isTrue();
-    assertThat(table.rightsOf("nobody").allows(WRITE, TOPIC, "anything", CLIENT)).isFalse();
+    assertThat(table.rightsOf("CN=bob").allows(WRITE, TOPIC, "anything", CLIENT)).isTrue();
+    assertThat(table.rightsOf("CN=bob").allows(READ, TOPIC, "orders", CLIENT)).isFalse();
   }
 
   @Test

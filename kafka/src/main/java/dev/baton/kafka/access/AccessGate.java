@@ -1,7 +1,10 @@
 package dev.baton.kafka.access;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.User;
+import dev.baton.kafka.listener.Listener.Authentication;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
@@ -12,6 +15,7 @@ import dev.baton.kafka.wire.ConnectionPhase;
 import dev.baton.kafka.wire.RefusalLog;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +41,7 @@ public final class AccessGate implements AutoCloseable {
   }
 
   public void start() {
+    clients.onFirstBytes(this::admitWithoutSasl);
     lease.keepRenewing();
     sweep();
   }
@@ -58,15 +63,55 @@ public final class AccessGate implements AutoCloseable {
     }
     Rules.Rule rule = Rules.of(key);
     return api.withHandler(
-        (exchange, request) ->
-            new GuardedRequest(
-                this, rule, exchange, request, api.handler().prepare(exchange, request)));
+        (exchange, request) -> {
+          Runnable handler = api.handler().prepare(exchange, request);
+          return exchange.client().listener().authentication() == Authentication.NONE
+              ? handler
+              : new GuardedRequest(this, rule, exchange, request, handler);
+        });
   }
 
   /** Lets in a client that has proved that it knows the password, for as long as that stands. */
   public void admit(Client client, String user, Predicate<User> passwordStands) {
-    client.loggedIn(new Session(user, passwordStands, client.addresses()));
+    client.loggedIn(
+        new Session(user, it -> it != null && passwordStands.test(it), client.addresses()));
     check(client);
+  }
+
+  /** Lets in a client that has shown a token, or lets one stay that has shown a newer one. */
+  public void admitBearer(Client client, String user, long lifetimeMs) {
+    if (client.login() == null) {
+      client.loggedIn(new Session(user, _ -> true, client.addresses()));
+    }
+    Session session = check(client);
+    if (session != null) {
+      session.expiresAtMs = mirror.scheduler().nowMs() + lifetimeMs;
+    }
+  }
+
+  /**
+   * Whether a request comes too late for its client's token, so that the connection now closes. As
+   * in Kafka, expiry alone closes nothing: Java logs in again only before its next request.
+   */
+  boolean closeIfExpired(Client client, Session session) {
+    if (session.expiresAtMs == Long.MAX_VALUE || mirror.scheduler().nowMs() < session.expiresAtMs) {
+      return false;
+    }
+    log.warn("Closing " + client.describe() + ": its token has expired");
+    client.closeAfterAnswers();
+    return true;
+  }
+
+  private void admitWithoutSasl(Client client) {
+    String user =
+        switch (client.listener().authentication()) {
+          case ANONYMOUS -> KafkaPrincipal.ANONYMOUS.getName();
+          case CERTIFICATE -> requireNonNull(client.certificate()).user();
+          case NONE, SASL -> null;
+        };
+    if (user != null) {
+      client.loggedIn(new Session(user, _ -> true, client.addresses()));
+    }
   }
 
   /** The client's session, brought up to date. Null, with the client barred, if it has lapsed. */
@@ -78,9 +123,10 @@ public final class AccessGate implements AutoCloseable {
       cause = "it has not logged in within " + Limits.LOGIN_MS + " ms";
     } else if (!lease.isHeld()) {
       cause = "this node has not reached the catalog within kafka.sasl.lease.ms";
+    } else if (client.certificate() != null && !client.certificate().isTrusted()) {
+      cause = "its certificate is revoked, or no longer trusted";
     } else if (!session.follow(mirror.catalog().access())) {
-      cause =
-          "the password of " + session.user() + ", or a right that it may have used, was revoked";
+      cause = "the login of " + session.user() + ", or a right that it may have used, was revoked";
     } else {
       return session;
     }
@@ -101,7 +147,8 @@ public final class AccessGate implements AutoCloseable {
     sweeper = mirror.scheduler().after(SWEEP_MS, this::sweep);
     mirror.setLeaseLapsed(!lease.isHeld());
     for (Client client : clients.all()) {
-      if (client.login() != null || client.ageMs() >= Limits.LOGIN_MS) {
+      if (client.login() != null
+          || (client.phase() != ConnectionPhase.OPEN && client.ageMs() >= Limits.LOGIN_MS)) {
         check(client);
       }
     }

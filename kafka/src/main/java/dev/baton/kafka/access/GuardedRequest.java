@@ -31,7 +31,8 @@ final class GuardedRequest implements Runnable, Exchange.ResponseFilter {
   @Override
   public void run() {
     Session session = gate.check(exchange.client());
-    if (session == null) {
+    if (session == null
+        || (authorization == null && gate.closeIfExpired(exchange.client(), session))) {
       exchange.finish();
     } else if (authorization != null || screen(session)) {
       handler.run();

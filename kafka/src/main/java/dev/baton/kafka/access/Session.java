@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A logged-in connection, and what it has been granted. The record of grants is both the cache that
@@ -29,7 +30,7 @@ final class Session implements Client.Login {
   }
 
   private final String user;
-  private final Predicate<User> passwordStands;
+  private final Predicate<@Nullable User> passwordStands;
 
   /** It has only the rights that each of these would give it. */
   private final List<InetAddress> addresses;
@@ -42,7 +43,10 @@ final class Session implements Client.Login {
   private Rights rights = Rights.NONE;
   private long accessVersion = -1;
 
-  Session(String user, Predicate<User> passwordStands, List<InetAddress> addresses) {
+  /** When its OAuth token runs out, by the node's monotonic clock. */
+  long expiresAtMs = Long.MAX_VALUE;
+
+  Session(String user, Predicate<@Nullable User> passwordStands, List<InetAddress> addresses) {
     this.user = user;
     this.passwordStands = passwordStands;
     this.addresses = addresses;
@@ -59,7 +63,7 @@ final class Session implements Client.Login {
       return true;
     }
     User current = access.user(user);
-    if (current == null || access.isBlocked(user) || !passwordStands.test(current)) {
+    if (access.isBlocked(user) || !passwordStands.test(current)) {
       return false;
     }
     Rights before = rights;

@@ -17,12 +17,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 
-/**
- * Checks a request's items about users or ACLs one by one, and commits the good ones together.
- *
- * @param enforced whether this node authenticates. If not, anyone could ask, so nobody may
- */
-record AccessChanges(Mirror mirror, boolean enforced) {
+/** Checks a request's items about users or ACLs one by one, and commits the good ones together. */
+record AccessChanges(Mirror mirror) {
   static final int MAX_CHANGE_BYTES = 1 << 20;
 
   /** How many users or principals the record of a change names. */
@@ -30,8 +26,10 @@ record AccessChanges(Mirror mirror, boolean enforced) {
 
   /** Runs an item's check against a current catalog. It refuses by throwing. */
   ApiError attempt(Exchange exchange, Runnable check) {
-    if (!enforced) {
-      return new ApiError(Errors.SECURITY_DISABLED, "kafka.sasl is not set on this node");
+    // Without a login anyone could ask, so nobody may.
+    if (exchange.client().login() == null) {
+      return new ApiError(
+          Errors.SECURITY_DISABLED, "This listener has no logins, such as kafka.sasl sets up");
     }
     ApiError obstacle = Outcomes.obstacleTo(exchange);
     if (obstacle.isFailure()) {

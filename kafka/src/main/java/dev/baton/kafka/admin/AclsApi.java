@@ -33,9 +33,9 @@ public final class AclsApi {
   private final Mirror mirror;
   private final AccessChanges changes;
 
-  public AclsApi(Mirror mirror, boolean enforced) {
+  public AclsApi(Mirror mirror) {
     this.mirror = mirror;
-    this.changes = new AccessChanges(mirror, enforced);
+    this.changes = new AccessChanges(mirror);
   }
 
   public void describe(Exchange exchange, DescribeAclsRequestData request) {

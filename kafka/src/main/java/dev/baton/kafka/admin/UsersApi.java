@@ -41,9 +41,9 @@ public final class UsersApi {
   private final Mirror mirror;
   private final AccessChanges changes;
 
-  public UsersApi(Mirror mirror, boolean enforced) {
+  public UsersApi(Mirror mirror) {
     this.mirror = mirror;
-    this.changes = new AccessChanges(mirror, enforced);
+    this.changes = new AccessChanges(mirror);
   }
 
   public void describe(Exchange exchange, DescribeUserScramCredentialsRequestData request) {
@@ -53,7 +53,9 @@ public final class UsersApi {
     var response = new DescribeUserScramCredentialsResponseData();
     Stream<String> names =
         request.users() == null || request.users().isEmpty()
-            ? mirror.catalog().access().users().stream().map(User::getName)
+            ? mirror.catalog().access().users().stream()
+                .filter(user -> user.getCredentialsCount() > 0)
+                .map(User::getName)
             : request.users().stream().map(UserName::name);
     if (exchange.isCatalogConfirmed()) {
       names
@@ -68,7 +70,7 @@ public final class UsersApi {
   private DescribeUserScramCredentialsResult describe(String name, long mentions) {
     var result = new DescribeUserScramCredentialsResult().setUser(name);
     User user = mirror.catalog().access().user(name);
-    if (mentions > 1 || user == null) {
+    if (mentions > 1 || user == null || user.getCredentialsCount() == 0) {
       Errors error = mentions > 1 ? Errors.DUPLICATE_RESOURCE : Errors.RESOURCE_NOT_FOUND;
       return result.setErrorCode(error.code()).setErrorMessage(error.message());
     }

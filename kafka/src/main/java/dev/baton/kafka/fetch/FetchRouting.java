@@ -73,11 +73,11 @@ final class FetchRouting {
       return false;
     }
     if (erasures.take(partition)) {
-      Redirect leader = redirects.of(route);
+      Redirect leader = redirects.of(exchange.client(), route);
       poll.refuse(
           cursor,
           Errors.NOT_LEADER_OR_FOLLOWER,
-          leader == null ? redirects.here(route.getLeaderEpoch()) : leader);
+          leader == null ? redirects.here(exchange.client(), route.getLeaderEpoch()) : leader);
       return false;
     }
     if (!redirects.isLedHere(route)
@@ -144,7 +144,7 @@ final class FetchRouting {
       poll.refuse(
           cursor,
           Errors.FENCED_LEADER_EPOCH,
-          hints ? redirects.here(route.getLeaderEpoch()) : null);
+          hints ? redirects.here(exchange.client(), route.getLeaderEpoch()) : null);
     }
     return isDue;
   }
@@ -195,7 +195,7 @@ final class FetchRouting {
       session.revisit(cursor, RETRY_MS);
     } else if (exchange.client().profile().has(Trait.KEEPS_EPOCH_OF_DELETED_TOPIC)) {
       erasures.add(partition);
-      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirects.here(-1));
+      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirects.here(exchange.client(), -1));
     } else {
       poll.refuse(
           cursor, ledHere ? Errors.UNKNOWN_LEADER_EPOCH : Errors.NOT_LEADER_OR_FOLLOWER, null);
@@ -249,7 +249,7 @@ final class FetchRouting {
 
   /** Sends the consumer to the leader when its turn comes, or at once if we cannot serve it. */
   private boolean shed(Cursor cursor, PartitionId partition, Route route, boolean hasReplica) {
-    Redirect redirect = redirects.of(route);
+    Redirect redirect = redirects.of(exchange.client(), route);
     // kafka-python delivers a record twice if both the old and the new leader answer with it.
     if (exchange.version() < FIRST_FOLLOWER_VERSION) {
       poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirect);

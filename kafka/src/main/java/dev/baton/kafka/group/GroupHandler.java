@@ -23,7 +23,9 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Lookup;
 import dev.baton.kafka.wire.Operations;
+import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -187,6 +189,7 @@ public final class GroupHandler {
 
   private void address(
       Client client, FindCoordinatorRequestData request, FindCoordinatorResponseData found) {
+    readdress(found, detours.endpointsFor(client)::known);
     var standIns = detours.standInsFor(client, Lookup.COORDINATOR);
     if (standIns == null) {
       // A producer dials its coordinator without refreshing its metadata.
@@ -195,12 +198,17 @@ public final class GroupHandler {
       }
       return;
     }
-    Endpoint sole = standIns.apply(found.nodeId());
+    readdress(found, standIns);
+  }
+
+  private static void readdress(
+      FindCoordinatorResponseData found, IntFunction<@Nullable Endpoint> addresses) {
+    Endpoint sole = addresses.apply(found.nodeId());
     if (sole != null) {
       found.setHost(sole.host()).setPort(sole.port());
     }
     for (var coordinator : found.coordinators()) {
-      Endpoint node = standIns.apply(coordinator.nodeId());
+      Endpoint node = addresses.apply(coordinator.nodeId());
       if (node != null) {
         coordinator.setHost(node.host()).setPort(node.port());
       }
@@ -298,7 +306,7 @@ public final class GroupHandler {
   private Asker askerOf(Exchange exchange, ApiMessage request, long sparedMs, AnswerRoom room) {
     Set<Integer> newBrokers =
         request instanceof ListGroupsRequestData || request instanceof ListTransactionsRequestData
-            ? mirror.newBrokers(CoordinatorLocator.KEEP_LISTING_MS)
+            ? unaskedBrokers(exchange.client())
             : Set.of();
     ClientProfile profile = exchange.client().profile();
     boolean mayRejoin = profile.has(Trait.REJOINS_TO_FOLLOW);
@@ -312,6 +320,13 @@ public final class GroupHandler {
         profile.isKnownAdmin(),
         commits && mayRejoin && exchange.version() == KAFKAJS_COMMIT_VERSION,
         mayRejoin);
+  }
+
+  /** Those that a client which asks every broker may miss, so that others must answer for them. */
+  private Set<Integer> unaskedBrokers(Client client) {
+    var unasked = new HashSet<>(mirror.newBrokers(CoordinatorLocator.KEEP_LISTING_MS));
+    unasked.addAll(detours.endpointsFor(client).lacking());
+    return unasked;
   }
 
   private static boolean followsByCommits(ClientProfile profile) {

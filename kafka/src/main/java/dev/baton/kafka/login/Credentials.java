@@ -45,7 +45,11 @@ public final class Credentials {
       throw new IllegalArgumentException(
           "a password is one line of 1 to " + MAX_PASSWORD_BYTES + " bytes");
     }
-    var user = AccessChange.UserChange.newBuilder().setName(name).setSuperUser(superUser);
+    var user =
+        AccessChange.UserChange.newBuilder()
+            .setName(name)
+            .setSuperUser(superUser)
+            .setExternal(false);
     for (ScramMechanism mechanism : ScramMechanism.values()) {
       byte[] salt = new byte[SALT_BYTES];
       RANDOM.nextBytes(salt);
@@ -54,11 +58,30 @@ public final class Credentials {
     return AccessChange.newBuilder().addUsers(user).build();
   }
 
+  /** As {@link #checkUserName}, for one from a certificate or token, which need not be ASCII. */
+  public static void checkExternalName(String name) {
+    if (!name.matches("\\P{C}{1,255}") || name.equals("*")) {
+      throw new IllegalArgumentException(
+          "a user's name is 1 to 255 printable characters, and not *");
+    }
+  }
+
+  /** Makes a user that has no password, and logs in by certificate or token. */
+  public static AccessChange settingExternal(String name, boolean superUser) {
+    return AccessChange.newBuilder()
+        .addUsers(withoutPassword(name).setExternal(true).setSuperUser(superUser))
+        .build();
+  }
+
   public static AccessChange removing(String name) {
-    checkUserName(name);
+    return AccessChange.newBuilder().addUsers(withoutPassword(name).setExternal(false)).build();
+  }
+
+  private static AccessChange.UserChange.Builder withoutPassword(String name) {
+    checkExternalName(name);
     var user = AccessChange.UserChange.newBuilder().setName(name);
     Arrays.stream(ScramMechanism.values()).forEach(each -> user.addRemoveMechanisms(each.type()));
-    return AccessChange.newBuilder().addUsers(user).build();
+    return user;
   }
 
   /** Kafka's admin clients do the slow hashing themselves, and send its result. */

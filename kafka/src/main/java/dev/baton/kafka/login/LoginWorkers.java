@@ -47,9 +47,15 @@ final class LoginWorkers implements AutoCloseable {
               CompletableFuture.supplyAsync(work, threads)
                   .thenAccept(result -> loop.execute(() -> finished(then, result)));
         };
-    waiting
-        .computeIfAbsent(client.address(), _ -> new LinkedHashMap<>())
-        .put(client, new Job(start, abandon));
+    Job replaced =
+        waiting
+            .computeIfAbsent(client.address(), _ -> new LinkedHashMap<>())
+            .put(client, new Job(start, abandon));
+    // An open connection can send a second renewal of its login behind the first.
+    if (replaced != null) {
+      client.bar();
+      replaced.abandon.run();
+    }
     startJobs();
   }
 

@@ -5,6 +5,7 @@ import dev.baton.core.proto.User;
 import dev.baton.kafka.access.AccessGate;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.listener.Listener;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.mirror.Mirror;
@@ -26,28 +27,31 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
 
-/** SaslHandshake and SaslAuthenticate. A connection gets one attempt, and never logs in again. */
+/**
+ * SaslHandshake and SaslAuthenticate. A connection gets one attempt, and logs in again only with a
+ * newer token.
+ */
 public final class SaslApi implements AutoCloseable {
-  /** Slows guessing down. */
-  private static final long FAILURE_DELAY_MS = 100;
 
   /** With a heartbeat interval, well within kafka-python's session timeout of 10 s. */
   private static final long HUNG_MS = 3_000;
 
   private final Mirror mirror;
-  private final SaslSettings settings;
+
   private final AccessGate gate;
   private final LoopCounters counters;
   private final LoginWorkers workers;
-  private final RefusalLog log = new RefusalLog(SaslApi.class);
+  private final LoginRefusals refusals;
+  private final BearerLogins bearers;
 
-  public SaslApi(
-      Mirror mirror, SaslSettings settings, AccessGate gate, LoopCounters counters, Executor loop) {
+  public SaslApi(Mirror mirror, AccessGate gate, LoopCounters counters, Executor loop) {
     this.mirror = mirror;
-    this.settings = settings;
+
     this.gate = gate;
     this.counters = counters;
     this.workers = new LoginWorkers(loop);
+    this.refusals = new LoginRefusals(mirror, counters, new RefusalLog(SaslApi.class));
+    this.bearers = new BearerLogins(mirror, gate, refusals, loop);
   }
 
   /** For a node that does not authenticate, and for a client that speaks out of turn. */
@@ -62,18 +66,28 @@ public final class SaslApi implements AutoCloseable {
 
   public void handshake(Exchange exchange, SaslHandshakeRequestData request) {
     Client client = exchange.client();
-    if (client.login() != null || client.resident() != null) {
+    if (!mayBegin(exchange, request.mechanism())) {
       refuse(exchange, request);
       return;
     }
-    var response = new SaslHandshakeResponseData().setMechanisms(settings.mechanisms());
-    if (!settings.mechanisms().contains(request.mechanism())) {
+    List<String> offered = client.listener().info().getMechanismsList();
+    var response = new SaslHandshakeResponseData().setMechanisms(offered);
+    if (!offered.contains(request.mechanism())) {
       counters.countFailedLogin();
       client.closeAfterAnswers();
       exchange.answer(response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()));
       return;
     }
-    client.setResident(new Attempt(client, request.mechanism()));
+    client.choseMechanism(request.mechanism());
+    if (request.mechanism().equals(Mechanisms.OAUTHBEARER)) {
+      bearers.expectToken(client);
+    } else {
+      client.setResident(new Attempt(client, request.mechanism()));
+    }
+    if (client.login() != null) {
+      exchange.answer(response);
+      return;
+    }
     if (client.profile().has(Trait.HANGS_IN_LOGIN)) {
       closeIfHung(client);
     }
@@ -86,16 +100,15 @@ public final class SaslApi implements AutoCloseable {
               if (gate.lease().isHeld()) {
                 exchange.answer(response);
               } else {
-                // A client takes a failed login as final, but tries elsewhere after a disconnect.
-                log.warn("Closing " + client.describe() + ": this node cannot reach the catalog");
-                client.bar();
-                exchange.finish();
+                refusals.disconnect(exchange, "this node cannot reach the catalog");
               }
             });
   }
 
   public void authenticate(Exchange exchange, SaslAuthenticateRequestData request) {
-    if (exchange.client().resident() instanceof Attempt attempt && !attempt.over) {
+    if (bearers.expectsToken(exchange.client())) {
+      bearers.take(exchange, request.authBytes());
+    } else if (exchange.client().resident() instanceof Attempt attempt && !attempt.over) {
       if (attempt.claim == null && isNamelessKafkaPython(exchange)) {
         closeIfHung(exchange.client());
       }
@@ -108,6 +121,20 @@ public final class SaslApi implements AutoCloseable {
   @Override
   public void close() {
     workers.close();
+    bearers.close();
+  }
+
+  private boolean mayBegin(Exchange handshake, String mechanism) {
+    Client client = handshake.client();
+    if (client.listener().authentication() != Listener.Authentication.SASL
+        || bearers.expectsToken(client)) {
+      return false;
+    }
+    return client.login() == null
+        ? client.resident() == null
+        : mechanism.equals(Mechanisms.OAUTHBEARER)
+            && client.usedListener().getMechanismsList().contains(mechanism)
+            && handshake.version() > 0;
   }
 
   /**
@@ -148,8 +175,8 @@ public final class SaslApi implements AutoCloseable {
       this.client = client;
       this.mechanism = mechanism;
       this.authenticator =
-          mechanism.equals(SaslSettings.PLAIN)
-              ? new PlainAuthenticator(settings.mechanisms())
+          mechanism.equals(Mechanisms.PLAIN)
+              ? new PlainAuthenticator(client.listener().info().getMechanismsList())
               : new ScramAuthenticator(ScramMechanism.forMechanismName(mechanism));
     }
 
@@ -213,18 +240,11 @@ public final class SaslApi implements AutoCloseable {
     /** An unknown name stays out of the log, since it may be a password in the wrong field. */
     private void fail(Exchange exchange) {
       over = true;
-      counters.countFailedLogin();
       String who = claim == null ? "a name without such a credential" : claim.user();
-      log.warn("Refused the " + mechanism + " login of " + who + " by " + client.describe());
-      var refusal =
-          new SaslAuthenticateResponseData()
-              .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
-              .setErrorMessage("Authentication failed: invalid credentials for " + mechanism);
-      boolean bare = client.phase() == ConnectionPhase.BARE_TOKENS;
-      client.closeAfterAnswers();
-      mirror
-          .scheduler()
-          .after(FAILURE_DELAY_MS, bare ? exchange::finish : () -> exchange.answer(refusal));
+      refusals.fail(
+          exchange,
+          "Refused the " + mechanism + " login of " + who + " by " + client.describe(),
+          "invalid credentials for " + mechanism);
     }
   }
 }

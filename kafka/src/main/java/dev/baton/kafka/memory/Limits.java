@@ -25,6 +25,9 @@ public final class Limits {
   public static final int LOGIN_REQUEST_BYTES = 4 << 10;
   public static final int LOGIN_TOKEN_BYTES = 1 << 10;
 
+  /** An OAuth token may list all the groups of its user. */
+  public static final int BEARER_REQUEST_BYTES = 32 << 10;
+
   /** Its strings may take twice their size, and come back in the answer. */
   public static final int REQUEST_BYTES = partOfHeap(32, 32 << 20);
 

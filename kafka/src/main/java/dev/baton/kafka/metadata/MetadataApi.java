@@ -3,12 +3,14 @@ package dev.baton.kafka.metadata;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.ListenerInfo;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.memory.AnswerTurns;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.routing.Endpoints;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.PositionChecks;
@@ -19,6 +21,7 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Lookup;
 import dev.baton.kafka.wire.Operations;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +65,7 @@ public final class MetadataApi {
   private final NewLeads newLeads;
   private final AnswerTurns turns;
   private final AutomaticTopics automaticTopics;
-  private final BrokerLists brokerLists = new BrokerLists();
+  private final Map<ListenerInfo, BrokerLists> brokerLists = new HashMap<>();
 
   public MetadataApi(
       Mirror mirror,
@@ -198,33 +201,36 @@ public final class MetadataApi {
     if (metadataCache.successor() != null) {
       profile.toldOfSuccessor();
     }
-    Map<Integer, Endpoint> serving = metadataCache.serving();
+    ListenerInfo listener = exchange.client().usedListener();
+    Endpoints endpoints = metadataCache.endpoints(listener);
+    Map<Integer, Endpoint> serving = endpoints.serving();
     // librdkafka, from 2.10, drops its connection to a broker that is no longer listed, and sends
     // again what it had in flight there. Java keeps it, and is better off not knowing.
     var alsoListed = new HashSet<Endpoint>();
     if (!profile.has(Trait.KEEPS_UNLISTED_BROKERS)) {
-      alsoListed.addAll(metadataCache.shedding());
+      metadataCache.shedding().forEach(node -> alsoListed.add(endpoints.of(node)));
     }
     if (profile.has(Trait.DROPS_UNLISTED_BROKERS) && !gainsByUnlisting(exchange.client())) {
-      mirror.stalledBrokers().forEach(node -> alsoListed.add(Endpoint.of(node)));
+      mirror.stalledBrokers().forEach(node -> alsoListed.add(endpoints.of(node)));
     }
     if (wantsAll) {
       mirror
           .catalog()
           .topics()
-          .forEach(topic -> addTopic(exchange, response, topic, serving, alsoListed));
+          .forEach(topic -> addTopic(exchange, response, topic, endpoints, alsoListed));
     } else if (named.isEmpty()) {
-      correctAdminClient(exchange, response, serving, alsoListed);
+      correctAdminClient(exchange, response, endpoints, alsoListed);
     }
     for (MetadataRequestTopic asked : named) {
       Topic topic = find(asked);
       if (topic == null) {
         response.topics().add(missing(exchange, asked));
       } else {
-        addTopic(exchange, response, topic, serving, alsoListed);
+        addTopic(exchange, response, topic, endpoints, alsoListed);
       }
     }
-    BrokerList list = brokerLists.of(serving, alsoListed);
+    BrokerList list =
+        brokerLists.computeIfAbsent(listener, _ -> new BrokerLists()).of(serving, alsoListed);
     boolean kafkajsRefresh =
         exchange.version() == KAFKAJS_VERSION
             && profile.has(Trait.RETRIES_PARTLY)
@@ -292,18 +298,18 @@ public final class MetadataApi {
   private void correctAdminClient(
       Exchange exchange,
       MetadataResponseData response,
-      Map<Integer, Endpoint> serving,
+      Endpoints endpoints,
       Set<Endpoint> alsoListed) {
     ClientProfile profile = exchange.client().profile();
     if (profile.has(Trait.AWAITS_REMEMBERED_LEADERS)) {
-      alsoListed.addAll(metadataCache.standIns());
+      alsoListed.addAll(endpoints.departed());
     }
     Set<Integer> numbers = monitors.topicsToTell(exchange.client());
     profile.adminCalls().told(numbers);
     for (int number : numbers) {
       Topic topic = mirror.catalog().topic(number);
       if (topic != null && !topic.getDeleting()) {
-        addTopic(exchange, response, topic, serving, alsoListed);
+        addTopic(exchange, response, topic, endpoints, alsoListed);
       }
     }
   }
@@ -338,7 +344,8 @@ public final class MetadataApi {
       response
           .setClusterId(metadataCache.clusterId())
           .setControllerId(metadataCache.controllerId());
-      for (Endpoint node : metadataCache.serving().values()) {
+      for (Endpoint node :
+          metadataCache.endpoints(exchange.client().usedListener()).serving().values()) {
         response
             .brokers()
             .add(
@@ -361,9 +368,9 @@ public final class MetadataApi {
       Exchange exchange,
       MetadataResponseData response,
       Topic topic,
-      Map<Integer, Endpoint> serving,
+      Endpoints endpoints,
       Set<Endpoint> absentLeaders) {
-    TopicViews.View view = views.of(topic, serving);
+    TopicViews.View view = views.of(topic, endpoints.serving());
     boolean hidesEpochs =
         PositionChecks.hidesEpochs(
             exchange.client().profile(), exchange.version(), mirror.catalog());
@@ -375,7 +382,7 @@ public final class MetadataApi {
                 .setTopicId(metadataCache.idOf(topic))
                 .setPartitions(hidesEpochs ? views.withoutEpochs(topic, view) : view.partitions()));
     for (int leader : view.absentLeaders()) {
-      Endpoint node = metadataCache.known(leader);
+      Endpoint node = endpoints.known(leader);
       if (node != null) {
         absentLeaders.add(node);
       }

@@ -111,7 +111,7 @@ public final class ProducerTraffic {
     }
     if (last != null) {
       last.actions.add(write);
-    } else if (isToGoInLull(client) && redirects.of(mirror.route(partition)) != null) {
+    } else if (isToGoInLull(client) && redirects.of(client, mirror.route(partition)) != null) {
       // It may be the first of a burst.
       scheduler.after(
           BURST_MS, held.hold(client, partition, redirects.arrivalEpoch(partition), write));

@@ -446,7 +446,7 @@ public final class ProduceApi {
 
     /** Refuses the batch, if its producer is due to move and can be sent on in that way. */
     private boolean shed(PartitionWrite write, PartitionId partition) {
-      Redirect redirect = redirects.of(mirror.route(partition));
+      Redirect redirect = redirects.of(exchange.client(), mirror.route(partition));
       if (redirect == null
           || redirects.keepsStranded(exchange.client(), mirror.route(partition))
           || !traffic.refuses(
@@ -558,7 +558,7 @@ public final class ProduceApi {
         }
         Errors error = errorOf(reply.getStatus());
         write.fail(error, reply.getReason().isEmpty() ? null : reply.getReason());
-        Redirect redirect = redirects.of(mirror.route(partition));
+        Redirect redirect = redirects.of(exchange.client(), mirror.route(partition));
         if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null) {
           hint(write, partition, redirect);
         } else if (error == Errors.NOT_LEADER_OR_FOLLOWER) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +48,13 @@ public final class Listing {
     this.asked = asked;
   }
 
-  public void addConnections(Clients clients, Scheduler loop, Runnable done) {
-    Slices.run(loop, List.copyOf(clients.all()).iterator(), it -> add(it, loop.nowMs()), done);
+  public void addConnections(
+      Clients clients, Predicate<Client> isListenerMissing, Scheduler loop, Runnable done) {
+    Slices.run(
+        loop,
+        List.copyOf(clients.all()).iterator(),
+        it -> add(it, isListenerMissing, loop.nowMs()),
+        done);
   }
 
   public void finish(RejoinCheck check, Scheduler loop, Consumer<ClientFinding> done) {
@@ -83,12 +89,15 @@ public final class Listing {
                 () -> done.accept(page.build())));
   }
 
-  private void add(Client client, long nowMs) {
+  private void add(Client client, Predicate<Client> isListenerMissing, long nowMs) {
     KnownClient name = client.name();
     if (name == null || client.isClosed() || !spans(name)) {
       return;
     }
     ClientRecord.Builder record = Roster.describe(client, name, nowMs);
+    if (isListenerMissing.test(client)) {
+      record.addRisks(ClientRisk.LISTENER_MISSING);
+    }
     ClientRisk onItsWay = sentOn.get(name.key());
     if (onItsWay != null) {
       record.addRisks(onItsWay);

@@ -141,6 +141,7 @@ public final class Roster implements Clients.Register {
     ClientRecord.Builder record =
         name.newRecord()
             .setLibrary(profile.libraryName())
+            .setListener(client.usedListener().toBuilder().clearAddress())
             .setOpen(!client.isClosed())
             .setQuietMs(client.quietMs());
     profile.usage().describe(record, nowMs);

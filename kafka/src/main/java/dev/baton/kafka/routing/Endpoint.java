@@ -8,8 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A node as Kafka clients know it. */
 public record Endpoint(int id, String host, int port, @Nullable String rack) {
+  /** At its first listener. What a client is told comes from {@link Endpoints}. */
   public static Endpoint of(NodeInfo node) {
-    String address = node.getKafkaAddress();
+    return at(node.getKafkaAddress(), node);
+  }
+
+  public static Endpoint at(String address, NodeInfo node) {
     int colon = address.lastIndexOf(':');
     String host = address.substring(0, colon).replace("[", "").replace("]", "");
     int port = Integer.parseInt(address.substring(colon + 1));

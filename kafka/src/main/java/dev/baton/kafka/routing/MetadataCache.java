@@ -2,11 +2,13 @@ package dev.baton.kafka.routing;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.RealmSettings;
+import dev.baton.core.proto.ListenerInfo;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.kafka.mirror.Mirror;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +26,10 @@ public final class MetadataCache {
 
   private final Mirror mirror;
   private List<NodeInfo> servingNodes = List.of();
-  private Map<Integer, Endpoint> serving = Map.of();
-  private List<Endpoint> shedding = List.of();
-  private @Nullable Endpoint successor;
+  private Map<Integer, NodeInfo> serving = Map.of();
+  private final Map<ListenerInfo, Endpoints> endpoints = new HashMap<>();
+  private List<NodeInfo> shedding = List.of();
+  private @Nullable NodeInfo successor;
   private long nextLookMs = Long.MIN_VALUE;
   private long servingVersion;
 
@@ -86,7 +89,7 @@ public final class MetadataCache {
   }
 
   /** The nodes that serve clients, by id. */
-  public Map<Integer, Endpoint> serving() {
+  public Map<Integer, NodeInfo> serving() {
     lookAtNodesIfDue();
     return serving;
   }
@@ -97,38 +100,26 @@ public final class MetadataCache {
   }
 
   /** The nodes that were sending their last clients away when {@link #serving} was last asked. */
-  public List<Endpoint> shedding() {
+  public List<NodeInfo> shedding() {
     return shedding;
   }
 
-  /**
-   * The nodes that have gone for good, each at a serving node's address. That node refuses a call
-   * that was meant for a former leader, which makes the client look the leader up.
-   */
-  public List<Endpoint> standIns() {
-    List<Endpoint> live = List.copyOf(serving.values());
-    return mirror.departedNodes().stream()
-        .filter(id -> !live.isEmpty())
-        .map(id -> live.get(id % live.size()).withId(id))
-        .toList();
-  }
-
-  /** A node that may be down. */
-  public @Nullable Endpoint known(int id) {
-    NodeInfo node = mirror.node(id);
-    return node == null ? null : Endpoint.of(node);
+  /** The nodes' addresses, for a client that has come in this way. */
+  public Endpoints endpoints(ListenerInfo used) {
+    lookAtNodesIfDue();
+    return endpoints.computeIfAbsent(used, it -> new Endpoints(mirror, it, servingNodes));
   }
 
   /** A serving node that will outlast this one, if this one is being vacated or drained. */
-  public @Nullable Endpoint successor() {
+  public @Nullable NodeInfo successor() {
     lookAtNodesIfDue();
     return successor;
   }
 
   /** Where admin clients send their requests. Any node can serve them, so it need only last. */
   public int controllerId() {
-    Endpoint successor = successor();
-    return successor == null ? mirror.self().getId() : successor.id();
+    NodeInfo successor = successor();
+    return successor == null ? mirror.self().getId() : successor.getId();
   }
 
   private void lookAtNodesIfDue() {
@@ -139,16 +130,17 @@ public final class MetadataCache {
     List<NodeInfo> nodes = mirror.brokers();
     nextLookMs = nowMs + 1 + nodes.size() / NODES_PER_MS_OF_AGE;
     if (!nodes.equals(servingNodes)) {
-      var endpoints = new LinkedHashMap<Integer, Endpoint>();
-      nodes.forEach(node -> endpoints.put(node.getId(), Endpoint.of(node)));
+      var byId = new LinkedHashMap<Integer, NodeInfo>();
+      nodes.forEach(node -> byId.put(node.getId(), node));
       servingNodes = List.copyOf(nodes);
-      serving = Collections.unmodifiableMap(endpoints);
+      serving = Collections.unmodifiableMap(byId);
+      endpoints.clear();
       servingVersion++;
     }
-    shedding = mirror.sheddingBrokers().stream().map(Endpoint::of).toList();
+    shedding = mirror.sheddingBrokers();
     successor =
         serving.values().stream()
-            .filter(node -> mirror.isSuccessor(node.id()))
+            .filter(node -> mirror.isSuccessor(node.getId()))
             .findFirst()
             .orElse(null);
   }

@@ -7,6 +7,7 @@ import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.routing.Endpoints;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Client;
 import java.util.ArrayList;
@@ -182,12 +183,12 @@ final class Rebootstrap {
       if (!isUnderWay(onSpare)) {
         return truth;
       }
-      return withSilentNodes(truth, onSpare.rounds++ < ROUNDS_WITH_ALL_NODES);
+      return withSilentNodes(client, truth, onSpare.rounds++ < ROUNDS_WITH_ALL_NODES);
     }
     if (unused.remove(client)) {
       // It may be a producer's, between steps. That must ask on a connection that has produced.
       client.closeAfterAnswers();
-      return withSilentNodes(truth, true);
+      return withSilentNodes(client, truth, true);
     }
     return truth;
   }
@@ -199,19 +200,26 @@ final class Rebootstrap {
         .computeIfAbsent(new ClientName(client), _ -> new ConcurrentLinkedQueue<>())
         .add(attempt);
     var brokers = new MetadataResponseBrokerCollection();
-    brokers.add(Endpoint.of(mirror.self()).toBroker().setNodeId(FIRST_BOOTSTRAP_ID));
+    brokers.add(
+        metadataCache
+            .endpoints(client.usedListener())
+            .of(mirror.self())
+            .toBroker()
+            .setNodeId(FIRST_BOOTSTRAP_ID));
     return withoutNewLeaders(truth).setBrokers(brokers);
   }
 
-  private MetadataResponseData withSilentNodes(MetadataResponseData truth, boolean allNodes) {
+  private MetadataResponseData withSilentNodes(
+      Client client, MetadataResponseData truth, boolean allNodes) {
+    Endpoints endpoints = metadataCache.endpoints(client.usedListener());
     var brokers = new MetadataResponseBrokerCollection();
     if (allNodes) {
       brokers = truth.brokers().duplicate();
     } else {
-      brokers.add(Endpoint.of(mirror.self()).toBroker());
+      brokers.add(endpoints.of(mirror.self()).toBroker());
     }
     for (int id : silentNodes) {
-      Endpoint node = metadataCache.known(id);
+      Endpoint node = endpoints.known(id);
       if (node != null && brokers.find(id) == null) {
         brokers.add(node.toBroker());
       }

@@ -61,7 +61,7 @@ public final class Redirects {
   }
 
   /** Null unless the client would be better off at once with the route's leader. */
-  public @Nullable Redirect of(@Nullable Route route) {
+  public @Nullable Redirect of(Client client, @Nullable Route route) {
     if (route == null
         || isLedHere(route)
         || !route.getOpen()
@@ -69,7 +69,8 @@ public final class Redirects {
         || Adoptions.isLeaderUnknownToKafka(route)) {
       return null;
     }
-    Endpoint leader = metadataCache.serving().get(route.getLeader());
+    Endpoint leader =
+        metadataCache.endpoints(client.usedListener()).serving().get(route.getLeader());
     return leader == null ? null : new Redirect(leader, route.getLeaderEpoch());
   }
 
@@ -101,8 +102,9 @@ public final class Redirects {
   }
 
   /** A hint that changes only the epoch that the client knows. With -1, it forgets that. */
-  public Redirect here(int leaderEpoch) {
-    return new Redirect(Endpoint.of(mirror.self()), leaderEpoch);
+  public Redirect here(Client client, int leaderEpoch) {
+    return new Redirect(
+        metadataCache.endpoints(client.usedListener()).of(mirror.self()), leaderEpoch);
   }
 
   /** One that is still here so long after a change may be ignoring a recreated topic's epochs. */
@@ -146,7 +148,7 @@ public final class Redirects {
     if (client.profile().has(Trait.KEEPS_LEADERS)) {
       client.profile().adminCalls().calledLeader(partition.topic(), mirror.scheduler().nowMs());
     }
-    Redirect redirect = of(mirror.route(partition));
+    Redirect redirect = of(client, mirror.route(partition));
     if (redirect == null || consumerDueInMs(partition, client) > 0 || detours.isTakenBy(client)) {
       return false;
     }

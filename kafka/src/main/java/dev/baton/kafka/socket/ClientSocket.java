@@ -55,6 +55,7 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   private final Owner owner;
   private @Nullable IoRegistration registration;
   private @Nullable TlsStream tls;
+  private TlsPort.@Nullable Side tlsSide;
   private @Nullable Consumer<SSLException> tlsFailures;
   private @Nullable Future<?> handshakeLimit;
   private @Nullable SendQueue sendQueue;
@@ -90,7 +91,8 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
       setIntOpt(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
       if (port != null) {
         tlsFailures = cause -> port.failed(client, cause);
-        tls = new TlsStream(port.newEngine(), loop.tlsBuffers(), this::sendOrKeep);
+        tlsSide = port.newSide();
+        tls = new TlsStream(tlsSide.engine(), loop.tlsBuffers(), this::sendOrKeep);
         handshakeLimit = loop.events.schedule(this::checkHandshake, HANDSHAKE_MS, MILLISECONDS);
       }
       registration = loop.events.register(this).syncUninterruptibly().getNow();
@@ -123,6 +125,11 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   @Override
   public List<InetAddress> introduced() {
     return introduced;
+  }
+
+  @Override
+  public TlsPort.@Nullable ClientCertificate certificate() {
+    return tlsSide == null ? null : tlsSide.certificate().get();
   }
 
   @Override

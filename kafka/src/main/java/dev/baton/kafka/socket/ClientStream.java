@@ -40,6 +40,11 @@ public interface ClientStream extends TcpState {
   /** For whom signposts say that they pass this connection on. Any thread may ask. */
   List<InetAddress> introduced();
 
+  /** Ask it while bytes are being received. Null unless the port requires one. */
+  default TlsPort.@Nullable ClientCertificate certificate() {
+    return null;
+  }
+
   /** Whether the kernel may hold bytes that have been announced, and not read. */
   boolean hasUnread();
 

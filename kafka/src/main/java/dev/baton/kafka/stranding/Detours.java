@@ -2,6 +2,7 @@ package dev.baton.kafka.stranding;
 
 import static dev.baton.kafka.clients.ClientProfile.NEVER;
 
+import dev.baton.core.model.Listeners;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Detour;
 import dev.baton.core.proto.NodeInfo;
@@ -11,6 +12,8 @@ import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.routing.Endpoints;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.stranding.SentClients.Heard;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Lookup;
@@ -26,25 +29,33 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client on a detour is told the true leaders and epochs. But each node of the cluster that it
  * cannot reach is listed at the address of a <em>stand-in</em>: a node of the cluster that it came
- * from, which forwards its requests.
+ * from, which forwards its requests. A node that lacks the client's listener has a stand-in from
+ * the start: see {@link Endpoints}.
  */
 public final class Detours {
   /** For a refused client to refresh its metadata before its connection closes. */
   private static final long REFRESH_MS = 600;
 
   private final Mirror mirror;
+  private final MetadataCache metadataCache;
   private final SentClients sent;
 
   /** The connections that may have been dialled as to another node. */
   private final Set<Client> toStandIn = Collections.newSetFromMap(new WeakHashMap<>());
 
-  public Detours(Mirror mirror, SentClients sent) {
+  public Detours(Mirror mirror, MetadataCache metadataCache, SentClients sent) {
+    this.metadataCache = metadataCache;
     this.mirror = mirror;
     this.sent = sent;
   }
 
   /** For each request that belongs at another node. True if its client must not be sent there. */
   public boolean keeps(Client client, Route route) {
+    if (endpointsFor(client).lacking().contains(route.getLeader())) {
+      toStandIn.add(client);
+      client.profile().kept(mirror.scheduler().nowMs());
+      return !mirror.isDraining() && !mirror.isAboutToStop();
+    }
     KnownClient name = client.name();
     if (name == null || !isAbroad(route.getLeader())) {
       return false;
@@ -71,7 +82,12 @@ public final class Detours {
   public boolean isTakenBy(Client client) {
     KnownClient name = client.name();
     Heard heard = name == null ? null : detourOf(client, name);
-    return heard != null && heard.isTaken() && toStandIn.contains(client);
+    return (heard != null && heard.isTaken() && toStandIn.contains(client))
+        || !endpointsFor(client).lacking().isEmpty();
+  }
+
+  public Endpoints endpointsFor(Client client) {
+    return metadataCache.endpoints(client.usedListener());
   }
 
   /**
@@ -79,7 +95,9 @@ public final class Detours {
    */
   public void expect(Client client, Route route, boolean dismissed) {
     KnownClient name = client.name();
-    if (name != null && isAbroad(route.getLeader())) {
+    if (name != null
+        && isAbroad(route.getLeader())
+        && !endpointsFor(client).lacking().contains(route.getLeader())) {
       long gapMs =
           dismissed
               ? 0
@@ -119,12 +137,18 @@ public final class Detours {
     sent.lookedUp(name.key(), lookup, nowMs);
     Heard heard = detourOf(client, name);
     boolean isRetiring = mirror.isAboutToStop() && !mirror.isDraining();
+    Endpoints endpoints = endpointsFor(client);
+    IntFunction<@Nullable Endpoint> forListener =
+        id -> endpoints.lacking().contains(id) ? endpoints.known(id) : null;
     if (heard == null || !heard.isTaken() || isRetiring) {
-      return null;
+      return endpoints.lacking().isEmpty() ? null : forListener;
     }
     Detour detour = heard.detour();
     List<NodeInfo> near =
-        mirror.brokers().stream().filter(it -> it.getCluster().equals(detour.getVia())).toList();
+        mirror.brokers().stream()
+            .filter(it -> it.getCluster().equals(detour.getVia()))
+            .filter(it -> Listeners.offers(it, client.usedListener()))
+            .toList();
     if (near.isEmpty()) {
       return null;
     }
@@ -133,8 +157,8 @@ public final class Detours {
       NodeInfo node = mirror.node(id);
       boolean isProbed = detour.getState() == Detour.State.PROBING && id == detour.getNode();
       return node == null || isProbed || node.getCluster().equals(detour.getVia())
-          ? null
-          : Endpoint.of(near.get(id % near.size())).withId(id);
+          ? forListener.apply(id)
+          : endpoints.of(near.get(id % near.size())).withId(id);
     };
   }
 

@@ -1,6 +1,7 @@
 package dev.baton.kafka.wire;
 
 import dev.baton.groups.request.Moment;
+import dev.baton.kafka.listener.Listener;
 import dev.baton.kafka.memory.ConnectionQuotas;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.memory.NodeRoom;
@@ -9,12 +10,10 @@ import dev.baton.kafka.metrics.PortCounts;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.socket.ClientStream;
 import dev.baton.kafka.socket.Stalls;
-import dev.baton.kafka.socket.TlsPort;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -35,7 +34,6 @@ public final class Acceptor {
       LoopCounters counters,
       Throttles throttles) {}
 
-  private final Optional<TlsPort> tls;
   private final AcceptTime acceptTime;
   private final Stalls stalls;
   private final List<ClientLoop> loops = new ArrayList<>();
@@ -48,9 +46,8 @@ public final class Acceptor {
       ScheduledExecutorService protocolLoop,
       LongSupplier nowMs,
       RandomGenerator random,
-      Stalls stalls,
-      Optional<TlsPort> tls) {
-    this.tls = tls;
+      Stalls stalls) {
+
     this.stalls = stalls;
     this.acceptTime = new AcceptTime(nowMs);
     int shares = Math.min(handlers.size(), Limits.WORK_SHARES);
@@ -89,7 +86,8 @@ public final class Acceptor {
    * @param waitedMs since the handshake
    * @return false if there is no room, so that the caller must close the connection
    */
-  public synchronized boolean accept(InetAddress address, long waitedMs, Streams streams) {
+  public synchronized boolean accept(
+      Listener listener, InetAddress address, long waitedMs, Streams streams) {
     if (!room.quotas.enter(address)) {
       log.warn(
           "Refusing a client on %s: too many connections. Open files and heap allow %d in all"
@@ -101,9 +99,7 @@ public final class Acceptor {
     turn = (turn + 1) % loops.size();
     ClientLoop loop = loops.get(turn);
     loop.events()
-        .execute(
-            () ->
-                new Connection(streams, address, loop, arrivals).open(accepted, tls.orElse(null)));
+        .execute(() -> new Connection(streams, address, listener, loop, arrivals).open(accepted));
     return true;
   }
 }

@@ -3,14 +3,17 @@ package dev.baton.kafka.wire;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.BrokenInvariant;
+import dev.baton.core.proto.ListenerInfo;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.clients.KnownClient;
+import dev.baton.kafka.listener.Listener;
 import dev.baton.kafka.memory.AnswerTurns;
 import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.socket.ClientLivenessCheck;
+import dev.baton.kafka.socket.TlsPort.ClientCertificate;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +51,8 @@ public final class Client {
   private final Runnable writeAnswers;
   private final InetAddress address;
   private final String host;
+  private final Listener listener;
+  private ListenerInfo usedListener;
   private final long id;
   private final double pace;
   private final ClientProfile profile = new ClientProfile();
@@ -75,6 +80,7 @@ public final class Client {
   boolean closing;
   boolean itsCloseIsAwaited;
   boolean dialledInCut;
+  @Nullable ClientCertificate certificate;
 
   private @Nullable List<Exchange> held;
   private @Nullable Resident resident;
@@ -86,6 +92,7 @@ public final class Client {
       Connection connection,
       TaskQueue toSocket,
       InetAddress address,
+      Listener listener,
       RandomGenerator random) {
     this.id = random.nextLong();
     this.pace = random.nextDouble();
@@ -96,7 +103,29 @@ public final class Client {
     this.writeAnswers = connection::writeAnswers;
     this.address = address;
     this.host = address.getHostAddress();
-    this.phase = clients.firstPhase();
+    this.listener = listener;
+    this.usedListener = listener.info();
+    this.phase =
+        listener.authentication() == Listener.Authentication.SASL
+            ? ConnectionPhase.LOGGING_IN
+            : ConnectionPhase.OPEN;
+  }
+
+  public Listener listener() {
+    return listener;
+  }
+
+  /** What another node must offer for this client to come in there as it has here. */
+  public ListenerInfo usedListener() {
+    return usedListener;
+  }
+
+  public @Nullable ClientCertificate certificate() {
+    return certificate;
+  }
+
+  public void choseMechanism(String mechanism) {
+    usedListener = listener.info().toBuilder().clearMechanisms().addMechanisms(mechanism).build();
   }
 
   public InetAddress address() {
@@ -350,7 +379,8 @@ public final class Client {
       String user = login == null ? "" : login.user();
       String origin =
           isBehindSignpost() ? connection.introduced().getLast().getHostAddress() : host;
-      registration = clients.register.register(KnownClient.of(clientId, user, origin));
+      registration =
+          clients.register.register(KnownClient.of(clientId, user, origin, usedListener.getName()));
     }
     registration.heard(nowMs);
     nextSightingMs = nowMs + SIGHTING_MS;

@@ -49,15 +49,17 @@ public final class Clients {
   final AnswerTurns answerTurns;
   final Register register;
   private final Set<Client> connected = new LinkedHashSet<>();
-  private final ConnectionPhase firstPhase;
+  private final boolean hasAcls;
   private final RefusalLog log = new RefusalLog(Clients.class);
   private Consumer<Client> connectListener = _ -> {};
+  Consumer<Client> implicitLogin = _ -> {};
   private long isolatedMs;
   private long lookedAtMs;
 
-  public Clients(Mirror mirror, ConnectionPhase firstPhase, Register register) {
+  /** {@code hasAcls} is whether they apply on any of the node's listeners. */
+  public Clients(Mirror mirror, boolean hasAcls, Register register) {
     this.register = register;
-    this.firstPhase = firstPhase;
+    this.hasAcls = hasAcls;
     this.mirror = mirror;
     this.scheduler = mirror.scheduler();
     this.catalogChecks = new CatalogChecks(mirror);
@@ -173,11 +175,12 @@ public final class Clients {
 
   /** Any thread may ask. */
   public boolean isUnprotected() {
-    return firstPhase == ConnectionPhase.OPEN && !mirror.catalog().access().users().isEmpty();
+    return !hasAcls && !mirror.catalog().access().users().isEmpty();
   }
 
-  ConnectionPhase firstPhase() {
-    return firstPhase;
+  /** Sets what logs in, before its first request, a client that needs no SASL for that. */
+  public void onFirstBytes(Consumer<Client> login) {
+    implicitLogin = login;
   }
 
   void remove(Client client) {

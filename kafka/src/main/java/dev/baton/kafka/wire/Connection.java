@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.groups.request.Moment;
+import dev.baton.kafka.listener.Listener;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.memory.NodeRoom;
 import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.socket.ClientLivenessCheck;
 import dev.baton.kafka.socket.ClientStream;
-import dev.baton.kafka.socket.TlsPort;
 import dev.baton.kafka.wire.Admission.Kind;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -85,11 +85,17 @@ final class Connection implements ClientStream.Owner {
   private String clientId = "";
   private long requestsStarted;
   private boolean resting;
+  private boolean hasSpoken;
 
   /** The size of the next request, once the budget has granted it. */
   private int reservedBytes;
 
-  Connection(Acceptor.Streams streams, InetAddress address, ClientLoop loop, Arrivals arrivals) {
+  Connection(
+      Acceptor.Streams streams,
+      InetAddress address,
+      Listener listener,
+      ClientLoop loop,
+      Arrivals arrivals) {
     this.arrivals = arrivals;
     this.socket = streams.create(loop.events(), this);
     this.loop = loop;
@@ -100,12 +106,12 @@ final class Connection implements ClientStream.Owner {
     this.clients = loop.clients();
     this.toHandlers = loop.toHandlers();
     this.admission = loop.admission();
-    this.client = new Client(clients, this, loop.toSockets(), address, loop.random());
+    this.client = new Client(clients, this, loop.toSockets(), address, listener, loop.random());
     this.flow = new Admission.Flow(resume, client::quietMs);
   }
 
-  void open(Moment accepted, @Nullable TlsPort tls) {
-    socket.start(client.address(), tls);
+  void open(Moment accepted) {
+    socket.start(client.address(), client.listener().tls());
     toHandlers.execute(() -> clients.add(client, accepted));
     Throttle meter = throttle();
     long waitMs = meter == null ? 0 : meter.accepted();
@@ -135,6 +141,11 @@ final class Connection implements ClientStream.Owner {
     }
     if (state == State.GONE) {
       return;
+    }
+    if (!hasSpoken) {
+      hasSpoken = true;
+      client.certificate = socket.certificate();
+      clients.implicitLogin.accept(client);
     }
     arrivals.received(/* behindOthers= */ unread != null, socket.hasUnread());
     while (unread != null && bytes.hasRemaining()) {

@@ -9,6 +9,9 @@ public enum ConnectionPhase {
   /** Only the {@link #LOGIN_APIS}. Nothing else is even parsed. */
   LOGGING_IN,
 
+  /** The same, with room for an OAuth token. */
+  BEARER_TOKEN,
+
   /** After SaslHandshake v0, a frame is a SASL token, with no Kafka header either way. */
   BARE_TOKENS,
 
@@ -20,7 +23,7 @@ public enum ConnectionPhase {
 
   int requestBytes(short apiKey) {
     if (this != OPEN) {
-      return Limits.LOGIN_REQUEST_BYTES;
+      return this == BEARER_TOKEN ? Limits.BEARER_REQUEST_BYTES : Limits.LOGIN_REQUEST_BYTES;
     }
     if (apiKey == ApiKeys.LIST_GROUPS.id || apiKey == ApiKeys.LIST_TRANSACTIONS.id) {
       return Limits.LIST_GROUPS_BYTES;

@@ -53,7 +53,7 @@ final class RequestCodec {
     var reader = new RequestReader(frame, key, isFlexible(key, version));
     var header = new Header(key, version, reader.readInt(), reader.readClientId(lastClientId));
     reader.endStruct();
-    if (phase == ConnectionPhase.LOGGING_IN && !ConnectionPhase.LOGIN_APIS.contains(key)) {
+    if (phase != ConnectionPhase.OPEN && !ConnectionPhase.LOGIN_APIS.contains(key)) {
       throw new InvalidRequestException(key.name + " came before a SASL login");
     }
     Api api = apis.get(key);

@@ -2,6 +2,7 @@ package dev.baton.kafka.stranding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.Listeners;
 import dev.baton.core.proto.Route;
 import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.stranding.ClientSearch.Question;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client was sent to node 2001, which has not heard from it at the first look. */
 class ClientSearchTest {
-  private final KnownClient client = KnownClient.of("monitor", "", "10.0.0.1");
+  private final KnownClient client = KnownClient.of("monitor", "", "10.0.0.1", Listeners.DEFAULT);
   private final SentClients sent = new SentClients("old");
 
   @BeforeEach

@@ -2,6 +2,7 @@ package dev.baton.kafka.stranding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.Listeners;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Detour.State;
 import dev.baton.core.proto.Route;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ForwardedMemberTest {
   private static final PartitionId SHARD = PartitionId.shardOf("tracking");
 
-  private final KnownClient client = KnownClient.of("tracker", "", "10.0.0.1");
+  private final KnownClient client = KnownClient.of("tracker", "", "10.0.0.1", Listeners.DEFAULT);
   private final SentClients sent = new SentClients("old");
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package dev.baton.kafka.stranding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.Listeners;
 import dev.baton.core.proto.ClientRisk;
 import dev.baton.core.proto.Detour.State;
 import dev.baton.core.proto.Route;
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SentClientsTest {
   private static final Route ROUTE = Route.newBuilder().setLeader(2001).build();
 
-  private final KnownClient client = KnownClient.of("scanner", "", "10.0.0.1");
+  private final KnownClient client = KnownClient.of("scanner", "", "10.0.0.1", Listeners.DEFAULT);
   private final SentClients sent = new SentClients("old");
 
   @BeforeEach

@@ -5,12 +5,14 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Sender;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.User;
 import dev.baton.kafka.login.Credentials;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The admin API's requests about Kafka users. They make the first one, and are the only way to make
@@ -27,6 +29,9 @@ public record Users(Broker broker, boolean enforced) {
     }
   }
 
+  /** The same for a user that logs in by certificate or token. */
+  public record ExternalSetting(String name, boolean external, boolean superUser) {}
+
   /** A request to remove a user. */
   public record Removal(String name) {}
 
@@ -39,14 +44,21 @@ public record Users(Broker broker, boolean enforced) {
   public record All(List<Entry> users) {}
 
   AdminApi.Action set(byte[] body, Sender sender) {
-    Setting asked = setting(body);
-    AccessChange change = Credentials.setting(asked.name(), asked.password(), asked.superUser());
+    AccessChange change = setting(body).get();
     if (!enforced) {
       String reason =
-          "set kafka.sasl on every node first: with users, one without it serves nobody";
+          "set kafka.sasl on every node first, or add a listener with logins: with users, a node without any serves nobody";
       return done -> done.accept(Answer.of(Replies.refused(reason)));
     }
-    return done -> broker.changeAccess(change, sender, reply -> done.accept(Answer.of(reply)));
+    return done -> {
+      if (change.getUsers(0).getExternal()
+          && broker.catalog().featureLevel() < FeatureLevel.ADOPTION) {
+        String reason = "a user without a password needs feature level " + FeatureLevel.ADOPTION;
+        done.accept(Answer.of(Replies.refused(reason)));
+      } else {
+        broker.changeAccess(change, sender, reply -> done.accept(Answer.of(reply)));
+      }
+    };
   }
 
   AdminApi.Action remove(byte[] body, Sender sender) {
@@ -82,13 +94,20 @@ public record Users(Broker broker, boolean enforced) {
   }
 
   /** A parser's own complaint would quote the body, and refusals are recorded. */
-  private static Setting setting(byte[] body) {
+  private static Supplier<AccessChange> setting(byte[] body) {
     try {
-      var fields = new RequestFields(body, "name", "password", "superUser");
-      return new Setting(fields.name("name"), fields.name("password"), fields.flag("superUser"));
+      var fields = new RequestFields(body, "name", "password", "external", "superUser");
+      String name = fields.name("name");
+      boolean superUser = fields.flag("superUser");
+      if (fields.flag("external")) {
+        var _ = new RequestFields(body, "name", "external", "superUser");
+        return () -> Credentials.settingExternal(name, superUser);
+      }
+      String password = fields.name("password");
+      return () -> Credentials.setting(name, password, superUser);
     } catch (IllegalArgumentException _) {
       throw new IllegalArgumentException(
-          "the body must be a JSON object with name, password and, if wanted, superUser");
+          "the body must be a JSON object with name, password and, if wanted, superUser; external may take the place of password");
     }
   }
 }

@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509TrustManager;
 import org.slf4j.Logger;
@@ -32,9 +33,14 @@ import org.slf4j.LoggerFactory;
  * One reading of a node's PEM files, which has been checked to work.
  *
  * @param server for clients and operators, who prove who they are inside the connection
+ * @param serverBuilder begins another context like that one
  */
 public record Certificates(
-    X509Certificate own, SslContext server, SslContext peerServer, SslContext peerClient) {
+    X509Certificate own,
+    SslContext server,
+    Supplier<SslContextBuilder> serverBuilder,
+    SslContext peerServer,
+    SslContext peerClient) {
 
   private static final Logger LOG = LoggerFactory.getLogger(Certificates.class);
 
@@ -78,9 +84,12 @@ public record Certificates(
     checkCurve(files, chain[0]);
     checkPair(files, chain[0], key);
     checkUsable(files, chain, trust);
+    Supplier<SslContextBuilder> server =
+        () -> SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2");
     return new Certificates(
         chain[0],
-        build(files, SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2")),
+        build(files, server.get()),
+        server,
         build(
             files,
             SslContextBuilder.forServer(key, chain)

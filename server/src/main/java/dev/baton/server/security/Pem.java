@@ -7,16 +7,23 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.cert.CRLException;
 import java.security.cert.CertificateException;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CRLConverter;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.openssl.PEMEncryptedKeyPair;
 import org.bouncycastle.openssl.PEMKeyPair;
@@ -69,6 +76,24 @@ public final class Pem {
     return certificates;
   }
 
+  /** At least one. */
+  List<X509CRL> revocationLists() throws IOException {
+    List<X509CRL> lists = new ArrayList<>();
+    for (Object block : blocks) {
+      if (block instanceof X509CRLHolder list) {
+        try {
+          lists.add(new JcaX509CRLConverter().getCRL(list));
+        } catch (CRLException _) {
+          throw damaged();
+        }
+      }
+    }
+    if (lists.isEmpty()) {
+      throw new IOException(file + " holds no PEM revocation list");
+    }
+    return lists;
+  }
+
   /** The first key, whether in PKCS #8, PKCS #1 or SEC 1. */
   public PrivateKey privateKey() throws IOException {
     for (Object block : blocks) {
@@ -97,6 +122,17 @@ public final class Pem {
       return (X509TrustManager) factory.getTrustManagers()[0];
     } catch (GeneralSecurityException e) {
       throw new IOException(file + " cannot be trusted: " + e.getMessage(), e);
+    }
+  }
+
+  /** For a client that has this {@link #trust}. */
+  public SSLSocketFactory sockets() throws IOException {
+    try {
+      var context = SSLContext.getInstance("TLS");
+      context.init(null, new TrustManager[] {trust()}, null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has TLS", e);
     }
   }
 

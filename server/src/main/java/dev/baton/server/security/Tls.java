@@ -17,7 +17,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Locale;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.slf4j.LoggerFactory;
 
@@ -44,8 +43,8 @@ public final class Tls implements Encryption, TlsPort {
   }
 
   @Override
-  public SSLEngine newEngine() {
-    return certificates.get().server().newEngine(ByteBufAllocator.DEFAULT);
+  public Side newSide() {
+    return new Side(certificates.get().server().newEngine(ByteBufAllocator.DEFAULT), () -> null);
   }
 
   @Override

@@ -10,7 +10,7 @@ import java.util.Set;
  * @param authorities those whose certificates other nodes may present
  */
 public record TlsFiles(Path certificate, Path key, Path authorities, Set<Port> ports) {
-  /** A node's listeners. */
+  /** A node's ports. {@code KAFKA} is the default listener: the others name their protocols. */
   public enum Port {
     KAFKA,
     PEER,

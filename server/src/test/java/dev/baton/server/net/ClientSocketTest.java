@@ -33,7 +33,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
@@ -299,8 +298,8 @@ class ClientSocketTest implements ClientStream.Owner {
     var tls = new Tls(TlsFiles.Port.KAFKA, Certificates.watch(files, List.of()));
     return new TlsPort() {
       @Override
-      public SSLEngine newEngine() {
-        return tls.newEngine();
+      public Side newSide() {
+        return tls.newSide();
       }
 
       @Override

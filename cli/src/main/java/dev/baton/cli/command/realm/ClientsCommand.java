@@ -27,7 +27,8 @@ public final class ClientsCommand extends RealmCommand {
   @Option(
       names = "--match",
       paramLabel = "TEXT",
-      description = "Only those with this text in their id, user, host, library, topics or groups.")
+      description =
+          "Only those with this text in their id, user, host, listener, library, topics or groups.")
   String match = "";
 
   @Override

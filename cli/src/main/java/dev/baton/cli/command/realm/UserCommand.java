@@ -10,6 +10,7 @@ import dev.baton.server.net.SmallFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -34,26 +35,38 @@ public final class UserCommand {
 
     @Option(
         names = "--password-file",
-        required = true,
         paramLabel = "FILE",
         description = "Holds the password, on one line. - is standard input.")
-    Path passwordFile = Path.of("");
+    @Nullable Path passwordFile;
+
+    @Option(
+        names = "--no-password",
+        description =
+            "It logs in by certificate or token. Only a super user need be added for that.")
+    boolean noPassword;
 
     @Option(names = "--super", description = "Let it do everything, whatever the ACLs say.")
     boolean superUser;
 
     @Override
     public Integer call() throws IOException, InterruptedException, AdminException {
+      if (noPassword == (passwordFile != null)) {
+        throw new Failure("give either --password-file or --no-password");
+      }
       Admin admin = target.connect();
-      String password = readPassword();
-      admin.insist(client -> client.setUser(name, password, superUser));
+      if (passwordFile == null) {
+        admin.insist(client -> client.setExternalUser(name, superUser));
+      } else {
+        String password = readPassword(passwordFile);
+        admin.insist(client -> client.setUser(name, password, superUser));
+      }
       output.print(
           Map.of("name", name, "superUser", superUser),
           name + (superUser ? " is a super user." : " may log in, and do what ACLs allow."));
       return ExitCode.OK;
     }
 
-    private String readPassword() throws IOException {
+    private static String readPassword(Path passwordFile) throws IOException {
       boolean piped = passwordFile.toString().equals("-");
       String text = piped ? SmallFiles.read(System.in, "the input") : SmallFiles.read(passwordFile);
       String password = text.replaceFirst("\r?\n\\z", "");

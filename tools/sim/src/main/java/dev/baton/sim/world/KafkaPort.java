@@ -2,10 +2,12 @@ package dev.baton.sim.world;
 
 import dev.baton.core.api.Broker;
 import dev.baton.kafka.KafkaService;
+import dev.baton.kafka.listener.Listener;
+import dev.baton.kafka.listener.PortSettings;
 import dev.baton.kafka.socket.Platform;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /** A process's Kafka port: the production code above the sockets, on two client loops. */
@@ -13,6 +15,7 @@ final class KafkaPort {
   private final Loop process;
   private final Timeline timeline;
   private final Dice dice;
+  private final Listener listener = Listener.open(new InetSocketAddress(0));
   private final KafkaService service;
 
   KafkaPort(Broker broker, Loop process, Timeline timeline, Dice dice) {
@@ -25,8 +28,7 @@ final class KafkaPort {
             broker,
             new KafkaService.Loops(newLoop(), List.of(newLoop(), newLoop()), List.of()),
             new Platform(nanos, nanos, dice),
-            Optional.empty(),
-            Optional.empty());
+            PortSettings.of(listener));
     service.attachTo(broker);
   }
 
@@ -37,7 +39,7 @@ final class KafkaPort {
     process.run(
         () -> {
           long waitedMs = timeline.nowMs() - dialledAtMs;
-          if (!service.acceptor().accept(from, waitedMs, connection::accept)) {
+          if (!service.acceptor().accept(listener, from, waitedMs, connection::accept)) {
             throw new Violation("NoException", "a port has no room for a connection");
           }
         });
