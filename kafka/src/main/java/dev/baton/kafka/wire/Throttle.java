@@ -1,5 +1,7 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.kafka.clients.ClientLibrary.Redirection;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.quota.QuotaKind;
 import dev.baton.kafka.quota.QuotaTable;
@@ -190,7 +192,9 @@ final class Throttle {
     if (waitMs > 0) {
       silenceFor(waitMs);
     }
-    return (int) waitMs;
+    // kafka-python's producer sleeps on past a throttle time until its next send, or until its
+    // batches expire and are lost. So it is told of none, and its requests just wait here.
+    return client.profile().redirection() == Redirection.LONG_THROTTLE ? 0 : (int) waitMs;
   }
 
   private void spentSince(long fromNanos) {
@@ -210,7 +214,7 @@ final class Throttle {
   }
 
   private boolean isRetrySafe() {
-    return client.profile().isIdempotentProducer() && !client.isHarmedByRetry();
+    return client.profile().isIdempotentProducer() && client.profile().has(Trait.SURVIVES_CLOSE);
   }
 
   /**
