@@ -72,6 +72,7 @@ abstract class SchemaRequests {
       case "INT16" -> (Object) (short) number(field);
       case "INT32" -> (Object) (int) number(field);
       case "INT64" -> (Object) number(field);
+      case "FLOAT64" -> (Object) (double) number(field);
       default -> other(field, kind);
     };
   }
