@@ -15,6 +15,7 @@ import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.User;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.kafka.admin.ForeignSettings;
+import dev.baton.kafka.quota.Quota;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -66,7 +67,9 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
       return List.of();
     }
     List<Change> first =
-        Stream.of(ofDefaults(), ofGroups(), ofAccess()).flatMap(Optional::stream).toList();
+        Stream.of(ofDefaults(), ofGroups(), ofQuotas(), ofAccess())
+            .flatMap(Optional::stream)
+            .toList();
     if (!first.isEmpty()) {
       return first;
     }
@@ -126,6 +129,22 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
         RealmSettings.groups(catalog.realmConfigs())
             .map(RealmSettings::sessionTimeoutOf)
             .filter(it -> !wanted.containsKey(it))
+            .toList());
+  }
+
+  /** The plan warns of a quota that is left out here. */
+  private Optional<Change> ofQuotas() {
+    var wanted = new TreeMap<String, String>();
+    view.image()
+        .clientQuotas()
+        .entities()
+        .forEach(
+            (entity, given) ->
+                wanted.putAll(ForeignSettings.ofQuotas(entity, given.quotas()).accepted()));
+    return ofRealm(
+        wanted,
+        catalog.realmConfigs().keySet().stream()
+            .filter(it -> Quota.isStoredAs(it) && !wanted.containsKey(it))
             .toList());
   }
 

@@ -1,7 +1,6 @@
 package dev.baton.adopt.survey;
 
 import static dev.baton.adopt.survey.Objections.check;
-import static dev.baton.adopt.survey.Objections.when;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -15,6 +14,7 @@ import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.model.Sizes;
+import dev.baton.kafka.admin.ForeignSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -132,10 +132,8 @@ public final class KafkaSurvey implements AutoCloseable {
                       Check.of(
                           "quotas",
                           Result.WARNING,
-                          when(
-                              !view.image().clientQuotas().isEmpty(),
-                              "Kafka has client quotas, which Baton does not enforce"),
-                          "Kafka has none")),
+                          droppedQuotas(view),
+                          "Baton enforces all of Kafka's quotas")),
                   largest(sizes.join()),
                   commits.join().byPartition());
             });
@@ -167,6 +165,13 @@ public final class KafkaSurvey implements AutoCloseable {
         .map(it -> new Node(controller.id(), it.host(), it.port()))
         .max(Comparator.comparing(it -> named.contains(it.port())))
         .orElseThrow();
+  }
+
+  private static Stream<String> droppedQuotas(KafkaView view) {
+    return view.image().clientQuotas().entities().entrySet().stream()
+        .flatMap(
+            it -> ForeignSettings.ofQuotas(it.getKey(), it.getValue().quotas()).refused().stream())
+        .map(cause -> "a quota is left behind for " + cause);
   }
 
   private static Stream<String> unsettled(List<KafkaPartition> taken, KafkaView view) {

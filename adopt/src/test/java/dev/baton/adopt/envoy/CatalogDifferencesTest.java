@@ -19,6 +19,7 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.metadata.AccessControlEntryRecord;
+import org.apache.kafka.common.metadata.ClientQuotaRecord;
 import org.apache.kafka.common.metadata.RemoveAccessControlEntryRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.apache.kafka.common.metadata.RemoveUserScramCredentialRecord;
@@ -59,6 +60,21 @@ class CatalogDifferencesTest {
     assertThat(next()).isEmpty();
     sides.configureInKafka(group, "consumer.session.timeout.ms", null);
     assertThat(next()).containsExactly(new Change.Defaults(Map.of(), List.of(stored)));
+  }
+
+  @Test
+  void quotasFollowKafkasButForThoseThatBatonLacks() {
+    var anyUser = new ClientQuotaRecord.EntityData().setEntityType("user").setEntityName(null);
+    var quota = new ClientQuotaRecord().setEntity(List.of(anyUser)).setValue(1_024);
+    sides.log(quota.setKey("controller_mutation_rate"));
+    sides.log(quota.setKey("producer_byte_rate"));
+    var copy = Map.of("quota/producer_byte_rate/user=", "1024.0");
+    assertThat(next()).containsExactly(new Change.Defaults(copy, List.of()));
+    sides.realmConfigs.putAll(copy);
+    assertThat(next()).isEmpty();
+
+    sides.log(quota.setRemove(true));
+    assertThat(next()).containsExactly(new Change.Defaults(Map.of(), List.copyOf(copy.keySet())));
   }
 
   @Test

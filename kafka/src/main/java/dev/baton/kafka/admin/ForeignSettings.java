@@ -5,6 +5,7 @@ import dev.baton.core.model.HostPattern;
 import dev.baton.core.model.RealmSettings;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.quota.Quota;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,8 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 
 /** Puts the configs and ACLs of a real Kafka cluster into the catalog's form. */
 public final class ForeignSettings {
@@ -49,6 +52,21 @@ public final class ForeignSettings {
                 sorted.refused().add(String.valueOf(e.getMessage()));
               }
             });
+    return sorted;
+  }
+
+  /** Gives them as the realm's configs. */
+  public static Sorted ofQuotas(ClientQuotaEntity entity, Map<String, Double> given) {
+    var sorted = new Sorted(new TreeMap<>(), new ArrayList<>());
+    given.forEach(
+        (key, value) -> {
+          try {
+            Quota quota = Quota.checked(key, entity.entries());
+            sorted.accepted().put(quota.storedName(), quota.storedValue(value));
+          } catch (InvalidRequestException e) {
+            sorted.refused().add(entity.entries() + ": " + e.getMessage());
+          }
+        });
     return sorted;
   }
 

@@ -39,6 +39,8 @@ public final class AdoptedApis {
           ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
           ApiKeys.LIST_PARTITION_REASSIGNMENTS,
           ApiKeys.ELECT_LEADERS,
+          ApiKeys.ALTER_CLIENT_QUOTAS,
+          ApiKeys.DESCRIBE_CLIENT_QUOTAS,
           ApiKeys.CREATE_ACLS,
           ApiKeys.DELETE_ACLS,
           ApiKeys.DESCRIBE_ACLS,

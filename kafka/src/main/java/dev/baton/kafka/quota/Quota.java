@@ -28,7 +28,7 @@ public record Quota(QuotaKind kind, Map<String, String> entity) {
   private static final String PREFIX = "quota/";
 
   /** Throws {@link InvalidRequestException} unless it can be set. Null names are defaults. */
-  public static Quota checked(String key, Map<String, @Nullable String> given) {
+  public static Quota checked(String key, Map<String, ? extends @Nullable String> given) {
     QuotaKind kind = QuotaKind.named(key);
     if (given.isEmpty()) {
       throw new InvalidRequestException("A quota needs a user, a client-id or an ip");
