@@ -27,6 +27,19 @@ After these runs, a short lull stopped counting towards the usual wait. That was
 
 **Not paced:** merges of packs, and the store's write of a full buffer, which is a burst at any rate. Scrubs still read through the page cache.
 
+## The minimum was too much for a full network
+
+[Six real sources](tenth-on-real-machines.md#after-the-changes-to-elections) sent 50 to 70 MB/s each, with writes waiting over a second. When their move began, four of them sent 97 to 121 MB/s, and the next storm cost 6.6 s.
+The pace had worked as designed: it stood at its minimum of 50 MB/s.
+
+| Option | Verdict |
+|---|---|
+| A lower minimum for all work | Not built. Repairs and compaction must not crawl on a node that is always busy |
+| A lower one for serving a move | Not built. Many readers' requests would queue at the holder, time out, and go by the link unpaced |
+| **The reader holds back copies that are not urgent, while either end is nearly full and its writes wait 500 ms** | Chosen (`CongestedCopies`). It needs no new message |
+
+A congested node then copies about 10 MB/s at most. The cost falls on `--copy-first`, whose handoffs wait for the copy.
+
 ## What a new timer found
 
 A timer of the pacer's own shifted the simulator's draws, and three stories failed. The pacer now shares the probes' timer.

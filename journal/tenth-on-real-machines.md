@@ -67,7 +67,21 @@ One run of 105daf87 acknowledged 185 million messages in 1,170 s, with no violat
 ## After the changes to elections
 
 **Question.** An upgrade by zones has never finished at this rate, and waited 5 s. Drained and slow nodes [no longer win elections](one-weak-node.md), and equally loaded ones should keep their leaders.
-Do a move and a whole upgrade now stay within 3 s, and if not, where do the seconds go? One machine has neither the cores nor the network's queues. The cluster is the same.
+Do a move and a whole upgrade now stay within 3 s, and if not, where do the seconds go? One machine has neither the cores nor the network's queues. The targets have 5 cores this time.
+
+One run of 2c0f6112 acknowledged 116 million messages, with no violation, failed send or rebalance.
+
+| Step, at 150,000 a second | Worst write | Worst delivery |
+|---|--:|--:|
+| The first 40 s, with a storm | **3.5 s** | **4.3 s** |
+| The first 35 s of a move, with a storm | **5.7 s** | **6.6 s** |
+| Back for 30 s | 1.8 s | 2.6 s |
+| Forward again, the release and `retire` | 0.8 s | 1.0 s |
+| An upgrade by zones, which took 300 s | 1.5 s | 1.9 s |
+
+- The sources are at their limit before the move: their protocol loops were 70 to 86% busy, and two lost up to 30 and 40% of their CPU to their hosts. The longest waits were on those two.
+- **The copy took the network that the handoffs needed.** It [now yields](background-pace.md#the-minimum-was-too-much-for-a-full-network).
+- The longest deliveries spent 2 to 4.7 s in their consumers' synchronous commits, each of which waits for the slowest of several leaders.
 
 ## Before 0.4.0
 

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
@@ -54,6 +55,7 @@ final class Copier {
   private final Verifier verifier;
   private final BackgroundPacer.Flow repairs;
   private final BackgroundPacer.Flow copies;
+  private final CongestedCopies congested;
   private final Shortfalls shortfalls;
   private final Runnable onNoRoom;
   private final Meter copied = new Meter();
@@ -65,7 +67,7 @@ final class Copier {
   private final Int2IntCounterMap readsBySource = new Int2IntCounterMap(0);
   private final Deque<Waiting> sideCopies = new ArrayDeque<>();
   private int reading;
-  private boolean awaitingRoom;
+  private boolean retryDue;
   private boolean wasLow;
 
   Copier(
@@ -81,6 +83,7 @@ final class Copier {
     this.verifier = verifier;
     this.repairs = pacer.flow(BackgroundPacer.Work.REPAIR, this::next);
     this.copies = pacer.flow(BackgroundPacer.Work.COPY, pacedBytesPerSecond, this::next);
+    this.congested = new CongestedCopies(host.directory(), host.scheduler());
     this.shortfalls = new Shortfalls(host);
   }
 
@@ -127,7 +130,7 @@ final class Copier {
       }
       JobsBySource jobs = urgent.isEmpty() ? paced : urgent;
       BackgroundPacer.Flow flow = urgent.isEmpty() ? copies : repairs;
-      Job job = flow.allows() ? jobs.poll() : null;
+      Job job = flow.allows() ? jobs.poll(it -> !urgent.isEmpty() || mayReadFrom(it)) : null;
       if (job == null) {
         return;
       }
@@ -153,17 +156,31 @@ final class Copier {
       host.scheduler().soon(onNoRoom);
     }
     wasLow = low;
-    if (low && !awaitingRoom) {
-      awaitingRoom = true;
+    if (low) {
+      retryLater();
+    }
+    return !low;
+  }
+
+  private boolean mayReadFrom(int source) {
+    boolean may = congested.mayReadFrom(source);
+    if (!may) {
+      retryLater();
+    }
+    return may;
+  }
+
+  private void retryLater() {
+    if (!retryDue) {
+      retryDue = true;
       host.scheduler()
           .after(
               RETRY_MS,
               () -> {
-                awaitingRoom = false;
+                retryDue = false;
                 next();
               });
     }
-    return !low;
   }
 
   private void read(Job job, Verifier.Hole hole, BackgroundPacer.Flow flow) {
@@ -182,8 +199,9 @@ final class Copier {
       return false;
     }
     Job job = first.job();
-    BackgroundPacer.Flow flow = isUrgent(job.replica()) ? repairs : copies;
-    if (!flow.allows()) {
+    boolean isUrgent = isUrgent(job.replica());
+    BackgroundPacer.Flow flow = isUrgent ? repairs : copies;
+    if (!flow.allows() || !(isUrgent || mayReadFrom(peers.firstHolder(job.replica(), job.skip())))) {
       return false;
     }
     sideCopies.remove();
@@ -216,6 +234,7 @@ final class Copier {
     int deposit = flow.stepBytes(READ_BYTES);
     flow.spend(deposit);
     int source = peers.firstHolder(job.replica(), job.skip());
+    congested.spend(source, deposit);
     reading++;
     readsBySource.incrementAndGet(source);
     peers.fetchPacked(
@@ -228,6 +247,7 @@ final class Copier {
         batches -> {
           readsBySource.decrementAndGet(source);
           flow.spend(batches.payloadBytes() - deposit);
+          congested.spend(source, batches.payloadBytes() - deposit);
           store.accept(batches);
           host.store()
               .whenRoom(
@@ -299,11 +319,12 @@ final class Copier {
     }
 
     /** The first job of the holder with the fewest reads under way. */
-    @Nullable Job poll() {
-      if (queues.isEmpty()) {
+    @Nullable Job poll(IntPredicate mayAsk) {
+      List<Integer> sources = queues.keySet().stream().filter(mayAsk::test).toList();
+      if (sources.isEmpty()) {
         return null;
       }
-      int source = Collections.min(queues.keySet(), Comparator.comparingInt(readsBySource::get));
+      int source = Collections.min(sources, Comparator.comparingInt(readsBySource::get));
       Deque<Job> queue = of(source);
       if (queue.size() == 1) {
         queues.remove(source);

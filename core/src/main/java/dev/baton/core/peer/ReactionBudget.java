@@ -84,7 +84,7 @@ public final class ReactionBudget {
    * By the node's last word before any silence. Paced links keep its round trips short until a
    * burst fills its queue, and the news of longer ones then waits in that same queue.
    */
-  boolean isNearlyFull(int node) {
+  public boolean isNearlyFull(int node) {
     return isFull(node) || !roomOf(node).hasRoom();
   }
 
