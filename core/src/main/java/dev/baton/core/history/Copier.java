@@ -201,7 +201,8 @@ final class Copier {
     Job job = first.job();
     boolean isUrgent = isUrgent(job.replica());
     BackgroundPacer.Flow flow = isUrgent ? repairs : copies;
-    if (!flow.allows() || !(isUrgent || mayReadFrom(peers.firstHolder(job.replica(), job.skip())))) {
+    if (!flow.allows()
+        || !(isUrgent || mayReadFrom(peers.firstHolder(job.replica(), job.skip())))) {
       return false;
     }
     sideCopies.remove();
