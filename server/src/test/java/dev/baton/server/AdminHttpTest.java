@@ -79,10 +79,11 @@ class AdminHttpTest {
   }
 
   @Test
-  void adoptingKafkaIsRefused() throws IOException {
-    assertThat(send("POST /v1/init", AUTHORIZED, "{\"adopt\": {}}"))
+  void aPasswordForKafkaIsRefusedAndNotRepeated() throws IOException {
+    assertThat(send("POST /v1/init", AUTHORIZED, "{\"adopt\": {\"ssl.key.password\": \"sesame\"}}"))
         .startsWith("HTTP/1.1 400")
-        .contains("adopt is not available in this release");
+        .contains("put the other properties in that file")
+        .doesNotContain("sesame");
     assertThat(node.asked).isEmpty();
   }
 

@@ -42,13 +42,6 @@ public final class AdminApi {
 
   private static final byte[] NO_FIELDS = {'{', '}'};
 
-  /**
-   * On, a new realm can take over a live Kafka cluster. It is off as neither side can yet be
-   * recovered from a loss in mid-move, so only the adoption tests start their nodes with it. Remove
-   * it once all that journal/adopting-kafka.md lists as missing is built.
-   */
-  private static final boolean MAY_ADOPT = Boolean.getBoolean("baton.adoption");
-
   private final Executor protocolLoop;
   private final Operator operator;
   private final Maintenance maintenance;
@@ -133,9 +126,7 @@ public final class AdminApi {
             new RequestFields(body.length > 0 ? body : NO_FIELDS, "autoCreateTopics", "adopt");
         boolean autoCreateTopics = fields.flag("autoCreateTopics");
         Optional<Map<String, String>> adopt = fields.texts("adopt");
-        if (adopt.isPresent() && !MAY_ADOPT) {
-          throw new IllegalArgumentException("adopt is not available in this release");
-        }
+
         adopt.ifPresent(AdoptedProperties::requirePublic);
         yield adopt
             .map(
