@@ -1,5 +1,6 @@
 package dev.baton.adopt.envoy;
 
+import dev.baton.core.model.CutWindow;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -13,14 +14,6 @@ import org.apache.kafka.common.TopicIdPartition;
  * Losing them costs only time.
  */
 final class Cuts {
-  static final int MIN_AT_ONCE = 4;
-  static final int MAX_AT_ONCE = 100;
-
-  /**
-   * Beyond this, the cuts are waiting for each other at Kafka's controller, its brokers or Baton.
-   */
-  static final long SLOW_MS = 500;
-
   /** Time for the metadata log to show what a request has done. */
   static final long RESEND_MS = 500;
 
@@ -36,9 +29,8 @@ final class Cuts {
   private final Map<TopicIdPartition, Clock> underWay = new LinkedHashMap<>();
   private final Map<TopicIdPartition, Sent> sent = new LinkedHashMap<>();
   private final Map<TopicIdPartition, Backoff> backoffs = new HashMap<>();
+  private final CutWindow window = new CutWindow();
   private double allowance;
-  private int atOnce = MIN_AT_ONCE;
-  private long shrunkAtMs = Long.MIN_VALUE;
   private int room;
   private long nowMs;
 
@@ -53,7 +45,7 @@ final class Cuts {
     backoffs.values().removeIf(it -> nowMs - it.untilMs() > MAX_BACKOFF_MS);
     // A partition that is stuck must not hold up the others.
     room =
-        atOnce
+        window.size()
             - (int)
                 watched().stream().filter(it -> joinedMs(it) < Comparison.MAX_JOINED_MS).count();
   }
@@ -75,23 +67,18 @@ final class Cuts {
     return clock == null ? 0 : nowMs - clock.electedAtMs().orElse(nowMs);
   }
 
-  /** A slow cut halves the number at once. Those that began with it do not halve it again. */
   void noteChangingSides(TopicIdPartition partition, boolean batonLeads) {
     OptionalLong electedAtMs =
         batonLeads ? OptionalLong.of(nowMs - electedMs(partition)) : OptionalLong.empty();
     var clock = new Clock(nowMs - joinedMs(partition), electedAtMs);
     underWay.put(partition, clock);
-    if (electedMs(partition) > SLOW_MS && clock.joinedAtMs() >= shrunkAtMs) {
-      atOnce = Math.max(atOnce / 2, MIN_AT_ONCE);
-      shrunkAtMs = nowMs;
-    }
+    window.noteStillClosed(clock.joinedAtMs(), electedMs(partition), nowMs);
   }
 
-  /** Each quick cut makes room for one more at once. */
   void noteAtRest(TopicIdPartition partition) {
     Clock clock = underWay.remove(partition);
-    if (clock != null && clock.electedAtMs().stream().anyMatch(it -> nowMs - it <= SLOW_MS / 2)) {
-      atOnce = Math.min(atOnce + 1, MAX_AT_ONCE);
+    if (clock != null) {
+      clock.electedAtMs().ifPresent(it -> window.noteReopened(nowMs - it));
     }
   }
 

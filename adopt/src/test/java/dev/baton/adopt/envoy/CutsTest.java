@@ -2,6 +2,7 @@ package dev.baton.adopt.envoy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.CutWindow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -39,11 +40,11 @@ class CutsTest {
 
   @Test
   void stuckPartitionsLeaveRoomForOthers() {
-    IntStream.range(0, Cuts.MIN_AT_ONCE).forEach(it -> cuts.noteChangingSides(partition(it), true));
+    IntStream.range(0, CutWindow.MIN_SIZE).forEach(it -> cuts.noteChangingSides(partition(it), true));
     cuts.advance(1_000, 100);
     assertThat(begin(10, 20)).isZero();
     cuts.advance(Comparison.MAX_JOINED_MS, 100);
-    assertThat(begin(10, 20)).isEqualTo(Cuts.MIN_AT_ONCE);
+    assertThat(begin(10, 20)).isEqualTo(CutWindow.MIN_SIZE);
   }
 
   @Test

@@ -16,14 +16,13 @@ import dev.baton.core.proto.UpstreamChange;
  * envoy then take them there.
  */
 public final class KafkaMover {
-  private static final long BURST_MS = 200;
 
   private final Host host;
   private final CatalogCopy catalog;
   private final PlacementClient placementClient;
   private final Runnable lookAgain;
   private final FreshCopies freshCopies;
-  private double nextReturnMs = Double.NEGATIVE_INFINITY;
+  private final ReturnPace pace;
 
   public KafkaMover(
       Host host, CatalogCopy catalog, PlacementClient placementClient, Runnable lookAgain) {
@@ -32,6 +31,7 @@ public final class KafkaMover {
     this.placementClient = placementClient;
     this.lookAgain = lookAgain;
     freshCopies = new FreshCopies(host, catalog, lookAgain);
+    pace = new ReturnPace(host.routes()::get);
   }
 
   /** Returns whether the partition has been sent something. */
@@ -57,7 +57,7 @@ public final class KafkaMover {
     } else if (scope.move().getWithKafka()) {
       new KafkaMove(scope.move())
           .nextWish(route, scope.selects(item), topic)
-          .filter(wish -> !closesWrites(route, wish) || takeTurn(scope.move()))
+          .filter(wish -> !closesWrites(route, wish) || takeTurn(item, scope.move()))
           .ifPresent(change::setWish);
     }
     boolean hasNews = change.getStepCase() != UpstreamChange.StepCase.STEP_NOT_SET;
@@ -72,14 +72,11 @@ public final class KafkaMover {
     return !wish.getOnBaton() && route.getUpstream().getPhase() == Upstream.Phase.ADOPTED;
   }
 
-  private boolean takeTurn(Move move) {
-    long nowMs = host.scheduler().nowMs();
-    if (nextReturnMs > nowMs) {
+  private boolean takeTurn(Survey.Item item, Move move) {
+    if (!pace.admit(item.id(), Adoptions.cutsPerSecond(move), host.scheduler().nowMs())) {
       lookAgain.run();
       return false;
     }
-    nextReturnMs =
-        Math.max(nextReturnMs, (double) nowMs - BURST_MS) + 1000.0 / Adoptions.cutsPerSecond(move);
     return true;
   }
 }

@@ -1,0 +1,76 @@
+package dev.baton.control.move;
+
+import dev.baton.core.model.CutWindow;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Upstream;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When the next partition may be told to go back to an adopted Kafka. It closes its writes as soon
+ * as it is told, and they stay closed while Kafka is busy with those before it.
+ */
+final class ReturnPace {
+  /** A partition whose replicas on Kafka are down must not hold up the others for longer. */
+  static final long STUCK_MS = 10_000;
+
+  private static final long BURST_MS = 200;
+
+  private static final class Return {
+    final long toldAtMs;
+    OptionalLong closedAtMs = OptionalLong.empty();
+
+    Return(long toldAtMs) {
+      this.toldAtMs = toldAtMs;
+    }
+  }
+
+  private final Function<PartitionId, @Nullable Route> routes;
+  private final CutWindow window = new CutWindow();
+  private final Map<PartitionId, Return> underWay = new LinkedHashMap<>();
+  private double nextAtMs = Double.NEGATIVE_INFINITY;
+  private long reviewedAtMs = Long.MIN_VALUE;
+
+  ReturnPace(Function<PartitionId, @Nullable Route> routes) {
+    this.routes = routes;
+  }
+
+  boolean admit(PartitionId partition, int perSecond, long nowMs) {
+    if (nowMs != reviewedAtMs) {
+      reviewedAtMs = nowMs;
+      underWay.entrySet().removeIf(it -> review(it.getKey(), it.getValue(), nowMs));
+    }
+    if (perSecond == 0 || nextAtMs > nowMs || underWay.size() >= window.size()) {
+      return false;
+    }
+    nextAtMs = Math.max(nextAtMs, (double) nowMs - BURST_MS) + 1000.0 / perSecond;
+    underWay.put(partition, new Return(nowMs));
+    return true;
+  }
+
+  /**
+   * Returns whether it is over. A busy broker takes a partition up long after Kafka's metadata names
+   * it, so that is only once Baton has copied from it again.
+   */
+  private boolean review(PartitionId partition, Return it, long nowMs) {
+    Route route = routes.apply(partition);
+    if (route == null) {
+      return true;
+    }
+    Upstream upstream = route.getUpstream();
+    long closedMs = nowMs - it.closedAtMs.orElse(nowMs);
+    if (upstream.getPhase() == Upstream.Phase.RETURNED) {
+      it.closedAtMs = OptionalLong.of(nowMs - closedMs);
+      window.noteStillClosed(it.toldAtMs, closedMs, nowMs);
+    } else if (it.closedAtMs.isPresent()) {
+      it.closedAtMs = OptionalLong.empty();
+      window.noteReopened(closedMs);
+    }
+    return (upstream.getPhase() == Upstream.Phase.SHADOWING && upstream.getCaughtUp())
+        || nowMs - it.toldAtMs >= STUCK_MS;
+  }
+}

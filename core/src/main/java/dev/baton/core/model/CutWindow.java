@@ -1,0 +1,35 @@
+package dev.baton.core.model;
+
+/**
+ * How many partitions may change sides at once between Baton and an adopted Kafka. It follows the
+ * time for which each has its writes closed, as TCP's window follows losses.
+ */
+public final class CutWindow {
+  public static final int MIN_SIZE = 4;
+  private static final int MAX_SIZE = 100;
+
+  /** Beyond this, partitions wait for each other at Kafka's controller, its brokers or Baton. */
+  private static final long SLOW_MS = 500;
+
+  private int size = MIN_SIZE;
+  private long shrunkAtMs = Long.MIN_VALUE;
+
+  public int size() {
+    return size;
+  }
+
+  /** A slow partition halves the window. Those that began with it do not halve it again. */
+  public void noteStillClosed(long beganAtMs, long closedMs, long nowMs) {
+    if (closedMs > SLOW_MS && beganAtMs >= shrunkAtMs) {
+      size = Math.max(size / 2, MIN_SIZE);
+      shrunkAtMs = nowMs;
+    }
+  }
+
+  /** Each quick one makes room for one more. */
+  public void noteReopened(long closedMs) {
+    if (closedMs <= SLOW_MS / 2) {
+      size = Math.min(size + 1, MAX_SIZE);
+    }
+  }
+}
