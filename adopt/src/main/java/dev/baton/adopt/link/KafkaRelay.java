@@ -15,8 +15,6 @@ public final class KafkaRelay {
   /** An admin client's default. */
   private static final int CHANGE_TIMEOUT_MS = 30_000;
 
-  private static final int LOOK_UP_TIMEOUT_MS = 2_000;
-
   private final KafkaCluster cluster;
   private final LookUps lookUps;
 
@@ -25,7 +23,7 @@ public final class KafkaRelay {
 
   public KafkaRelay(KafkaCluster cluster) {
     this.cluster = cluster;
-    lookUps = new LookUps(cluster.newLink("relay", LOOK_UP_TIMEOUT_MS)::send);
+    lookUps = new LookUps(cluster.newLink("relay")::send);
     changes = cluster.newLink("relay-changes", CHANGE_TIMEOUT_MS);
   }
 
