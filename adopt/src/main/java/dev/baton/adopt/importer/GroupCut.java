@@ -58,9 +58,6 @@ final class GroupCut {
     void finish(Consumer<Reply> done);
   }
 
-  /** Where a broker's log ends, and the leader epoch of its last batch. */
-  private record LogEnd(int broker, int epoch, long offset) {}
-
   private final Scheduler scheduler;
   private final KafkaSource kafka;
   private final IsrRules rules;
@@ -141,52 +138,23 @@ final class GroupCut {
    */
   private void prove(KafkaPartition seen) {
     List<Integer> brokers = seen.replicas().stream().filter(rules::isKafkas).toList();
-    var ends = new ArrayList<LogEnd>();
+    var best = new ArrayList<LogEnd>();
     var resigned = new ArrayList<Boolean>();
     var gather = new Gather();
     brokers.forEach(it -> kafka.hasResigned(it, seen, gather.part(resigned::add)));
-    brokers.forEach(it -> askForEnd(seen, it, gather.part(end -> end.ifPresent(ends::add))));
+    LogEnd.ofBest(kafka, seen, brokers, gather.part(end -> end.ifPresent(best::add)));
     gather.then(
         () -> {
-          if (ends.size() < Math.max(brokers.size(), 1) || resigned.contains(false)) {
+          if (best.isEmpty() || resigned.contains(false)) {
             retry(
                 "not all of Kafka's brokers "
                     + brokers
                     + " have resigned, and given their logs' ends",
                 this::step);
           } else {
-            readTail(
-                seen,
-                Collections.max(
-                    ends, comparingInt(LogEnd::epoch).thenComparingLong(LogEnd::offset)));
+            readTail(seen, best.getFirst());
           }
         });
-  }
-
-  private void askForEnd(KafkaPartition seen, int broker, Consumer<Optional<LogEnd>> done) {
-    kafka.offset(
-        broker,
-        seen,
-        Bound.END,
-        end -> {
-          if (end.orElse(0L) == 0) {
-            done.accept(end.map(_ -> new LogEnd(broker, -1, 0)));
-          } else {
-            fetch(
-                broker,
-                Role.LOCAL_COPY,
-                new Wanted(seen, end.orElseThrow() - 1, -1, 0),
-                last ->
-                    done.accept(
-                        epochOf(last).map(it -> new LogEnd(broker, it, end.orElseThrow()))));
-          }
-        });
-  }
-
-  private static Optional<Integer> epochOf(Fetched last) {
-    return last instanceof Batches got && !got.batches().isEmpty()
-        ? Optional.of(got.batches().getLast().getLeaderEpoch())
-        : Optional.empty();
   }
 
   /** It reads even at the end, to hear whether an earlier leader gave it more than this log has. */

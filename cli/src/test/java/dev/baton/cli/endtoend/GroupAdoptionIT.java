@@ -2,6 +2,8 @@ package dev.baton.cli.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.baton.cli.local.NodeListing;
 import dev.baton.cli.local.RealmFolder;
 import java.io.IOException;
@@ -166,11 +168,13 @@ class GroupAdoptionIT {
     }
   }
 
-  @Test
-  void aHundredThousandOffsetsArrive() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {50, 2})
+  void aHundredThousandOffsetsArrive(int offsetPartitions) throws Exception {
     int partitions = 500;
     int groups = 200;
-    start();
+    // Two partitions fill their segments, and so are compacted.
+    start("offsets.topic.num.partitions=" + offsetPartitions, "offsets.topic.segment.bytes=1048576", "offsets.topic.compression.codec=3", "log.cleaner.backoff.ms=200", "log.cleaner.min.cleanable.ratio=0.01");
     kafka.admin().createTopics(List.of(new NewTopic("wide", partitions, (short) 3))).all().get();
     IntFunction<Map<TopicPartition, OffsetAndMetadata>> offsetsOf =
         group ->
@@ -180,8 +184,10 @@ class GroupAdoptionIT {
                     Collectors.toMap(
                         it -> new TopicPartition("wide", it),
                         it -> new OffsetAndMetadata((long) group * partitions + it, "at " + it)));
-    for (int group = 0; group < groups; group++) {
-      kafka.admin().alterConsumerGroupOffsets("g" + group, offsetsOf.apply(group)).all().get();
+    for (int shift = 4; shift >= 0; shift--) {
+      for (int group = 0; group < groups; group++) {
+        kafka.admin().alterConsumerGroupOffsets("g" + group, offsetsOf.apply(group + shift)).all().get();
+      }
     }
     adopted.move("start", "--from", "kafka", "--to", "new", "--hold");
     try (var commits = risingCommits(8)) {
