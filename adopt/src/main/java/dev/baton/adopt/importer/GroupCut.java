@@ -1,7 +1,5 @@
 package dev.baton.adopt.importer;
 
-import static java.util.Comparator.comparingInt;
-
 import dev.baton.adopt.importer.KafkaSource.Batches;
 import dev.baton.adopt.importer.KafkaSource.Bound;
 import dev.baton.adopt.importer.KafkaSource.Fetched;
@@ -15,7 +13,6 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Reply;
 import dev.baton.groups.proto.ImportPage;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

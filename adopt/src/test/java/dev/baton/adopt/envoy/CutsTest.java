@@ -40,7 +40,8 @@ class CutsTest {
 
   @Test
   void stuckPartitionsLeaveRoomForOthers() {
-    IntStream.range(0, CutWindow.MIN_SIZE).forEach(it -> cuts.noteChangingSides(partition(it), true));
+    IntStream.range(0, CutWindow.MIN_SIZE)
+        .forEach(it -> cuts.noteChangingSides(partition(it), true));
     cuts.advance(1_000, 100);
     assertThat(begin(10, 20)).isZero();
     cuts.advance(Comparison.MAX_JOINED_MS, 100);

@@ -2,8 +2,6 @@ package dev.baton.cli.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.baton.cli.local.NodeListing;
 import dev.baton.cli.local.RealmFolder;
 import java.io.IOException;
@@ -27,6 +25,8 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real nodes take the groups of a real Apache Kafka. It takes minutes, so it runs on request. */
 @EnabledIfSystemProperty(named = "baton.adoption", matches = "true")
@@ -174,7 +174,12 @@ class GroupAdoptionIT {
     int partitions = 500;
     int groups = 200;
     // Two partitions fill their segments, and so are compacted.
-    start("offsets.topic.num.partitions=" + offsetPartitions, "offsets.topic.segment.bytes=1048576", "offsets.topic.compression.codec=3", "log.cleaner.backoff.ms=200", "log.cleaner.min.cleanable.ratio=0.01");
+    start(
+        "offsets.topic.num.partitions=" + offsetPartitions,
+        "offsets.topic.segment.bytes=1048576",
+        "offsets.topic.compression.codec=3",
+        "log.cleaner.backoff.ms=200",
+        "log.cleaner.min.cleanable.ratio=0.01");
     kafka.admin().createTopics(List.of(new NewTopic("wide", partitions, (short) 3))).all().get();
     IntFunction<Map<TopicPartition, OffsetAndMetadata>> offsetsOf =
         group ->
@@ -186,7 +191,11 @@ class GroupAdoptionIT {
                         it -> new OffsetAndMetadata((long) group * partitions + it, "at " + it)));
     for (int shift = 4; shift >= 0; shift--) {
       for (int group = 0; group < groups; group++) {
-        kafka.admin().alterConsumerGroupOffsets("g" + group, offsetsOf.apply(group + shift)).all().get();
+        kafka
+            .admin()
+            .alterConsumerGroupOffsets("g" + group, offsetsOf.apply(group + shift))
+            .all()
+            .get();
       }
     }
     adopted.move("start", "--from", "kafka", "--to", "new", "--hold");

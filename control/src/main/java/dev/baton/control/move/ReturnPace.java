@@ -53,8 +53,8 @@ final class ReturnPace {
   }
 
   /**
-   * Returns whether it is over. A busy broker takes a partition up long after Kafka's metadata names
-   * it, so that is only once Baton has copied from it again.
+   * Returns whether it is over. A busy broker takes a partition up long after Kafka's metadata
+   * names it, so that is only once Baton has copied from it again.
    */
   private boolean review(PartitionId partition, Return it, long nowMs) {
     Route route = routes.apply(partition);
