@@ -17,6 +17,7 @@ final class Cuts {
   /** Time for the metadata log to show what a request has done. */
   static final long RESEND_MS = 500;
 
+  private static final long SLOW_MS = 500;
   private static final long FIRST_BACKOFF_MS = 2_000;
   private static final long MAX_BACKOFF_MS = 120_000;
 
@@ -29,7 +30,7 @@ final class Cuts {
   private final Map<TopicIdPartition, Clock> underWay = new LinkedHashMap<>();
   private final Map<TopicIdPartition, Sent> sent = new LinkedHashMap<>();
   private final Map<TopicIdPartition, Backoff> backoffs = new HashMap<>();
-  private final CutWindow window = new CutWindow();
+  private final CutWindow window = new CutWindow(SLOW_MS);
   private double allowance;
   private int room;
   private long nowMs;

@@ -13,12 +13,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * When the next partition may be told to go back to an adopted Kafka. It closes its writes as soon
  * as it is told, and they stay closed while Kafka is busy with those before it.
+ *
+ * <p>Partitions go in groups, with a rest between. A follower of Kafka's that hears of an election
+ * before the new leader pauses for a second, and a write that waits for it holds up its whole
+ * connection. In a steady stream of elections, a producer's next writes then meet the next pause.
  */
 final class ReturnPace {
   /** A partition whose replicas on Kafka are down must not hold up the others for longer. */
   static final long STUCK_MS = 10_000;
 
-  private static final long BURST_MS = 200;
+  /** Kafka's default {@code replica.fetch.backoff.ms}, and time for producers to catch up. */
+  static final long REST_MS = 1_300;
+
+  /** A group is what one round of the controller admits. */
+  private static final long GROUP_MS = 40;
+
+  private static final long SLOW_MS = 1_000;
+
+  /** For so long the move's rate is saved up for the next group. */
+  private static final long BURST_MS = 2_000;
 
   private static final class Return {
     final long toldAtMs;
@@ -30,9 +43,11 @@ final class ReturnPace {
   }
 
   private final Function<PartitionId, @Nullable Route> routes;
-  private final CutWindow window = new CutWindow();
+  private final CutWindow window = new CutWindow(SLOW_MS);
   private final Map<PartitionId, Return> underWay = new LinkedHashMap<>();
   private double nextAtMs = Double.NEGATIVE_INFINITY;
+  private long groupEndsAtMs = Long.MIN_VALUE;
+  private long restsUntilMs = Long.MIN_VALUE;
   private long reviewedAtMs = Long.MIN_VALUE;
 
   ReturnPace(Function<PartitionId, @Nullable Route> routes) {
@@ -44,7 +59,13 @@ final class ReturnPace {
       reviewedAtMs = nowMs;
       underWay.entrySet().removeIf(it -> review(it.getKey(), it.getValue(), nowMs));
     }
-    if (perSecond == 0 || nextAtMs > nowMs || underWay.size() >= window.size()) {
+    if (nextAtMs > nowMs) {
+      return false;
+    }
+    if (underWay.isEmpty() && nowMs >= restsUntilMs) {
+      groupEndsAtMs = nowMs + GROUP_MS;
+    }
+    if (nowMs >= groupEndsAtMs || underWay.size() >= window.size()) {
       return false;
     }
     nextAtMs = Math.max(nextAtMs, (double) nowMs - BURST_MS) + 1000.0 / perSecond;
@@ -69,6 +90,7 @@ final class ReturnPace {
     } else if (it.closedAtMs.isPresent()) {
       it.closedAtMs = OptionalLong.empty();
       window.noteReopened(closedMs);
+      restsUntilMs = nowMs + REST_MS;
     }
     return (upstream.getPhase() == Upstream.Phase.SHADOWING && upstream.getCaughtUp())
         || nowMs - it.toldAtMs >= STUCK_MS;

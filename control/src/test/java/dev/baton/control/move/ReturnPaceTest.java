@@ -21,17 +21,22 @@ class ReturnPaceTest {
   @Test
   void returnsBeginAtTheMovesPace() {
     perSecond = 2;
-    assertThat(List.of(tellAfter(0), tellAfter(100), tellAfter(400))).containsExactly(1, 0, 1);
+    all.setPhase(Phase.SHADOWING).setCaughtUp(true);
+    while (nowMs < 60_000) {
+      tellAfter(50);
+    }
+    assertThat(told).isBetween(120, 125);
   }
 
   @Test
   void moreGoBackAtOnceOnlyWhileWritesAreClosedBriefly() {
     var waves = new ArrayList<>(List.of(tellAfter(0)));
-    for (long closedMs : List.of(100, 100, 100, 900, 400)) {
+    for (long closedMs : List.of(100, 100, 100, 1_900, 800)) {
       all.setPhase(Phase.RETURNED).setCaughtUp(false);
       assertThat(tellAfter(10) + tellAfter(closedMs)).isZero();
       all.setPhase(Phase.SHADOWING).setCaughtUp(true);
-      waves.add(tellAfter(10));
+      assertThat(tellAfter(10) + tellAfter(ReturnPace.REST_MS - 1)).isZero();
+      waves.add(tellAfter(1));
     }
     assertThat(waves).containsExactly(4, 8, 16, 32, 16, 16);
   }

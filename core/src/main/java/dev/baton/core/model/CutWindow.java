@@ -8,11 +8,14 @@ public final class CutWindow {
   public static final int MIN_SIZE = 4;
   private static final int MAX_SIZE = 100;
 
-  /** Beyond this, partitions wait for each other at Kafka's controller, its brokers or Baton. */
-  private static final long SLOW_MS = 500;
-
+  private final long slowMs;
   private int size = MIN_SIZE;
   private long shrunkAtMs = Long.MIN_VALUE;
+
+  /** Beyond {@code slowMs}, partitions are taken to wait for each other in Kafka or Baton. */
+  public CutWindow(long slowMs) {
+    this.slowMs = slowMs;
+  }
 
   public int size() {
     return size;
@@ -20,7 +23,7 @@ public final class CutWindow {
 
   /** A slow partition halves the window. Those that began with it do not halve it again. */
   public void noteStillClosed(long beganAtMs, long closedMs, long nowMs) {
-    if (closedMs > SLOW_MS && beganAtMs >= shrunkAtMs) {
+    if (closedMs > slowMs && beganAtMs >= shrunkAtMs) {
       size = Math.max(size / 2, MIN_SIZE);
       shrunkAtMs = nowMs;
     }
@@ -28,7 +31,7 @@ public final class CutWindow {
 
   /** Each quick one makes room for one more. */
   public void noteReopened(long closedMs) {
-    if (closedMs <= SLOW_MS / 2) {
+    if (closedMs <= slowMs / 2) {
       size = Math.min(size + 1, MAX_SIZE);
     }
   }
