@@ -3,8 +3,10 @@ package dev.baton.cli.training;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.baton.bench.load.Light;
 import dev.baton.bench.load.Load;
 import dev.baton.bench.load.Preset;
+import dev.baton.bench.load.Scheduling;
 import dev.baton.bench.run.Bench;
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
@@ -36,14 +38,16 @@ public final class Training {
   private static final String NODE_CACHE = "node.aot";
   private static final String COMMAND_CACHE = "command.aot";
 
+  private static final String CLASS_LOG = "classes.log";
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(5);
   private static final int CORES = Math.min(Runtime.getRuntime().availableProcessors(), 8);
 
   /** Only methods that ran often enough to be compiled get a profile, so handoffs are many. */
   private static final int PARTITIONS = 40 * CORES;
 
+  private static final int TOPICS = 8 * CORES;
   private static final int ROUND_TRIPS = 2;
-  private static final int MESSAGES_PER_SECOND = 400 * CORES;
+  private static final int MESSAGES_PER_SECOND = 1_000 * CORES;
   private static final int HANDOFFS_PER_SECOND = 25 * CORES;
 
   private final ScratchRealm scratch;
@@ -80,7 +84,8 @@ public final class Training {
     // Starting again from their disks puts recovery on the record.
     List<LocalNode> nodes = realm.folder().nodes();
     realm.kill(nodes);
-    realm.startInOneProcess(nodes, "-Xmx1g " + recordingTo(NODE_CACHE), deadline());
+    String recording = recordingTo(NODE_CACHE) + " " + TrainedClasses.loggingTo(CLASS_LOG);
+    realm.startInOneProcess(nodes, "-Xmx1g " + recording, deadline());
 
     out.println("Moving a load between them");
     Admin admin =
@@ -88,7 +93,9 @@ public final class Training {
     try (Bench bench = Bench.start(load(), LocalNode.bootstrap(source))) {
       bench.awaitWarm();
       for (int trip = 0; trip < ROUND_TRIPS; trip++) {
+        bench.storm();
         move(admin, "old", "new");
+        bench.storm();
         move(admin, "new", "old");
       }
       drainAndReturn(admin, List.of(source.getFirst().id()));
@@ -98,7 +105,11 @@ public final class Training {
     out.println("Writing the caches");
     Path folder = realm.folder().path();
     realm.runCommand(recordingTo(COMMAND_CACHE), deadline(), "status", "--local", ".");
+    try (var log = Files.lines(folder.resolve(CLASS_LOG))) {
+      Files.write(folder.resolve(TrainedClasses.FILE), TrainedClasses.namedIn(log));
+    }
     realm.awaitStop(nodes.subList(0, 1), deadline());
+    install(folder.resolve(TrainedClasses.FILE), cacheFolder);
     install(folder.resolve(COMMAND_CACHE), cacheFolder);
     install(folder.resolve(NODE_CACHE), cacheFolder);
   }
@@ -140,11 +151,15 @@ public final class Training {
     return "-XX:AOTCacheOutput=" + file;
   }
 
+  /** Compiled code is thrown away when it first takes a branch that this load never took. */
   private static Load load() {
     return Preset.SMALL
         .load()
-        .with(new Load.Topics(4, PARTITIONS, Load.Topics.DEFAULT_REPLICAS))
-        .with(Load.Producers.usual(4 * CORES, MESSAGES_PER_SECOND));
+        .with(Light.DEFAULT)
+        .with(new Load.Topics(TOPICS, PARTITIONS, Load.Topics.DEFAULT_REPLICAS))
+        .with(Load.Producers.usual(PARTITIONS, MESSAGES_PER_SECOND))
+        .with(new Load.Groups(TOPICS, 2, 1, Load.Protocol.MIXED, Load.CommitStyle.MIXED, 200))
+        .with(new Scheduling(5, 100, 1_000, 1, 0));
   }
 
   private static Deadline deadline() {

@@ -12,6 +12,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** How the launcher treats the caches of {@code baton train}, on a copy of the build. */
 class CacheIT {
+  private static final Map<String, String> SHOW =
+      Map.of("BATON_JAVA_OPTS", "-XshowSettings:properties -version");
+
   @TempDir Path home;
 
   @BeforeEach
@@ -42,9 +45,30 @@ class CacheIT {
     assertThat(cacheFolder()).isNotEqualTo(before);
   }
 
+  @Test
+  void onlyALinkedNodesFirstStartCompilesAhead() throws Exception {
+    Path caches = Files.createDirectories(cacheFolder());
+    Files.writeString(caches.resolve("node.aot"), "nonsense");
+    Files.writeString(caches.resolve("node.classes"), "");
+    Path config = Files.writeString(home.resolve("node.properties"), "data.dir = data\n");
+    assertThat(compilesAhead(config)).isFalse();
+
+    Files.writeString(config, "link=127.0.0.1:9192\n", APPEND);
+    assertThat(compilesAhead(config)).isTrue();
+
+    Files.createFile(Files.createDirectory(home.resolve("data")).resolve("identity"));
+    assertThat(compilesAhead(config)).isFalse();
+  }
+
+  private boolean compilesAhead(Path config) throws Exception {
+    try (var node = new Program(SHOW, home.resolve("bin/baton"), "node", "--config", config)) {
+      node.awaitSuccess();
+      return node.err().contains("baton.precompile");
+    }
+  }
+
   private Path cacheFolder() throws Exception {
-    var options = Map.of("BATON_JAVA_OPTS", "-XshowSettings:properties -version");
-    try (var settings = new Program(options, home.resolve("bin/baton"))) {
+    try (var settings = new Program(SHOW, home.resolve("bin/baton"))) {
       settings.awaitSuccess();
       return Path.of(settings.err().replaceFirst("(?s).*baton\\.cache = ([^\n]+).*", "$1"));
     }

@@ -1,5 +1,6 @@
 package dev.baton.cli.command.host;
 
+import dev.baton.cli.training.TrainedClasses;
 import dev.baton.server.BatonServer;
 import dev.baton.server.NodeConfig;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ public final class NodeCommand implements Callable<Integer> {
           .getOut()
           .println("The settings of node " + settings.nodeId() + " are in order.");
     } else {
+      TrainedClasses.initialize();
       BatonServer.run(settings);
     }
     return ExitCode.OK;
