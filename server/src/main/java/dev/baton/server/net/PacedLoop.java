@@ -22,13 +22,13 @@ public class PacedLoop extends SingleThreadIoEventLoop {
   /** Tasks lead to others, such as a flush and then a send, which should not wait for a beat. */
   private static final int TASK_ROUNDS_PER_TURN = 4;
 
-  private static final long BEAT_NANOS = MILLISECONDS.toNanos(1);
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(100);
   private static final int EVENTS_PER_SAMPLE_TO_START = 200;
   private static final int EVENTS_PER_SAMPLE_TO_GO_ON = 120;
   private static final int SAMPLES_BETWEEN_ATTEMPTS = 10;
 
   private final IoHandlerContext polling = new Polling();
+  private final Beat beat = new Beat();
   private final AtomicLong longestTurnNanos = new AtomicLong();
   private long beatNanos = System.nanoTime();
   private long sampleNanos = beatNanos;
@@ -75,10 +75,12 @@ public class PacedLoop extends SingleThreadIoEventLoop {
     if (nowNanos - turnNanos > longestTurnNanos.get()) {
       longestTurnNanos.set(nowNanos - turnNanos);
     }
-    if (pacing) {
-      LockSupport.parkNanos(beatNanos + BEAT_NANOS - nowNanos);
-    }
+    long sleepNanos = pacing ? beatNanos + beat.nanos() - nowNanos : 0;
+    LockSupport.parkNanos(sleepNanos);
     beatNanos = System.nanoTime();
+    if (sleepNanos > 0) {
+      beat.onWoken(beatNanos - nowNanos - sleepNanos);
+    }
     if (beatNanos - sampleNanos >= SAMPLE_NANOS) {
       reconsider();
     }
