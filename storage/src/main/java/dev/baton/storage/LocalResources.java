@@ -44,6 +44,7 @@ final class LocalResources implements Closeable {
 
   private final ExecutorService readers = pool("reader", 4);
 
+  private final JournalStrain strain = new JournalStrain(System.nanoTime());
   private volatile LongConsumer journalSyncNanos = _ -> {};
 
   /** Belongs to the journal's writer. */
@@ -70,6 +71,7 @@ final class LocalResources implements Closeable {
         protocolLoop,
         this::writeJournal,
         () -> journalIsBusy = true,
+        () -> strain.isStrained(System.nanoTime()),
         background,
         readers,
         delay,
@@ -106,7 +108,9 @@ final class LocalResources implements Closeable {
         () -> {
           long startNanos = System.nanoTime();
           task.run();
-          journalSyncNanos.accept(System.nanoTime() - startNanos);
+          long endNanos = System.nanoTime();
+          journalSyncNanos.accept(endNanos - startNanos);
+          strain.onSync(startNanos, endNanos);
           if (journalIsBusy) {
             journalIsBusy = false;
             LockSupport.parkNanos(startNanos + BUSY_SYNC_PERIOD_NANOS - System.nanoTime());

@@ -22,7 +22,10 @@ public final class TrainedClasses {
   /** The JVM names its hidden classes with a plus sign, and they cannot be looked up. */
   private static final Pattern INITIALIZING = Pattern.compile("\\d+ Initializing '([^'+]+)'");
 
-  /** The JVM puts off optimizing a method whose last class arrives while it awaits the quick compiler. */
+  /**
+   * The JVM puts off optimizing a method whose last class arrives while it awaits the quick
+   * compiler.
+   */
   private static final long PAUSE_NANOS = 250_000;
 
   private TrainedClasses() {}

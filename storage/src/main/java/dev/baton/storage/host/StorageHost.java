@@ -1,6 +1,7 @@
 package dev.baton.storage.host;
 
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -14,6 +15,7 @@ import java.util.random.RandomGenerator;
  * @param journalWriter writes and syncs the journal
  * @param onJournalBusy told by that writer of a sync that many records shared. The host may then
  *     put off its next task a little, so that more share the next
+ * @param isJournalStrained whether its syncs are slow, so that work which can wait should
  * @param background writes and merges the store's files, and prepares the journal's
  * @param readers read the store's files
  * @param sleep holds a background thread for some milliseconds, or returns at once
@@ -24,6 +26,7 @@ public record StorageHost(
     Executor protocolLoop,
     Executor journalWriter,
     Runnable onJournalBusy,
+    BooleanSupplier isJournalStrained,
     Executor background,
     Executor readers,
     Delay delay,
@@ -40,7 +43,17 @@ public record StorageHost(
       LongConsumer sleep,
       RandomGenerator random,
       Consumer<Throwable> fatal) {
-    this(protocolLoop, journalWriter, () -> {}, background, readers, delay, sleep, random, fatal);
+    this(
+        protocolLoop,
+        journalWriter,
+        () -> {},
+        () -> false,
+        background,
+        readers,
+        delay,
+        sleep,
+        random,
+        fatal);
   }
 
   /** Runs an action later, on any thread. */

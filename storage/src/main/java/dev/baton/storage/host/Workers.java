@@ -38,6 +38,10 @@ public final class Workers {
     host.onJournalBusy().run();
   }
 
+  public boolean isJournalStrained() {
+    return host.isJournalStrained().getAsBoolean();
+  }
+
   public void inBackground(Task task) {
     submit(host.background(), task);
   }

@@ -8,6 +8,13 @@ final class MergePace {
   private static final long STEP_BYTES = 1 << 20;
   private static final int STEPS_AT_ONE_RATE = 16;
 
+  /** What a merge takes beyond the rate that it needs, if the journal leaves room for that. */
+  private static final long SPARE_BYTES_PER_SECOND = 16 << 20;
+
+  /** The same if it does not. No dead pack is deleted during a merge, so each must end. */
+  private static final long STRAINED_BYTES_PER_SECOND = 2 << 20;
+
+  /** The rate that merges need to keep up. */
   interface Rate {
     long bytesPerSecond() throws IOException;
   }
@@ -39,6 +46,8 @@ final class MergePace {
       bytesPerSecond = rate.bytesPerSecond();
     }
     bytesInStep -= STEP_BYTES;
-    return room.isLeft() && rest.take(STEP_BYTES * 1000 / bytesPerSecond) && after(0);
+    double extra = rest.isJournalStrained() ? STRAINED_BYTES_PER_SECOND : SPARE_BYTES_PER_SECOND;
+    long restMs = (long) (STEP_BYTES * 1000 / (bytesPerSecond + extra));
+    return room.isLeft() && rest.take(restMs) && after(0);
   }
 }

@@ -26,7 +26,6 @@ import java.util.stream.Stream;
 final class MergePolicy {
   private static final int FAN_IN = 8;
   private static final int LOWEST_TIER = 3;
-  private static final long MIN_BYTES_PER_SECOND = 16 << 20;
 
   /** So merging at 100 MB/s holds the waiting runs to 200,000, whose index takes some 26 MB. */
   private static final long BYTES_PER_SECOND_FOR_A_RUN = 512;
@@ -128,8 +127,7 @@ final class MergePolicy {
             .mapToLong(Usage::runs)
             .sum();
     long excessBytes = deadBytes - liveBytes / LIVE_BYTES_FOR_A_DEAD_ONE;
-    return MIN_BYTES_PER_SECOND
-        + waitingRuns * BYTES_PER_SECOND_FOR_A_RUN
+    return waitingRuns * BYTES_PER_SECOND_FOR_A_RUN
         + Math.clamp(excessBytes / SECONDS_TO_FREE_SPACE, 0, MAX_BYTES_PER_SECOND_TO_FREE_SPACE);
   }
 

@@ -8,6 +8,7 @@ import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.Erasures.Cut;
 import dev.baton.storage.run.RecordFiles;
+import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Unwritten;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -284,7 +285,7 @@ final class WriteBehind {
     changedSinceTidy = false;
     workers.inBackground(
         () -> {
-          boolean more = files.tidy(workers::rest);
+          boolean more = files.tidy(Rest.among(workers));
           workers.onLoop(() -> tidied(more));
         });
   }

@@ -7,6 +7,7 @@ import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.StorageSettings.TailLimits;
 import dev.baton.storage.packs.MergePolicy.Merge;
 import dev.baton.storage.packs.MergePolicy.Usage;
+import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.RunFile;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -130,11 +131,32 @@ class MergePolicyTest {
   @Test
   void aMergeRestsForAsLongAsItsBytesTakeAtTheRate() throws IOException {
     var rests = new ArrayList<Long>();
-    var pace = new MergePace(rests::add, () -> 100 * MIB, () -> true);
+    var pace = new MergePace(rests::add, () -> 84 * MIB, () -> true);
     for (int block = 0; block < 1000; block++) {
       assertThat(pace.after((int) (block % 2 == 0 ? MIB / 2 : 3 * MIB / 2))).isTrue();
     }
     assertThat(rests.stream().mapToLong(ms -> ms).sum()).isEqualTo(10_000);
+  }
+
+  @Test
+  void besideAStrainedJournalAMergeTakesLittleMoreThanItNeeds() throws IOException {
+    var rests = new ArrayList<Long>();
+    var strained =
+        new Rest() {
+          @Override
+          public boolean take(long ms) {
+            return ms == 0 || rests.add(ms);
+          }
+
+          @Override
+          public boolean isJournalStrained() {
+            return true;
+          }
+        };
+    for (long needed : new long[] {0, 98 * MIB, Long.MAX_VALUE}) {
+      assertThat(new MergePace(strained, () -> needed, () -> true).after((int) MIB)).isTrue();
+    }
+    assertThat(rests).containsExactly(500L, 10L);
   }
 
   private static List<RunFile> choose(List<Usage> packs, long fullBytes, DiskSpace space) {
