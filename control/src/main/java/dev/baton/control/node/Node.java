@@ -499,6 +499,11 @@ public final class Node {
     }
 
     @Override
+    public void prefetch(long[] partitions, int count) {
+      replicas.prefetch(partitions, count);
+    }
+
+    @Override
     public boolean takesForked(Member from, ReplicaMessage message) {
       return replicas.takesForked(from, message);
     }

@@ -286,6 +286,15 @@ record NodeBroker(
   }
 
   @Override
+  public void prefetch(long[] partitions, int count) {
+    // With stripes, another thread may serve the calls.
+    if (host.stripes().count() == 0) {
+      calls.prefetch(partitions, count);
+      replicas.prefetch(partitions, count);
+    }
+  }
+
+  @Override
   public GroupShard.@Nullable Coordinator coordinator(PartitionId shard) {
     return calls.localService(shard) instanceof ShardService service ? service.coordinator() : null;
   }

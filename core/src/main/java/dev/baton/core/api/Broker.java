@@ -212,6 +212,9 @@ public interface Broker extends RealmView {
    */
   void call(PartitionId partition, Request request, Consumer<Reply> done);
 
+  /** The next calls are to the first so many of these packed partitions. It is only a hint. */
+  default void prefetch(long[] partitions, int count) {}
+
   /** The group shard's coordinator, if it runs on this node and takes requests. */
   default GroupShard.@Nullable Coordinator coordinator(PartitionId shard) {
     return null;

@@ -151,7 +151,7 @@ public final class Calls {
       formerLeaders.onOwnBatch(partition, request);
     }
     if (Requests.isProduce(request)) {
-      pending.producedAtMs = host.scheduler().nowMs();
+      pending.producedAtMs = host.scheduler().taskMs();
     }
     try {
       admit(pending);
@@ -159,6 +159,11 @@ public final class Calls {
       // The core may be half changed, so no caller must take this for a fault of its own request.
       throw e instanceof BrokenInvariant ? e : new BrokenInvariant("a call failed: " + e, e);
     }
+  }
+
+  /** Loads what the next calls will look up, so that their cache misses overlap. */
+  public void prefetch(long[] partitions, int count) {
+    served.load(partitions, count);
   }
 
   /** Leaves it to another node, which must be up, to take the request to the leader. */
@@ -300,7 +305,7 @@ public final class Calls {
   }
 
   private void admit(Pending pending) {
-    if (held.containsKey(pending.partition) || !dispatch(pending)) {
+    if ((!held.isEmpty() && held.containsKey(pending.partition)) || !dispatch(pending)) {
       if (pending.producedAtMs >= 0 && dead.refuses(pending.partition, pending.isHarmedByRetry())) {
         pending.done.accept(noLeader(pending.partition));
       } else if (heldCalls >= MAX_HELD_CALLS
@@ -477,7 +482,7 @@ public final class Calls {
 
   private void finish(Pending pending, Reply reply) {
     if (pending.producedAtMs >= 0) {
-      long waitMs = host.scheduler().nowMs() - pending.producedAtMs;
+      long waitMs = host.scheduler().taskMs() - pending.producedAtMs;
       host.observer().timed(Observer.Timing.WRITE, waitMs);
       if (waitMs > longestWriteMs && Replies.isOk(reply)) {
         longestWriteMs = waitMs;

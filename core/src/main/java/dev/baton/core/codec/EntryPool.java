@@ -112,10 +112,15 @@ public final class EntryPool {
     return view.wrap(buffer(handle), 0, size(handle));
   }
 
+  /** Reads the buffer's header and the entry's last byte, in so few steps that several overlap. */
+  public int loadEnds(long handle) {
+    return buffer(handle)[size(handle) - 1];
+  }
+
   /** Reads a byte in each cache line at the entry's start, so that their misses overlap. */
   public int load(long handle) {
     byte[] buffer = buffer(handle);
-    int sum = buffer[size(handle) - 1];
+    int sum = 0;
     for (int at = 0; at < Math.min(size(handle), MAX_LOADED_BYTES); at += CACHE_LINE_BYTES) {
       sum += buffer[at];
     }

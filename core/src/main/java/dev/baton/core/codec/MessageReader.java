@@ -2,6 +2,7 @@ package dev.baton.core.codec;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.model.WorkingSets;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
@@ -17,6 +18,9 @@ public final class MessageReader {
 
     /** Any other kind. */
     void onMessage(Member from, PeerMessage message);
+
+    /** The next messages are of the first so many of these packed partitions. It is only a hint. */
+    default void prefetch(long[] partitions, int count) {}
   }
 
   /** Hears where each message of an envelope lies. */
@@ -30,6 +34,8 @@ public final class MessageReader {
   }
 
   private final ProtoReader messages = new ProtoReader();
+  private final ProtoReader ahead = new ProtoReader();
+  private final long[] coming = new long[WorkingSets.PARTITIONS_AT_ONCE];
   private final ProtoReader fields = new ProtoReader();
   private final ProtoReader body = new ProtoReader();
   private final AppendMessage append = new AppendMessage();
@@ -43,8 +49,12 @@ public final class MessageReader {
   }
 
   public void readAll(Member from, EncodedEnvelope envelope) {
+    ahead.open(envelope.bytes(), envelope.offset(), envelope.length());
     for (messages.open(envelope.bytes(), envelope.offset(), envelope.length()); messages.next(); ) {
       if (messages.field() == Envelope.MESSAGES_FIELD_NUMBER) {
+        if (ahead.position() < messages.position()) {
+          lookAhead();
+        }
         read(from, envelope.bytes(), messages.offset(), messages.length());
       }
     }
@@ -120,6 +130,18 @@ public final class MessageReader {
         receiver.onMessage(from, message);
       }
     }
+  }
+
+  private void lookAhead() {
+    int count = 0;
+    while (count < coming.length && ahead.next()) {
+      if (ahead.field() == Envelope.MESSAGES_FIELD_NUMBER
+          && fields.open(ahead).next()
+          && fields.field() == PeerMessage.PARTITION_FIELD_NUMBER) {
+        coming[count++] = fields.number();
+      }
+    }
+    receiver.prefetch(coming, count);
   }
 
   /** It may be large, so neither of its forms is kept for longer than it is needed. */

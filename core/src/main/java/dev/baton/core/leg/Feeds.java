@@ -40,7 +40,10 @@ final class Feeds {
   private final Replica replica;
   private final PersistentState persistent;
   private final Log log;
-  @Hot private final List<Feed> feeds = new ArrayList<>(0);
+
+  /** It is replaced, and never changed: such a list of two is one object, and not two. */
+  @Hot private List<Feed> feeds = List.of();
+
   private long round = 1;
 
   /** As of the last pump, no replica here or upstream should need entries through it again. */
@@ -92,20 +95,22 @@ final class Feeds {
         withdrawAssignment(feed);
       }
     }
-    feeds.removeIf(feed -> !replicationTargets.containsKey(feed.node));
-    feeds.forEach(feed -> assign(feed, requireNonNull(replicationTargets.remove(feed.node))));
+    var next = new ArrayList<>(feeds);
+    next.removeIf(feed -> !replicationTargets.containsKey(feed.node));
+    next.forEach(feed -> assign(feed, requireNonNull(replicationTargets.remove(feed.node))));
     replicationTargets.forEach(
         (node, relayTo) -> {
           long sentIndex = leads(node) ? log.lastIndex() : persistent.commitIndex();
-          feeds.add(
+          next.add(
               new Feed(
                   node,
                   replica.host().directory().throttle(node),
                   sentIndex,
                   log.baseIndex(),
                   ++round));
-          assign(feeds.getLast(), relayTo);
+          assign(next.getLast(), relayTo);
         });
+    feeds = List.copyOf(next);
   }
 
   /** Forgets a node's progress, which may be that of an earlier incarnation. */
@@ -115,7 +120,7 @@ final class Feeds {
     if (feed != null && replica.participant(node) != null) {
       withdrawAssignment(feed);
     }
-    feeds.remove(feed);
+    feeds = List.copyOf(feeds.stream().filter(other -> other.node != node).toList());
   }
 
   /** Asks all members to confirm the term, and returns the round that their Acks must reach. */
@@ -139,6 +144,26 @@ final class Feeds {
       }
     }
     return stored;
+  }
+
+  /** Whether the node is a member that has been sent the whole log, and is owed nothing else. */
+  boolean hasSentAllTo(int node) {
+    Feed feed = to(node);
+    return feed != null
+        && feed.toMember
+        && feed.sentIndex == log.lastIndex()
+        && !feed.prompted
+        && !needsSnapshot(feed);
+  }
+
+  /** Whether another member has confirmed an entry beyond this one. */
+  boolean anyMatchesAfter(long index) {
+    for (int i = 0; i < feeds.size(); i++) {
+      if (feeds.get(i).matchIndex > index) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean hasLeftAHole() {
@@ -332,7 +357,7 @@ final class Feeds {
     return term != 0 && Routes.member(persistent.leg(), node) != null;
   }
 
-  private void settle() {
+  void settle() {
     long settled = term != 0 ? persistent.commitIndex() : replica.follower().settledIndex();
     for (int i = 0; i < feeds.size(); i++) {
       if (!feeds.get(i).toStandby || !replica.keepsOver(STANDBYS_SHARE)) {

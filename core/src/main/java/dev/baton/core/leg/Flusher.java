@@ -15,14 +15,10 @@ final class Flusher {
   /** Each sweep takes the commit indexes of a short span, so that they do not all leave at once. */
   private static final int SWEEPS_PER_DELAY = 10;
 
-  /** An idle replica's working set would keep objects alive that have long been replaced. */
-  private static final long WORKING_SET_KEPT_MS = 5_000;
-
   private final Scheduler scheduler;
   private final Consumer<Runnable> soon;
   private final Queue<Replica> unflushed = new ArrayDeque<>();
   private List<Replica> withCommitIndex = new ArrayList<>();
-  private final List<Replica> withWorkingSet = new ArrayList<>();
   private boolean flushDue;
 
   /** Flushes run by way of {@code soon}. */
@@ -44,18 +40,6 @@ final class Flusher {
       scheduler.after(COMMIT_NOTICE_DELAY_MS / SWEEPS_PER_DELAY, this::closeSweep);
     }
     withCommitIndex.add(replica);
-  }
-
-  void forgetWorkingSetLater(Replica replica) {
-    if (withWorkingSet.isEmpty()) {
-      scheduler.after(WORKING_SET_KEPT_MS, this::forgetWorkingSets);
-    }
-    withWorkingSet.add(replica);
-  }
-
-  private void forgetWorkingSets() {
-    withWorkingSet.forEach(Replica::forgetWorkingSet);
-    withWorkingSet.clear();
   }
 
   private void flush() {

@@ -25,11 +25,17 @@ import java.util.List;
  * journal keeps its order, no entry of a leg reaches the disk before the state that it starts from.
  */
 final class Follower {
+  // A member folds in a busy partition's entries this often, or when they reach this size.
+  private static final long FOLD_INTERVAL_MS = 125;
+  private static final long MAX_UNFOLDED_BYTES = 16 << 10;
+
   private final Replica replica;
   private final PersistentState persistent;
   @Hot private final Relay relay;
   private long settledIndex;
   private boolean leaderHasHistory;
+  private long foldDueMs;
+  private long foldedInRound;
 
   /** Acknowledgements that may be waiting for the store, and the term of the last of them. */
   private int heldAcks;
@@ -94,6 +100,41 @@ final class Follower {
         && relay.isUnchangedBy(append)
         && (!persistent.isMember()
             || (append.term == persistent.term() && from.equals(replica.leader())));
+  }
+
+  /**
+   * Takes the commit index out of a busy partition's append, unless a fold is due. The state has
+   * left the processor's cache by each append, so folding several entries costs little more than
+   * one. It is always safe not to have heard of a commit. And as this append has entries that have
+   * yet to commit, its leader will send a later commit index.
+   *
+   * @return whether it did, so that the append only adds to the log
+   */
+  boolean deferFold(Member from, AppendMessage append) {
+    Log log = persistent.log();
+    long nowMs = replica.host().scheduler().taskMs();
+    boolean defers =
+        nowMs < foldDueMs
+            // A new round confirms a read, which may be about to wait for this state.
+            && append.round == foldedInRound
+            && isOfOwnLeg(append)
+            && persistent.isMember()
+            && takesForked(from, append)
+            && !append.entries.isEmpty()
+            && append.previousIndex == log.lastIndex()
+            && append.commitIndex <= append.previousIndex
+            && log.bytes(log.baseIndex(), log.lastIndex()) < MAX_UNFOLDED_BYTES
+            && append.relayTo.isEmpty()
+            && !persistent.hasUnsettled()
+            // Unfolded records do not yet count against the disk's room.
+            && !replica.host().directory().nodeState().getDiskLow();
+    if (defers) {
+      append.commitIndex = Math.min(append.commitIndex, persistent.commitIndex());
+    } else {
+      foldDueMs = nowMs + FOLD_INTERVAL_MS;
+      foldedInRound = append.round;
+    }
+    return defers;
   }
 
   void onAppend(Member from, AppendMessage append) {

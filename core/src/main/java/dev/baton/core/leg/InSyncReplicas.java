@@ -120,6 +120,10 @@ public final class InSyncReplicas {
     }
   }
 
+  boolean isAwaited() {
+    return !waiters.isEmpty();
+  }
+
   boolean holdsSeal() {
     return !waiters.isEmpty() && nowMs() - waiters.getFirst().sinceMs() < SEAL_PATIENCE_MS;
   }

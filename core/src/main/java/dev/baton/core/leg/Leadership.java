@@ -1,5 +1,7 @@
 package dev.baton.core.leg;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.codec.Stamp;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Hot;
@@ -26,9 +28,19 @@ public final class Leadership {
   /** Longer than a former leader goes on serving its consumers. */
   private static final long NEW_FOR_MS = 1_000;
 
-  private record Waiter(long position, Consumer<Reply> done, boolean isUnsequenced) {
-    Waiter(long position, Consumer<Reply> done) {
-      this(position, done, false);
+  private record Barrier(long round, Consumer<Reply> done) {}
+
+  /** They are linked by rising index, as a queue's own objects would be two more cache misses. */
+  private static final class Proposal {
+    final long index;
+    final Consumer<Reply> done;
+    final boolean isUnsequenced;
+    @Nullable Proposal next;
+
+    Proposal(long index, Consumer<Reply> done, boolean isUnsequenced) {
+      this.index = index;
+      this.done = done;
+      this.isUnsequenced = isUnsequenced;
     }
   }
 
@@ -42,18 +54,15 @@ public final class Leadership {
   @Hot private final Handoff handoff;
   @Hot private final InSyncReplicas copies;
 
-  /** By entry index, and by round. */
-  @Hot private final Deque<Waiter> proposals = new ArrayDeque<>(2);
-
-  @Hot private final Deque<Waiter> barriers = new ArrayDeque<>(0);
+  private @Nullable Proposal firstProposal;
+  private @Nullable Proposal lastProposal;
+  @Hot private final Deque<Barrier> barriers = new ArrayDeque<>(0);
   private final List<Consumer<Reply>> tooLate = new ArrayList<>();
   private final List<Runnable> atEnd = new ArrayList<>();
 
   /** Only entries from here on may be committed by counting replicas. */
   private final long firstIndex;
 
-  @SuppressWarnings("UnusedVariable") // It puts the service's objects in the working set.
-  @Hot
   private @Nullable Object service;
 
   private long syncingIndex;
@@ -90,6 +99,11 @@ public final class Leadership {
     return persistent.log().lastIndex();
   }
 
+  /** The leg's members, in a form that each batch can read at little cost. */
+  public Quorum members() {
+    return quorum;
+  }
+
   public InSyncReplicas copies() {
     return copies;
   }
@@ -105,7 +119,7 @@ public final class Leadership {
   public void propose(Entry.Builder entry, Consumer<Reply> done) {
     if (isInTime(done)) {
       long index = append(entry);
-      proposals.add(new Waiter(index, done));
+      await(new Proposal(index, done, false));
       sealing = entry.hasSeal();
       if (entry.hasPlan()) {
         lastPlanIndex = index;
@@ -125,7 +139,7 @@ public final class Leadership {
         // Its outcome may start a delivery, which reads the store.
         persistent.keepOnLoop();
       }
-      proposals.add(new Waiter(index, done, !records.hasProducerId()));
+      await(new Proposal(index, done, !records.hasProducerId()));
     }
   }
 
@@ -137,14 +151,14 @@ public final class Leadership {
       done.accept(Replies.of(Status.NO_LEADER));
       return;
     }
-    barriers.add(new Waiter(replica.feeds().startRound(), done));
+    barriers.add(new Barrier(replica.feeds().startRound(), done));
     replica.flushSoon();
   }
 
   /** Runs the action once the term's first entry, and so all that it inherited, has committed. */
   public void whenOpen(Runnable action) {
     barriers.addFirst(
-        new Waiter(
+        new Barrier(
             0,
             reply -> {
               if (Replies.isOk(reply)) {
@@ -221,6 +235,15 @@ public final class Leadership {
     return barriers.isEmpty() && !handoff.isUnderWay();
   }
 
+  /** Whether a member's progress matters only as far as it commits an entry. */
+  boolean awaitsOnlyCommits() {
+    return isSteady() && takesWrites() && !copies.isAwaited();
+  }
+
+  @Nullable Object service() {
+    return service;
+  }
+
   /** Takes every step that the members' progress allows. */
   void advance() {
     copies.review();
@@ -231,7 +254,7 @@ public final class Leadership {
     if (persistent.commitIndex() < firstIndex) {
       return;
     }
-    while (!barriers.isEmpty() && isConfirmed(barriers.getFirst().position())) {
+    while (!barriers.isEmpty() && isConfirmed(barriers.getFirst().round())) {
       barriers
           .removeFirst()
           .done()
@@ -262,29 +285,34 @@ public final class Leadership {
       Runnable synced =
           () -> {
             syncedIndex = index;
-            replica.flushSoon();
+            // Mostly the leader's own copy is the first, and commits nothing until an Ack comes.
+            if (quorum.size() == 1
+                || replica.feeds().anyMatchesAfter(persistent.commitIndex())
+                || !awaitsOnlyCommits()) {
+              replica.flushSoon();
+            }
           };
       replica.syncs().add(replica.id().isData() && persistent.commitIndex() >= firstIndex, synced);
     }
   }
 
   void onOutcome(long index, Reply reply) {
-    if (!proposals.isEmpty() && proposals.getFirst().position() == index) {
+    if (firstProposal != null && firstProposal.index == index) {
       // Only callers that wait for their own copy of the state need the index.
       Reply answer = replica.id().isData() ? reply : reply.toBuilder().setIndex(index).build();
-      proposals.removeFirst().done().accept(answer);
+      takeProposal().done.accept(answer);
     }
   }
 
   void end() {
     ended = true;
     copies.end();
-    while (!proposals.isEmpty()) {
-      Waiter proposal = proposals.removeFirst();
-      if (proposal.isUnsequenced()) {
-        persistent.unsettled().add(proposal.position(), leg, term, proposal.done());
+    while (firstProposal != null) {
+      Proposal proposal = takeProposal();
+      if (proposal.isUnsequenced) {
+        persistent.unsettled().add(proposal.index, leg, term, proposal.done);
       } else {
-        proposal.done().accept(Replies.of(Status.OUTCOME_UNKNOWN));
+        proposal.done.accept(Replies.of(Status.OUTCOME_UNKNOWN));
       }
     }
     while (!barriers.isEmpty()) {
@@ -307,6 +335,26 @@ public final class Leadership {
       }
     }
     replica.commit(index);
+  }
+
+  private void await(Proposal proposal) {
+    if (lastProposal == null) {
+      firstProposal = proposal;
+    } else {
+      lastProposal.next = proposal;
+    }
+    lastProposal = proposal;
+  }
+
+  private Proposal takeProposal() {
+    Proposal first = requireNonNull(firstProposal);
+    firstProposal = first.next;
+    // One that the collector has promoted would keep all later ones alive.
+    first.next = null;
+    if (firstProposal == null) {
+      lastProposal = null;
+    }
+    return first;
   }
 
   /** If not, the proposal is answered, now or when the term ends. */

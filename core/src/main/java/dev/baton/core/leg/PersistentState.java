@@ -41,16 +41,22 @@ final class PersistentState {
     void accept(long index, Reply reply);
   }
 
-  @Hot private final PartitionId id;
+  private static final int MAX_LOADED_ENTRIES = 16;
+
+  private final PartitionId id;
   private final Host host;
   private final EntryPool pool;
   @Hot private final Log log;
-  @Hot private final UnsettledWrites unsettled;
-  @Hot private BatchSink toStore;
-  @Hot private PartitionState state;
+  private BatchSink toStore;
+  private PartitionState state;
   private JournalRecord.Vote vote = JournalRecord.Vote.getDefaultInstance();
 
+  /** Most replicas never need it. */
+  @Hot private @Nullable UnsettledWrites unsettled;
+
   // Derived from the state and the vote. Every message reads them, so they lie close at hand.
+  private long commitIndex;
+  private Leg leg = Leg.getDefaultInstance();
   private long legNumber;
   private long term;
   private boolean isMember;
@@ -69,7 +75,6 @@ final class PersistentState {
     this.id = Routes.partition(snapshot.getRoute());
     this.state = new PartitionState(snapshot);
     this.log = new Log(pool, state.index(), state.ballot());
-    this.unsettled = new UnsettledWrites(host);
     this.toStore = store;
     derive();
   }
@@ -88,16 +93,23 @@ final class PersistentState {
   }
 
   UnsettledWrites unsettled() {
+    if (unsettled == null) {
+      unsettled = new UnsettledWrites(host);
+    }
     return unsettled;
+  }
+
+  boolean hasUnsettled() {
+    return unsettled != null && !unsettled.isEmpty();
   }
 
   /** Committed entries are folded in at once, so this is also the state's index. */
   long commitIndex() {
-    return state.index();
+    return commitIndex;
   }
 
   Leg leg() {
-    return state.route().getLeg();
+    return leg;
   }
 
   long legNumber() {
@@ -148,9 +160,17 @@ final class PersistentState {
     lastLoopOnlyIndex = log.lastIndex();
   }
 
-  /** Loads the entry that is next to be folded in. See {@link Replica#prefetch}. */
-  int loadUnfolded() {
-    return commitIndex() < log.lastIndex() ? pool.load(log.handle(commitIndex() + 1)) : 0;
+  /** Loads the first entries that a fold up to an index will read. See {@link Prefetcher}. */
+  int loadUnfolded(long through) {
+    long last = Math.min(Math.min(through, log.lastIndex()), commitIndex + MAX_LOADED_ENTRIES);
+    int loaded = 0;
+    for (long index = commitIndex + 1; index <= last; index++) {
+      loaded += pool.loadEnds(log.handle(index));
+    }
+    for (long index = commitIndex + 1; index <= last; index++) {
+      loaded += pool.load(log.handle(index));
+    }
+    return loaded;
   }
 
   /** Whether the entries continue this log, and contradict nothing that has committed. */
@@ -210,7 +230,7 @@ final class PersistentState {
     Route before = state.route();
     fold(index, outcomes);
     // A vote in a new leg must not outlive its seal. Other commit points wait for an entry.
-    if (state.route().getVersion() != before.getVersion()) {
+    if (Routes.isOtherVersion(state.route(), before)) {
       writeCommitIndex();
     }
   }
@@ -340,14 +360,14 @@ final class PersistentState {
   @SuppressWarnings("ReferenceEquality") // IGNORE is one instance.
   private void fold(long through, Outcomes outcomes) {
     while (commitIndex() < Math.min(through, log.lastIndex())) {
-      long index = commitIndex() + 1;
+      long index = ++commitIndex;
       EncodedEntry entry = log.entry(index);
       BodyCase body = entry.body();
-      boolean answered = outcomes != Outcomes.IGNORE || !unsettled.isEmpty();
+      boolean answered = outcomes != Outcomes.IGNORE || hasUnsettled();
       long importedStart = body == BodyCase.UPSTREAM ? state.data().startOffset() : -1;
       Reply reply = state.apply(entry, answered, index <= storeThrough ? toStore : BatchSink.NONE);
-      if (!unsettled.isEmpty()) {
-        unsettled.onFolded(index, log.leg(index), log.term(index), reply);
+      if (hasUnsettled()) {
+        unsettled().onFolded(index, log.leg(index), log.term(index), reply);
       }
       // A leg or a term begins only with an entry of another kind.
       if (body != BodyCase.RECORDS && body != BodyCase.COMMIT) {
@@ -377,6 +397,8 @@ final class PersistentState {
   }
 
   private void derive() {
+    commitIndex = state.index();
+    leg = state.route().getLeg();
     legNumber = leg().getNumber();
     long voted = vote.getLeg() == legNumber ? vote.getTerm() : Ballot.FIRST_TERM;
     term = state.ballot().leg() == legNumber ? Math.max(voted, state.ballot().term()) : voted;

@@ -23,7 +23,7 @@ public final class Quorum {
    */
   @Hot private final long[] named;
 
-  Quorum(Leg leg) {
+  public Quorum(Leg leg) {
     named = new long[3 * leg.getMembersCount()];
     for (int i = 0; i < size(); i++) {
       Member member = leg.getMembers(i);
@@ -62,11 +62,11 @@ public final class Quorum {
     return count > leg.getMembersCount() / 2;
   }
 
-  int size() {
+  public int size() {
     return named.length / 3;
   }
 
-  int node(int place) {
+  public int node(int place) {
     return (int) named[3 * place];
   }
 

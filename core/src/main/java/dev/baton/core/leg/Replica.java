@@ -9,9 +9,11 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.WorkingSets;
 import dev.baton.core.peer.Peers;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.FactsRequest;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.LegNotice;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
@@ -38,9 +40,6 @@ public final class Replica {
   private static final long MAX_KEPT_BYTES_ON_NODE = 256 << 20;
   private static final long MIN_KEPT_BYTES_ON_NODE = 16 << 20;
 
-  /** Some objects are replaced now and then, such as the store's open span. */
-  private static final int USES_OF_A_WORKING_SET = 128;
-
   private final Replicas replicas;
   private final Host host;
   @Hot private final PartitionId id;
@@ -65,12 +64,12 @@ public final class Replica {
   private boolean commitNoticeDue;
   private boolean dropped;
 
-  // The working set. It is no object of its own, which would be one more to wait for.
-  private Object @Nullable [] workingSet;
-  private int workingSetUsesLeft;
-
-  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
-  private int loaded;
+  // The prefetcher's. They are no object of their own, which would be one more to wait for.
+  Object[] replicationSet = WorkingSets.NONE;
+  Object[] stateSet = WorkingSets.NONE;
+  BatchSink.@Nullable Appender appender;
+  byte usesWithoutSets;
+  boolean awaitsSweep;
 
   Replica(Replicas replicas, Snapshot snapshot) {
     this.replicas = replicas;
@@ -95,6 +94,11 @@ public final class Replica {
   /** The route as of this replica's state, which may be behind the node's route table. */
   public Route route() {
     return persistent.state().route();
+  }
+
+  /** That route's leg. */
+  public Leg leg() {
+    return persistent.leg();
   }
 
   /** The entries beyond the state, which may or may not have committed. */
@@ -162,14 +166,12 @@ public final class Replica {
 
   /** Loads what a batch will use into the processor's cache. It changes no outcome. */
   public void prefetch() {
-    if (workingSet == null || --workingSetUsesLeft == 0) {
-      workingSet = findWorkingSet();
-    }
-    loaded = WorkingSets.load(workingSet) + persistent.loadUnfolded();
+    prefetchReplication();
+    stripe.prefetcher().loadState(this);
   }
 
-  void forgetWorkingSet() {
-    workingSet = null;
+  void prefetchReplication() {
+    stripe.prefetcher().loadReplication(this);
   }
 
   /** Begins to act, after recovery or creation, or when the node is admitted. */
@@ -198,6 +200,7 @@ public final class Replica {
 
   void drop() {
     dropped = true;
+    Prefetcher.forget(this);
     endTerm();
     election.stop();
     sealNotices.stop();
@@ -213,7 +216,7 @@ public final class Replica {
    */
   boolean settleWrites(Route latest) {
     stepDown();
-    if (persistent.unsettled().isEmpty()) {
+    if (!persistent.hasUnsettled()) {
       return false;
     }
     Routes.nodes(latest.getLeg()).stream()
@@ -225,6 +228,7 @@ public final class Replica {
 
   /** Whether the message is of steady replication, and so changes no role, route or target. */
   boolean takesForked(Member from, ReplicaMessage message) {
+    prefetchReplication();
     return message.leg == persistent.legNumber()
         && switch (message) {
           case AppendMessage append -> leadership == null && follower.takesForked(from, append);
@@ -233,15 +237,14 @@ public final class Replica {
   }
 
   void onAppend(Member from, AppendMessage append) {
-    prefetch();
+    boolean onlyStores = watchers == null && follower.deferFold(from, append);
     follower.onAppend(from, append);
-    flushSoon();
+    if (!onlyStores) {
+      flushSoon();
+    }
   }
 
   void onAck(Member from, AckMessage ack) {
-    if (!flushDue && ack.index > persistent.commitIndex()) {
-      prefetch();
-    }
     if (ack.term != 0 && ack.leg == persistent.legNumber() && mayTakePart()) {
       election.learnTerm(ack.term);
       if (leadership == null) {
@@ -255,7 +258,12 @@ public final class Replica {
     if (ack.leg > persistent.legNumber()) {
       askForFacts(from);
     }
-    flushSoon();
+    if (onlySettles(from, ack)) {
+      feeds.settle();
+      forgetSettledEntries();
+    } else {
+      flushSoon();
+    }
   }
 
   void receive(Member from, PeerMessage message) {
@@ -327,6 +335,7 @@ public final class Replica {
   }
 
   void commit(long index) {
+    stripe.prefetcher().loadForFold(this, index);
     Route before = route();
     persistent.commit(
         index, leadership == null ? PersistentState.Outcomes.IGNORE : leadership::onOutcome);
@@ -340,7 +349,7 @@ public final class Replica {
     Route before = route();
     report(Observer.Event.SNAPSHOT_INSTALLED);
     // The old state may be large, and must not stay in the heap beside the new.
-    forgetWorkingSet();
+    Prefetcher.forget(this);
     persistent.install(snapshot);
     persistent.unsettled().onInstalled(snapshot);
     noteChunksChanged();
@@ -350,6 +359,7 @@ public final class Replica {
   /** Works out anew whom this replica feeds, and whom a leader should hand over to. */
   void retarget() {
     host.stripes().checkNotForked();
+    Prefetcher.forget(this);
     replicas.neighbours().reconsider();
     feeds.retarget(
         leadership == null
@@ -523,14 +533,16 @@ public final class Replica {
         && feeds.areSteady();
   }
 
-  private Object[] findWorkingSet() {
-    if (workingSet == null) {
-      stripe.flusher().forgetWorkingSetLater(this);
-    }
-    workingSetUsesLeft = USES_OF_A_WORKING_SET;
-    return leadership == null
-        ? WorkingSets.of(this, persistent.leg(), follower, election)
-        : WorkingSets.of(this, persistent.leg(), leadership, persistent.leg().getMembersList());
+  /**
+   * Whether the Ack is the slower member's, of what has committed without it, and nothing waits for
+   * it. The commit notice that is on its way tells the members what it has settled.
+   */
+  private boolean onlySettles(Member from, AckMessage ack) {
+    return leadership != null
+        && ack.index <= persistent.commitIndex()
+        && commitNoticeWaitsAtIndex >= 0
+        && leadership.awaitsOnlyCommits()
+        && feeds.hasSentAllTo(from.getNode());
   }
 
   private void askForFacts(Member teacher) {
@@ -540,7 +552,7 @@ public final class Replica {
 
   private void afterAdvancing(Route before) {
     Route route = route();
-    if (route.getVersion() != before.getVersion()) {
+    if (Routes.isOtherVersion(route, before)) {
       // No later leader will speak for a deleted partition, so whoever learns of it does.
       if (leadership != null || route.getDeleted()) {
         host.routes().announce(before, route);

@@ -11,12 +11,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outgoing every Append is put together in it, and sent before the next is begun
  */
-record ReplicaStripe(EntryPool pool, AppendMessage outgoing, Flusher flusher, SyncWaiters syncs) {
+record ReplicaStripe(
+    EntryPool pool,
+    AppendMessage outgoing,
+    Flusher flusher,
+    SyncWaiters syncs,
+    Prefetcher prefetcher) {
   ReplicaStripe(Host host, @Nullable Stripe stripe, EntryPool pool) {
     this(
         pool,
         new AppendMessage(),
         new Flusher(host.scheduler(), stripe == null ? host.scheduler()::soon : stripe::soon),
-        new SyncWaiters(host, stripe));
+        new SyncWaiters(host, stripe),
+        new Prefetcher(host.scheduler()));
   }
 }

@@ -63,6 +63,9 @@ public final class Replicas {
   private final LinkRoom linkRoom;
   private final Neighbours neighbours;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+  private int loaded;
+
   public Replicas(Host host, RelaySettings relaySettings, ReplicaListener listener) {
     this.host = host;
     this.relaySettings = relaySettings;
@@ -219,6 +222,33 @@ public final class Replicas {
                 adopted.persistent().removeExpired();
               }
             });
+  }
+
+  /**
+   * Loads the replicas that the next messages will use. Each step is taken for all of them before
+   * the next, so that their cache misses overlap.
+   */
+  public void prefetch(long[] partitions, int count) {
+    var found = new Replica[count];
+    int size = 0;
+    for (int i = 0; i < count; i++) {
+      Replica replica = replicas.get(PartitionId.unpack(partitions[i]));
+      if (replica != null) {
+        found[size++] = replica;
+      }
+    }
+    int sum = 0;
+    for (int i = 0; i < size; i++) {
+      sum += found[i].replicationSet.length;
+    }
+    ControlContent state = control();
+    for (int i = 0; state != null && i < count; i++) {
+      sum += (int) state.floors().of(PartitionId.unpack(partitions[i]));
+    }
+    loaded = sum;
+    for (int i = 0; i < size; i++) {
+      found[i].prefetchReplication();
+    }
   }
 
   public void onAppend(Member from, AppendMessage append) {

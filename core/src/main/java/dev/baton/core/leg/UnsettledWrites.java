@@ -1,6 +1,7 @@
 package dev.baton.core.leg;
 
 import dev.baton.core.model.Ballot;
+import dev.baton.core.model.Hot;
 import dev.baton.core.model.Replies;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Reply;
@@ -33,7 +34,7 @@ final class UnsettledWrites {
   private record Write(long index, long leg, long term, long sinceMs, Consumer<Reply> done) {}
 
   private final Host host;
-  private final Deque<Write> writes = new ArrayDeque<>(0);
+  @Hot private final Deque<Write> writes = new ArrayDeque<>(0);
   private boolean expiryDue;
 
   UnsettledWrites(Host host) {

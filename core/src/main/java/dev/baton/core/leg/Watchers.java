@@ -22,6 +22,26 @@ final class Watchers implements BatchSink {
   /** A larger batch is worth a read of its own, which uses no fresh memory. */
   private static final int MAX_SHOWN_BYTES = 16 << 10;
 
+  private record Showing(@Hot Appender stored, @Hot Watchers watchers) implements Appender {
+    @Override
+    public void add(
+        long offset,
+        int count,
+        int leaderEpoch,
+        long maxTimestamp,
+        int checksum,
+        byte[] bytes,
+        int from,
+        int length) {
+      stored.add(offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length);
+      if (length <= MAX_SHOWN_BYTES) {
+        watchers.show(
+            BatchSink.batch(
+                offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length));
+      }
+    }
+  }
+
   private final PartitionId partition;
   private final BatchSink store;
   private final Stripes stripes;
@@ -33,7 +53,7 @@ final class Watchers implements BatchSink {
     this.partition = partition;
     this.store = store;
     this.stripes = stripes;
-    this.all = all;
+    this.all = List.copyOf(all);
   }
 
   PartitionId partition() {
@@ -74,17 +94,7 @@ final class Watchers implements BatchSink {
   @Override
   public Appender appender(PartitionId key) {
     Appender stored = store.appender(key);
-    if (!key.equals(partition)) {
-      return stored;
-    }
-    return (offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length) -> {
-      stored.add(offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length);
-      if (length <= MAX_SHOWN_BYTES) {
-        show(
-            BatchSink.batch(
-                offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length));
-      }
-    };
+    return key.equals(partition) ? new Showing(stored, this) : stored;
   }
 
   @SuppressWarnings("ReferenceEquality") // The state replaces it whenever it changes.

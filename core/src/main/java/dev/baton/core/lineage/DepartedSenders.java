@@ -49,6 +49,11 @@ public record DepartedSenders(Predicate<Member> hasDeparted, Peers.Listener next
   }
 
   @Override
+  public void prefetch(long[] partitions, int count) {
+    next.prefetch(partitions, count);
+  }
+
+  @Override
   public void onReset(int node) {
     next.onReset(node);
   }

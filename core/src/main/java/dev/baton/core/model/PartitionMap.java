@@ -13,10 +13,22 @@ import org.jspecify.annotations.Nullable;
  * HashMap} has two more of them, for its node and its key.
  */
 public final class PartitionMap<V> {
-  private final Long2ObjectHashMap<V> byPackedId = new Long2ObjectHashMap<>(16, 0.65f, false);
+  private final Long2ObjectHashMap<V> byPackedId = new Long2ObjectHashMap<>(16, 0.4f, false);
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+  private int loaded;
 
   public @Nullable V get(PartitionId partition) {
     return byPackedId.get(partition.packed());
+  }
+
+  /** Brings the values of the first so many packed ids into the processor's cache. */
+  public void load(long[] packedIds, int count) {
+    var values = new Object[count];
+    for (int i = 0; i < count; i++) {
+      values[i] = byPackedId.get(packedIds[i]);
+    }
+    loaded = WorkingSets.load(values);
   }
 
   public int size() {

@@ -111,4 +111,10 @@ public final class Routes {
   public static boolean hasHistoryOn(Route route, String cluster) {
     return route.getFormerList().stream().anyMatch(seats -> seats.getCluster().equals(cluster));
   }
+
+  /** It reads neither if they are one object, which is seldom in the processor's cache. */
+  @SuppressWarnings("ReferenceEquality")
+  public static boolean isOtherVersion(Route route, Route other) {
+    return route != other && route.getVersion() != other.getVersion();
+  }
 }

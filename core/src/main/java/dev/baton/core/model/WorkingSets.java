@@ -16,6 +16,14 @@ import org.jspecify.annotations.Nullable;
  * from one flat array depend on nothing, and overlap. See journal/a-cheaper-batch.md.
  */
 public final class WorkingSets {
+  @SuppressWarnings("MutablePublicArray") // It is empty.
+  public static final Object[] NONE = {};
+
+  /**
+   * So many partitions are loaded ahead of their messages. More would not fit the nearest cache.
+   */
+  public static final int PARTITIONS_AT_ONCE = 16;
+
   /** A partition has a few feeds and watchers, but the catalog may have a feed for each node. */
   private static final int MAX_LIST_ITEMS = 8;
 

@@ -21,7 +21,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -37,6 +36,9 @@ public final class NodeDirectory {
 
   /** By then all the neighbours of a node that has failed say so, and not just this one. */
   public static final long CUT_AFTER_MS = 1_500;
+
+  /** The {@link #wallClockMs} of a node that is down. */
+  public static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
   private static final Comparator<NodeInfo> BY_ID = Comparator.comparingInt(NodeInfo::getId);
 
@@ -335,15 +337,13 @@ public final class NodeDirectory {
     return averageHeadroom;
   }
 
-  /** How far at least the node's wall clock is ahead of this one's, if the node is up. */
-  public OptionalLong clockAheadMs(int node) {
+  /** The least that a node's wall clock shows, given this node's wall clock and monotonic time. */
+  public long wallClockMs(int node, long ownMs, long nowMs) {
     if (node == self.getNode()) {
-      return OptionalLong.of(0);
+      return ownMs;
     }
     Link link = links.get(node);
-    return link != null && link.up
-        ? OptionalLong.of(link.clock.aheadMs(scheduler))
-        : OptionalLong.empty();
+    return link != null && link.up ? link.clock.wallClockMs(ownMs, nowMs) : UNKNOWN_TIME;
   }
 
   /** A member that is up and whose disk is full, or zero. */

@@ -47,8 +47,8 @@ final class PeerClock {
   }
 
   /** It is too low by the time that the envelope took. */
-  long aheadMs(Scheduler own) {
+  long wallClockMs(long ownMs, long nowMs) {
     // Whole milliseconds can overstate the time since by one.
-    return toldMs == 0 ? 0 : toldMs + Math.max(own.nowMs() - toldAtMs - 1, 0) - own.wallClockMs();
+    return toldMs == 0 ? ownMs : toldMs + Math.max(nowMs - toldAtMs - 1, 0);
   }
 }

@@ -20,6 +20,11 @@ public interface BatchSink {
         byte[] bytes,
         int from,
         int length);
+
+    /** Reads what the next batch will use, for the cache's sake. The result means nothing. */
+    default int load() {
+      return 0;
+    }
   }
 
   void add(PartitionId partition, Batch batch);

@@ -14,6 +14,15 @@ public interface Scheduler {
   long nowMs();
 
   /**
+   * As {@link #nowMs}, but it may be as old as the loop's present task. A reading of the clock
+   * waits for every load before it, so work for each batch uses this where that error does no harm.
+   * Only the loop may ask.
+   */
+  default long taskMs() {
+    return nowMs();
+  }
+
+  /**
    * The time that may have passed without {@link #nowMs} moving, as when a hypervisor has stopped
    * the machine. It errs on the high side, and only rises. Any thread may ask.
    */

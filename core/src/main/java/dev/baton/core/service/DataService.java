@@ -54,7 +54,7 @@ final class DataService implements Service {
   @Hot private final MemberClocks clocks;
   @Hot private final Retention retention;
   @Hot private final OutOfOrderBatches outOfOrder;
-  @Hot private final ScheduledDelivery scheduledDelivery;
+  private final ScheduledDelivery scheduledDelivery;
   @Hot private final LoadMeter loadMeter;
   @Hot private final WriteBudget.Account writes;
   private final ScheduleBudget scheduleBudget;
@@ -91,7 +91,7 @@ final class DataService implements Service {
     this.groupBudget = groupBudget;
     this.scheduledDelivery = scheduledDelivery;
     this.scheduleBudget = scheduleBudget;
-    this.writes = writes.open(replica.route().getLeg(), term);
+    this.writes = writes.open(term);
     this.host = host;
     this.admission = new ProducerAdmission(host, replica, term, producerBudget);
     this.refusals = new BatchRefusals(host, term, admission);
@@ -266,7 +266,7 @@ final class DataService implements Service {
   private void appendOrRefuse(Records records, Consumer<Reply> done) {
     boolean needsMore = needsMoreCopies(records);
     Reply tooFew = needsMore ? minInSync.refusal() : null;
-    int full = FullDisks.refusingMember(host.directory(), replica.route().getLeg(), host.node());
+    int full = FullDisks.refusingMember(host.directory(), replica.leg(), host.node());
     if (!Payloads.areIntact(records)) {
       host.observer().on(Observer.Event.DAMAGE_REFUSED, replica.id());
       done.accept(Replies.of(Status.OVERLOADED, "the batch was damaged on its way to the leader"));
@@ -387,13 +387,14 @@ final class DataService implements Service {
 
   private Stamp stamp(Records records) {
     boolean ages = records.hasProducerId();
-    long nowMs = scheduledDelivery.appendMsFor(records, clocks.appendMs());
+    long monotonicMs = host.scheduler().nowMs();
+    long nowMs = scheduledDelivery.appendMsFor(records, clocks.appendMs(monotonicMs));
     return new Stamp(
         records.hasTransactional() ? FeatureLevel.TRANSACTIONS : ages ? FeatureLevel.FENCES : 0,
         nowMs,
         retention.chunkToClose(nowMs),
         records.getReceivedBy() == 0 ? host.node() : records.getReceivedBy(),
-        ages ? admission.takeElapsedMs() : Stamp.ABSENT);
+        ages ? admission.takeElapsedMs(monotonicMs) : Stamp.ABSENT);
   }
 
   private void commit(Request request, Consumer<Reply> done) {

@@ -95,17 +95,11 @@ public final class LeaderServices {
   public void onLeading(Replica replica, Leadership term) {
     PartitionId partition = replica.id();
     if (partition.isData()) {
-      var clocks = new MemberClocks(host, replica);
+      var clocks = new MemberClocks(host, term.members());
       var retention = new Retention(host, replica, term, clocks, retentionChecks);
       var scheduledDelivery =
           new ScheduledDelivery(
-              host,
-              replica,
-              term,
-              reader,
-              clocks,
-              retention,
-              deliveries.open(replica.route().getLeg(), term));
+              host, replica, term, reader, clocks, retention, deliveries.open(term));
       var parts =
           new Led(
               replica,
@@ -176,7 +170,7 @@ public final class LeaderServices {
         parts.service(),
         parts.clocks(),
         parts.retention(),
-        writes.open(parts.replica().route().getLeg(), parts.term()),
+        writes.open(parts.term()),
         importedHistory);
   }
 

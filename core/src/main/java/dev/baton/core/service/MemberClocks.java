@@ -1,11 +1,9 @@
 package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.leg.Replica;
-import dev.baton.core.model.Hot;
-import dev.baton.core.proto.Leg;
+import dev.baton.core.leg.Quorum;
+import dev.baton.core.peer.NodeDirectory;
 import java.util.Arrays;
-import java.util.OptionalLong;
 
 /**
  * A leader's wall clock, held in check by the other members'. Any one of them may be wrong, so each
@@ -15,44 +13,48 @@ final class MemberClocks {
   /** A peer's time is known only as of its last envelope, which may have been long on its way. */
   private static final long MAX_DELAY_MS = 120_000;
 
-  private static final long UNKNOWN = Long.MIN_VALUE;
-
   private final Host host;
-  private final Leg leg;
-  @Hot private final long[] timesMs;
+  private final Quorum members;
 
-  MemberClocks(Host host, Replica replica) {
+  MemberClocks(Host host, Quorum members) {
     this.host = host;
-    this.leg = replica.route().getLeg();
-    this.timesMs = new long[leg.getMembersCount()];
+    this.members = members;
   }
 
   /**
    * The time to give a batch that is appended now. Of two members that are up, the later counts.
    */
   long appendMs() {
+    return appendMs(host.scheduler().nowMs());
+  }
+
+  /** The same, for a caller that has just read the monotonic time. */
+  long appendMs(long nowMs) {
     long ownMs = host.scheduler().wallClockMs();
-    int unknown = read(ownMs);
+    long[] timesMs = read(ownMs, nowMs);
+    int unknown = 0;
+    while (timesMs[unknown] == NodeDirectory.UNKNOWN_TIME) {
+      unknown++;
+    }
     long mostMs = timesMs[Math.min(unknown + timesMs.length / 2, timesMs.length - 1)];
     return Math.clamp(ownMs, mostMs, mostMs + MAX_DELAY_MS);
   }
 
   /** A time that has passed by this node's clock and by most members'. Zero if too few are up. */
   long passedMs() {
+    long nowMs = host.scheduler().nowMs();
     long ownMs = host.scheduler().wallClockMs();
-    read(ownMs);
+    long[] timesMs = read(ownMs, nowMs);
     return Math.max(0, Math.min(ownMs, timesMs[(timesMs.length - 1) / 2]));
   }
 
-  /** Sorts the members' times, and returns how many of them, at the front, are unknown. */
-  private int read(long ownMs) {
-    int unknown = 0;
+  /** The members' times in order. Unknown ones come first, and the leader's own is known. */
+  private long[] read(long ownMs, long nowMs) {
+    var timesMs = new long[members.size()];
     for (int i = 0; i < timesMs.length; i++) {
-      OptionalLong aheadMs = host.directory().clockAheadMs(leg.getMembers(i).getNode());
-      timesMs[i] = aheadMs.isPresent() ? ownMs + aheadMs.getAsLong() : UNKNOWN;
-      unknown += aheadMs.isPresent() ? 0 : 1;
+      timesMs[i] = host.directory().wallClockMs(members.node(i), ownMs, nowMs);
     }
     Arrays.sort(timesMs);
-    return unknown;
+    return timesMs;
   }
 }

@@ -47,7 +47,11 @@ final class ProducerAdmission {
 
   /** The time since the last call, for an entry that is about to be proposed. */
   long takeElapsedMs() {
-    long elapsedMs = host.scheduler().nowMs() - timedAtMs;
+    return takeElapsedMs(host.scheduler().nowMs());
+  }
+
+  long takeElapsedMs(long nowMs) {
+    long elapsedMs = nowMs - timedAtMs;
     timedAtMs += elapsedMs;
     return elapsedMs;
   }

@@ -1,8 +1,8 @@
 package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.Routes;
-import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import java.util.function.ToLongFunction;
@@ -17,7 +17,7 @@ final class Shares {
 
   /** The least share on the nodes that keep a partition, or soon will. */
   static long least(Host host, Route route, ToLongFunction<NodeState> share) {
-    long least = leastOfMembers(host, route.getLeg(), share);
+    long least = leastOfMembers(host, new Quorum(route.getLeg()), share);
     for (int i = 0; i < route.getPlanned().getNodesCount(); i++) {
       least = Math.min(least, on(host, route.getPlanned().getNodes(i), share));
     }
@@ -31,10 +31,10 @@ final class Shares {
         .reduce(least(host, route, share), Math::min);
   }
 
-  static long leastOfMembers(Host host, Leg leg, ToLongFunction<NodeState> share) {
+  static long leastOfMembers(Host host, Quorum members, ToLongFunction<NodeState> share) {
     long least = Long.MAX_VALUE;
-    for (int i = 0; i < leg.getMembersCount(); i++) {
-      least = Math.min(least, on(host, leg.getMembers(i).getNode(), share));
+    for (int i = 0; i < members.size(); i++) {
+      least = Math.min(least, on(host, members.node(i), share));
     }
     return least;
   }

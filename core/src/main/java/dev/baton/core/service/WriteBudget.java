@@ -2,8 +2,8 @@ package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.Hot;
-import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.stripe.StripedCount;
 import java.util.ArrayDeque;
@@ -41,8 +41,8 @@ final class WriteBudget {
     busyAccounts = new StripedCount(host.stripes());
   }
 
-  Account open(Leg leg, Leadership term) {
-    var account = new Account(leg);
+  Account open(Leadership term) {
+    var account = new Account(term.members());
     term.whenEnded(account::close);
     return account;
   }
@@ -75,13 +75,13 @@ final class WriteBudget {
 
   /** One term's part of the budget. */
   final class Account {
-    private final Leg leg;
+    private final Quorum members;
     @Hot private final Deque<Waiter> waiters = new ArrayDeque<>(0);
     private long bytesHeld;
     private boolean closed;
 
-    Account(Leg leg) {
-      this.leg = leg;
+    Account(Quorum members) {
+      this.members = members;
     }
 
     /** Runs the first action, which then calls {@link #take}, or the second if the term ends. */
@@ -124,7 +124,7 @@ final class WriteBudget {
 
     /** The most that the members' disks can take on top of what they have. */
     long diskRoomBytes() {
-      return Shares.leastOfMembers(host, leg, NodeState::getWriteShare);
+      return Shares.leastOfMembers(host, members, NodeState::getWriteShare);
     }
 
     /** A partition whose members are slow leaves half to the others. */

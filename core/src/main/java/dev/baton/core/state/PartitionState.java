@@ -25,13 +25,20 @@ public final class PartitionState {
 
   @Hot private final Content content;
   @Hot private final TermHistory terms;
-  @Hot private Route route;
+  private Route route;
   private long index;
+
+  // The route's. It spans several cache lines, and every batch needs these.
+  private long legNumber;
+  private int leaderEpoch;
+  private boolean isDeleted;
+  private boolean isOnKafka;
 
   public PartitionState(Snapshot snapshot) {
     content = Content.of(snapshot);
     terms = new TermHistory(snapshot);
     route = snapshot.getRoute();
+    copyFromRoute();
     index = snapshot.getIndex();
   }
 
@@ -84,21 +91,15 @@ public final class PartitionState {
    * @param answered false if nobody reads the reply, which may then lack its offsets
    */
   public Reply apply(EncodedEntry encoded, boolean answered, BatchSink store) {
-    check(encoded.leg() == route.getLeg().getNumber(), "an entry belongs to the open leg", route);
-    check(!route.getDeleted(), "nothing follows a final seal", route);
+    check(encoded.leg() == legNumber, "an entry belongs to the open leg", route);
+    check(!isDeleted, "nothing follows a final seal", route);
     terms.add(++index, encoded);
-    if (Routes.isOnKafka(route) && encoded.body() == Entry.BodyCase.RECORDS) {
+    if (isOnKafka && encoded.body() == Entry.BodyCase.RECORDS) {
       return Replies.LED_BY_KAFKA;
     }
     return switch (encoded.body()) {
       case RECORDS ->
-          data()
-              .append(
-                  encoded.records(),
-                  encoded.featureLevel(),
-                  route.getLeaderEpoch(),
-                  answered,
-                  store);
+          data().append(encoded.records(), encoded.featureLevel(), leaderEpoch, answered, store);
       case COMMIT -> data().commits().commit(encoded.commit());
       default -> fold(encoded.parse(), store);
     };
@@ -198,6 +199,14 @@ public final class PartitionState {
 
   private Reply reroute(Route.Builder next) {
     route = next.setVersion(index).build();
+    copyFromRoute();
     return Replies.OK;
+  }
+
+  private void copyFromRoute() {
+    legNumber = route.getLeg().getNumber();
+    leaderEpoch = route.getLeaderEpoch();
+    isDeleted = route.getDeleted();
+    isOnKafka = Routes.isOnKafka(route);
   }
 }

@@ -2,6 +2,7 @@ package dev.baton.core.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.leg.Quorum;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.testing.TestRealm;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,7 @@ class WriteBudgetTest {
   }
 
   private WriteBudget.Account write(long bytes) {
-    WriteBudget.Account account = budget.new Account(Leg.getDefaultInstance());
+    WriteBudget.Account account = budget.new Account(new Quorum(Leg.getDefaultInstance()));
     account.whenRoomFor(bytes, () -> account.take(bytes), () -> {});
     realm.settle();
     return account;

@@ -103,7 +103,12 @@ public final class Mirror implements RealmView {
   /** See {@link Broker#call}. */
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     toProtocol.execute(
-        new Call(partition, request, calls++ % CALLS_PER_SAMPLE == 0 ? timed(done) : done));
+        new PartitionCall(
+            broker,
+            subscriber,
+            partition,
+            request,
+            calls++ % CALLS_PER_SAMPLE == 0 ? timed(done) : done));
   }
 
   /** How long calls have lately taken. It follows the median, by a millisecond at a time. */
@@ -420,34 +425,5 @@ public final class Mirror implements RealmView {
     brokersById.clear();
     nodes.nodes().forEach(node -> nodesById.put(node.getId(), node));
     nodes.brokers().forEach(node -> brokersById.put(node.getId(), node));
-  }
-
-  /** It runs twice: on the protocol loop to call, and back here with the reply. */
-  private final class Call implements Runnable, Consumer<Reply> {
-    private final PartitionId partition;
-    private final Request request;
-    private final Consumer<Reply> done;
-    private @Nullable Reply reply;
-
-    Call(PartitionId partition, Request request, Consumer<Reply> done) {
-      this.partition = partition;
-      this.request = request;
-      this.done = done;
-    }
-
-    @Override
-    public void run() {
-      if (reply == null) {
-        broker.call(partition, request, this);
-      } else {
-        done.accept(reply);
-      }
-    }
-
-    @Override
-    public void accept(Reply given) {
-      reply = given;
-      subscriber.post(this);
-    }
   }
 }

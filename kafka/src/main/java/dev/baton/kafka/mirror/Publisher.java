@@ -146,7 +146,8 @@ public final class Publisher implements AutoCloseable {
     var scheduler = new LoopScheduler(loop, broker.scheduler(), nanos, protocolLoop);
     var toProtocol =
         new TaskQueue(
-            loop, tasks -> TaskQueue.offer(protocolLoop, () -> tasks.forEach(Runnable::run)));
+            loop,
+            tasks -> TaskQueue.offer(protocolLoop, () -> PartitionCall.runAll(broker, tasks)));
     return new Mirror(
         broker,
         scheduler,

@@ -29,6 +29,9 @@ public final class ProtocolLoop extends PacedLoop implements Scheduler {
 
   private final Consumer<Throwable> fatal;
 
+  /** Negative until the present task asks. */
+  private long taskMs = -1;
+
   public ProtocolLoop(Consumer<Throwable> fatal) {
     super(
         null, new ThreadPerTaskExecutor(new DefaultThreadFactory("protocol", /* daemon= */ true)));
@@ -45,6 +48,7 @@ public final class ProtocolLoop extends PacedLoop implements Scheduler {
 
   /** Runs the action here and now. Anything that it throws is fatal. */
   public void guard(Runnable action) {
+    taskMs = -1;
     try {
       action.run();
     } catch (Throwable failure) {
@@ -72,6 +76,14 @@ public final class ProtocolLoop extends PacedLoop implements Scheduler {
   @Override
   public long nowMs() {
     return (BootClock.nanos() - originNanos) / 1_000_000;
+  }
+
+  @Override
+  public long taskMs() {
+    if (taskMs < 0) {
+      taskMs = nowMs();
+    }
+    return taskMs;
   }
 
   @Override

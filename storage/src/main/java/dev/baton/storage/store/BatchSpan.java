@@ -1,7 +1,6 @@
 package dev.baton.storage.store;
 
 import dev.baton.core.codec.BatchCursor;
-import dev.baton.core.model.Hot;
 import dev.baton.storage.run.Block;
 import dev.baton.storage.run.BlockPart;
 import dev.baton.storage.run.Unwritten;
@@ -32,7 +31,7 @@ final class BatchSpan {
   boolean holdsBlocks;
 
   /** For each batch, how far its offset is from the first, and below that its address. */
-  @Hot private long[] entries;
+  private long[] entries;
 
   private int count;
 
@@ -46,6 +45,11 @@ final class BatchSpan {
 
   int batchCount() {
     return count;
+  }
+
+  /** Reads the end of its index, for the cache's sake. */
+  int loadEnd() {
+    return (int) entries[Math.max(count - 1, 0)];
   }
 
   boolean continuesAt(long offset) {

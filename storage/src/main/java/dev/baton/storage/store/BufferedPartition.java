@@ -1,6 +1,5 @@
 package dev.baton.storage.store;
 
-import dev.baton.core.model.Hot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.run.RangeMap;
 import dev.baton.storage.run.RangeMap.Range;
@@ -17,7 +16,7 @@ final class BufferedPartition {
   final PartitionId id;
   private final RangeMap<Boolean> held = new RangeMap<>();
   private final RangeMap<BatchSpan> inMemory = new RangeMap<>();
-  @Hot private @Nullable BatchSpan tail;
+  private @Nullable BatchSpan tail;
   private long tailFrom;
   private long tailMappedTo;
 

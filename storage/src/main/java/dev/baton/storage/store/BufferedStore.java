@@ -129,6 +129,12 @@ public final class BufferedStore implements RecordStore {
       @Hot private @Nullable BufferedPartition state;
 
       @Override
+      public int load() {
+        BatchSpan tail = state == null ? null : state.tail();
+        return tail == null ? 0 : tail.loadEnd();
+      }
+
+      @Override
       public void add(
           long offset,
           int count,

@@ -283,7 +283,8 @@ class CompactionSafetyStoriesTest extends CompactionStories {
     scenario.clients().drawKeysFrom(5);
     Machine full = follower(0);
     full.drive().shrink(1 << 20, 150_000);
-    while (count(Event.SKIPPED_FOR_DISK) < 10) {
+    // Fewer could fit in the room that a checkpoint frees, and be copied with no compaction.
+    while (count(Event.SKIPPED_FOR_DISK) < 60) {
       scenario.write(partition, 20);
       scenario.runFor(100);
     }

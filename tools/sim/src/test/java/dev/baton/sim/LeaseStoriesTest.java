@@ -155,7 +155,15 @@ class LeaseStoriesTest extends OperatorStories {
     scenario.runFor(20_000);
     assertThat(isOn(OLD)).isTrue();
 
-    assertThat(renews(uninformed)).isFalse();
+    // Each try asks one partition at random. One that the node still thinks it leads never answers,
+    // as the news of its seal is dropped with no reset of the link.
+    List<Reply> replies = new ArrayList<>();
+    Incarnation node = requireNonNull(uninformed.process());
+    for (int tries = 0; tries < 20; tries++) {
+      node.run(() -> node.broker().confirmRevocations(replies::add));
+    }
+    scenario.runFor(30_000);
+    assertThat(replies).isNotEmpty().noneMatch(Replies::isOk);
   }
 
   @Test
