@@ -23,6 +23,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.AccessTable;
+import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.listener.Listener;
 import dev.baton.kafka.listener.PortSettings;
 import io.netty.bootstrap.ServerBootstrap;
@@ -114,19 +115,24 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   }
 
   FakeRealm(PortSettings settings) {
-    this(false, settings);
+    this(false, settings, Optional.empty());
   }
 
   FakeRealm(boolean protocolLoopServesClients) {
-    this(protocolLoopServesClients, PortSettings.of(Listener.open(ANY_PORT)));
+    this(protocolLoopServesClients, PortSettings.of(Listener.open(ANY_PORT)), Optional.empty());
   }
 
-  private FakeRealm(boolean protocolLoopServesClients, PortSettings settings) {
+  FakeRealm(KafkaSide adopted) {
+    this(false, PortSettings.of(Listener.open(ANY_PORT)), Optional.of(adopted));
+  }
+
+  private FakeRealm(
+      boolean protocolLoopServesClients, PortSettings settings, Optional<KafkaSide> adopted) {
     loop = protocolLoopServesClients ? clientLoops.next() : new HaltingLoop();
 
     for (FakeBroker broker : List.of(old, fresh)) {
       var server = new ServerBootstrap().group(clientLoops).channel(EpollServerSocketChannel.class);
-      var listener = KafkaListener.start(broker, loop, server, settings, Optional.empty());
+      var listener = KafkaListener.start(broker, loop, server, settings, adopted);
       listeners.add(listener);
       run(() -> broker.listenOn(listener.addresses().getFirst()));
     }

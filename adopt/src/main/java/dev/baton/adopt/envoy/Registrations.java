@@ -64,7 +64,8 @@ final class Registrations {
     }
     Set<String> listeners = listenerNames(view);
     if (known == null ? isUp : !isCurrent(known, node, listeners)) {
-      register(node, listeners, view);
+      var request = registration(node, realmId, port, view).setClusterId(kafka.clusterId());
+      var _ = calls.send(laneOf(node.getId()), new BrokerRegistrationRequest.Builder(request));
     }
     if (known != null) {
       var _ = heartbeat(known, isUp, view);
@@ -126,19 +127,19 @@ final class Registrations {
   }
 
   /** It claims only the features' present levels, so Kafka refuses to raise any of them. */
-  private void register(NodeInfo node, Set<String> listeners, KafkaView view) {
+  static BrokerRegistrationRequestData registration(
+      NodeInfo node, long realmId, OwnPort port, KafkaView view) {
     Endpoint address = Endpoint.of(node);
     var request =
         new BrokerRegistrationRequestData()
             .setBrokerId(node.getId())
-            .setClusterId(kafka.clusterId())
             .setIncarnationId(KafkaView.incarnationOf(realmId, node.getId()))
 
             // Java takes a broker with two racks for two brokers, and mixes up their fetch
             // sessions.
             .setRack(address.rack())
             .setLogDirs(List.of(new Uuid(DIRECTORY, node.getId())));
-    for (String name : listeners) {
+    for (String name : listenerNames(view)) {
       request
           .listeners()
           .add(
@@ -161,7 +162,7 @@ final class Registrations {
                         .setName(name)
                         .setMinSupportedVersion(level)
                         .setMaxSupportedVersion(level)));
-    var _ = calls.send(laneOf(node.getId()), new BrokerRegistrationRequest.Builder(request));
+    return request;
   }
 
   private CompletableFuture<Void> heartbeat(

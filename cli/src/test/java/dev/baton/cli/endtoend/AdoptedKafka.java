@@ -3,14 +3,19 @@ package dev.baton.cli.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** Moves partitions between a test's Kafka and the realm that adopts it, and reads both logs. */
 record AdoptedKafka(TestKafka kafka, TestRealm realm) {
@@ -22,6 +27,26 @@ record AdoptedKafka(TestKafka kafka, TestRealm realm) {
 
   void awaitMove() throws Exception {
     realm.baton("move", "wait", "--phase", "done", "--timeout", "90s");
+  }
+
+  static List<ConsumerRecord<String, String>> readCommitted(
+      String bootstrap, TopicPartition partition) throws Exception {
+    Map<String, Object> config =
+        Map.of("bootstrap.servers", bootstrap, "isolation.level", "read_committed");
+    var seen = new ArrayList<ConsumerRecord<String, String>>();
+    try (var consumer =
+        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      long end = consumer.endOffsets(List.of(partition)).get(partition);
+      Program.await(
+          partition + " is read",
+          () -> {
+            consumer.poll(Duration.ofMillis(200)).forEach(seen::add);
+            return consumer.position(partition) >= end;
+          });
+    }
+    return seen;
   }
 
   long ledByBaton() throws IOException {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +16,6 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -29,7 +27,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -242,33 +239,12 @@ class AdoptedLogsIT {
   }
 
   private List<String> readCommitted(TopicPartition partition) throws Exception {
-    Map<String, Object> config =
-        Map.of("bootstrap.servers", kafka.bootstrap(), "isolation.level", "read_committed");
-    var seen = new ArrayList<String>();
-    try (var consumer =
-        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
-      consumer.assign(List.of(partition));
-      consumer.seekToBeginning(List.of(partition));
-      long end = consumer.endOffsets(List.of(partition)).get(partition);
-      Program.await(
-          partition + " is read",
-          () -> {
-            consumer
-                .poll(Duration.ofMillis(200))
-                .forEach(
-                    it ->
-                        seen.add(
-                            "%d %d %s %s=%s"
-                                .formatted(
-                                    it.offset(),
-                                    it.timestamp(),
-                                    it.leaderEpoch(),
-                                    it.key(),
-                                    it.value())));
-            return consumer.position(partition) >= end;
-          });
-    }
-    return seen;
+    return AdoptedKafka.readCommitted(kafka.bootstrap(), partition).stream()
+        .map(
+            it ->
+                "%d %d %s %s=%s"
+                    .formatted(it.offset(), it.timestamp(), it.leaderEpoch(), it.key(), it.value()))
+        .toList();
   }
 
   /** Sends three records from this sequence on to whoever leads, and gives their offset. */

@@ -3,11 +3,17 @@ package dev.baton.cli.endtoend;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.baton.cli.local.NodeListing;
 import dev.baton.core.api.PartitionStatus;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -20,8 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * A partition's leader on Baton, or on Kafka, fails at each step of a cut and of the way back. The
- * same faults catch the probed partitions at whatever step those have reached.
+ * Processes of Baton, of Kafka or of both fail at each step of a cut and of the way back. The same
+ * faults catch the probed partitions at whatever step those have reached.
  */
 @EnabledIfSystemProperty(named = "baton.adoption", matches = "true")
 @Execution(ExecutionMode.SAME_THREAD)
@@ -33,18 +39,43 @@ class AdoptionFaultsIT {
   /** Longer than a cut may stall, and than Baton waits for a silent leader. */
   private static final long FAULT_MS = 4_000;
 
-  enum Fault {
-    KILL_NODE,
-    FREEZE_NODE,
-    KILL_BROKER,
-    FREEZE_BROKER;
+  private enum Victim {
+    /** The partition's leader on Baton. */
+    NODE,
+    /** The node that leads the catalog. */
+    ENVOY,
+    ALL_NODES,
+    /** The partition's leader on Kafka. */
+    BROKER,
+    /** Kafka's active one, which is a broker too. */
+    CONTROLLER
+  }
 
-    boolean hitsNode() {
-      return this == KILL_NODE || this == FREEZE_NODE;
+  enum Fault {
+    KILL_NODE("KILL", "segments", Victim.NODE),
+    FREEZE_NODE("STOP", "segments", Victim.NODE),
+    KILL_BROKER("KILL", "segments", Victim.BROKER),
+    FREEZE_BROKER("STOP", "segments", Victim.BROKER),
+    KILL_CONTROLLER("KILL", "packs", Victim.CONTROLLER),
+    KILL_ENVOY("KILL", "packs", Victim.ENVOY),
+    KILL_ALL_NODES("KILL", "packs", Victim.ALL_NODES),
+    KILL_BOTH_LEADERS("KILL", "packs", Victim.NODE, Victim.BROKER),
+    FREEZE_ENVOY_AND_CONTROLLER("STOP", "segments", Victim.ENVOY, Victim.CONTROLLER);
+
+    private final String signal;
+    private final String store;
+    private final Victim first;
+    private final Victim second;
+
+    Fault(String signal, String store, Victim only) {
+      this(signal, store, only, only);
     }
 
-    String signal() {
-      return this == KILL_NODE || this == KILL_BROKER ? "KILL" : "STOP";
+    Fault(String signal, String store, Victim first, Victim second) {
+      this.signal = signal;
+      this.store = store;
+      this.first = first;
+      this.second = second;
     }
   }
 
@@ -80,6 +111,7 @@ class AdoptionFaultsIT {
   @EnumSource
   void noWriteIsLostDoubledOrTakenByBothSides(Fault fault) throws Exception {
     kafka.up();
+    kafka.setStore(fault.store);
     try (var proxy = new ControllerProxy(kafka, -1)) {
       kafka.restartWith(proxy::settings);
       kafka
@@ -109,7 +141,7 @@ class AdoptionFaultsIT {
           probe.check(
               partition,
               both.fetchFromLeader(partition, 0, probe.end(partition)),
-              !fault.hitsNode());
+              fault.second == Victim.BROKER || fault.second == Victim.CONTROLLER);
         }
       }
       realm.baton("verify");
@@ -118,19 +150,24 @@ class AdoptionFaultsIT {
 
   private void moveThrough(Fault fault, Step step, ControllerProxy proxy) throws Exception {
     realm.awaitHealthy();
-    var node = realm.node(leaderOnBaton());
-    int broker = leaderOnKafka();
+    var nodes = new LinkedHashSet<NodeListing>();
+    var brokers = new LinkedHashSet<Integer>();
+    for (Victim victim : EnumSet.of(fault.first, fault.second)) {
+      switch (victim) {
+        case NODE -> nodes.add(realm.node(leaderOnBaton(ORDERS.toString())));
+        case ENVOY -> nodes.add(realm.node(leaderOnBaton("catalog")));
+        case ALL_NODES -> nodes.addAll(realm.nodes());
+        case BROKER -> brokers.add(leaderOnKafka());
+        case CONTROLLER -> brokers.add(activeController(proxy));
+      }
+    }
     String topicId = kafka.metadata(0).topics().find(ORDERS.topic()).topicId().toString();
     Future<?> strike =
         proxy.beforeNext(
             (header, body) ->
                 step.isTakenBy(header) && (body.contains(ORDERS.topic()) || body.contains(topicId)),
             () -> {
-              if (fault.hitsNode()) {
-                Program.signal(node.pid(), fault.signal());
-              } else {
-                kafka.signal(broker, fault.signal());
-              }
+              signal(nodes, brokers, fault.signal);
               return true;
             });
     if (step.goesBack()) {
@@ -140,11 +177,13 @@ class AdoptionFaultsIT {
     }
     strike.get(Program.PATIENCE.toSeconds(), SECONDS);
     Thread.sleep(FAULT_MS);
-    switch (fault) {
-      case KILL_NODE -> realm.local("start", node.id());
-      case KILL_BROKER -> kafka.startStopped();
-      case FREEZE_NODE -> Program.signal(node.pid(), "CONT");
-      case FREEZE_BROKER -> kafka.signal(broker, "CONT");
+    if (fault.signal.equals("STOP")) {
+      signal(nodes, brokers, "CONT");
+    } else {
+      if (!nodes.isEmpty()) {
+        realm.local("start", nodes.stream().map(NodeListing::id).toArray());
+      }
+      kafka.startStopped();
     }
     both.awaitMove();
     Program.await(
@@ -152,10 +191,25 @@ class AdoptionFaultsIT {
         () -> both.ledByBaton() == (step.goesBack() ? 0 : 1 + PROBED.size()));
   }
 
-  private int leaderOnBaton() throws Exception {
+  private void signal(Set<NodeListing> nodes, Set<Integer> brokers, String name) throws Exception {
+    for (NodeListing node : nodes) {
+      Program.signal(node.pid(), name);
+    }
+    for (int broker : brokers) {
+      kafka.signal(broker, name);
+    }
+  }
+
+  private static int activeController(ControllerProxy proxy) throws Exception {
+    try (Admin admin = Admin.create(Map.<String, Object>copyOf(proxy.properties()))) {
+      return admin.describeMetadataQuorum().quorumInfo().get().leaderId();
+    }
+  }
+
+  private int leaderOnBaton(String partition) throws Exception {
     String json = realm.baton("status", "--partitions", "--json");
     return Stream.of(new ObjectMapper().readValue(json, PartitionStatus[].class))
-        .filter(it -> it.name().equals(ORDERS.toString()))
+        .filter(it -> it.name().equals(partition))
         .findAny()
         .orElseThrow()
         .leader();

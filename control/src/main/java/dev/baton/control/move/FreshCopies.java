@@ -80,7 +80,7 @@ public final class FreshCopies {
       return State.STARTS_AFRESH;
     }
     boolean awaitsSome =
-        scope.move().getState() == Move.State.RUNNING
+        scope.move().getState() != Move.State.CANCELLED
             && partitions.stream().anyMatch(scope::isToTake);
     return awaitsSome ? State.ARRIVING : State.ARRIVED;
   }
@@ -94,7 +94,7 @@ public final class FreshCopies {
       pauses.values().removeIf(it -> nowMs - it.untilMs() > MAX_PAUSE_MS);
     }
     State state = states.computeIfAbsent(topic.getNumber(), _ -> look(topic, scope));
-    if (state == State.STARTS_AFRESH || (state == State.ARRIVING && !scope.move().getHold())) {
+    if (state == State.STARTS_AFRESH) {
       lookAgain.run();
     }
     return state;

@@ -3,6 +3,7 @@ package dev.baton.sim.world;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 
+import dev.baton.core.api.Operator;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.NodeInfo;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -46,6 +48,7 @@ public final class Realm {
   private ProducerLimits producerLimits = ProducerLimits.forHeap(1 << 30);
   private long heapBytes = 1 << 30;
   private Consumer<Machine> preparation = _ -> {};
+  private BiConsumer<Operator, Consumer<Reply>> init = Operator::init;
   private int firstLevel = FeatureLevel.LATEST;
   private OptionalInt stripes = OptionalInt.empty();
   private double watchedShareOfForks;
@@ -99,6 +102,11 @@ public final class Realm {
   /** For the nodes that start from now on. */
   public void limitProducers(ProducerLimits limits) {
     producerLimits = limits;
+  }
+
+  /** Before the boot: the command that starts a cluster, as one that adopts Kafka has another. */
+  public void initBy(BiConsumer<Operator, Consumer<Reply>> command) {
+    init = command;
   }
 
   /** Before the boot: the nodes are of a build that supports no higher feature level. */
@@ -309,7 +317,7 @@ public final class Realm {
 
   private @Nullable String refusalOfInit(Incarnation seed) {
     List<Reply> replies = new ArrayList<>();
-    seed.run(() -> seed.operator().init(replies::add));
+    seed.run(() -> init.accept(seed.operator(), replies::add));
     if (!timeline.runUntil(() -> !replies.isEmpty(), BOOT_LIMIT_MS)) {
       return "no answer";
     }

@@ -1,0 +1,43 @@
+package dev.baton.core.compaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.CleanupPolicy;
+import dev.baton.core.proto.DataState;
+import dev.baton.core.state.DataContent;
+import dev.baton.core.state.PartitionState;
+import dev.baton.core.testing.Samples;
+import org.junit.jupiter.api.Test;
+
+/** Compaction keeps what a Kafka broker that fetches the partition late would need. */
+class AdoptedWindowTest {
+  private static final CleanupPolicy AT_ONCE = new CleanupPolicy(true, false, 0, 0, 0, 0, 0, 0);
+
+  private final DataState.Builder state = DataState.newBuilder().setEndOffset(10);
+
+  @Test
+  void tombstonesStay() {
+    state.getCleanedBuilder().setNextSlot(1).setCleanedTo(5).addMarksBuilder().setOffset(5);
+
+    assertThat(window(false).tombstonesBefore()).isEqualTo(5);
+    assertThat(window(true).tombstonesBefore()).isZero();
+  }
+
+  @Test
+  void aLogWithTransactionsIsNotCleaned() {
+    state.addChunksBuilder().setEndOffset(10).setBytes(100).setClosed(true);
+    assertThat(window(true).end()).isEqualTo(10);
+
+    state.getImportsBuilder().setTransactionalTo(3);
+    assertThat(window(true).end()).isZero();
+    assertThat(window(false).end()).isEqualTo(10);
+  }
+
+  private Window window(boolean feedsKafka) {
+    DataContent data =
+        new PartitionState(Samples.emptyPartition().toBuilder().setData(state).build()).data();
+    var ages = new Ages();
+    ages.advance(data, 1_000_000, 0);
+    return new Window(data, AT_ONCE, ages, feedsKafka);
+  }
+}

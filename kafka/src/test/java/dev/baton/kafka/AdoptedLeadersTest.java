@@ -1,0 +1,84 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.fetch;
+import static dev.baton.kafka.Samples.idempotentBatch;
+import static dev.baton.kafka.Samples.only;
+import static dev.baton.kafka.Samples.partitions;
+import static dev.baton.kafka.Samples.produce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.proto.Upstream;
+import dev.baton.groups.request.TopicIds;
+import dev.baton.kafka.adopted.KafkaSide;
+import dev.baton.kafka.routing.Endpoint;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** Until an adopted Kafka is retired, clients believe only the leaders that it names. */
+class AdoptedLeadersTest extends OnFakeRealm {
+  @Test
+  void aProducerIsForwardedUntilKafkaNamesTheNewLeader() throws IOException {
+    realm.stopClock();
+    realm.move(TOPIC, 0);
+    var upstream = Upstream.newBuilder().setPhase(Upstream.Phase.ADOPTED);
+    realm.reroute(TOPIC, 0, route -> route.setUpstream(upstream.setBatonLeader(1)));
+    realm.skipMs(10_000);
+    assertThat(only(send(0)).errorCode()).isZero();
+
+    realm.reroute(TOPIC, 0, route -> route.setUpstream(upstream.setBatonLeader(2)));
+    realm.skipMs(10_000);
+    assertThat(only(send(1)).currentLeader().leaderId()).isEqualTo(2);
+  }
+
+  @Test
+  void aConsumerIsToldWhichOfKafkasBrokersLeadsAgain() throws Exception {
+    try (var adopting = new FakeRealm(new AnyBroker());
+        var consumer = new RawClient(adopting.old)) {
+      adopting.createTopic(TOPIC, 1);
+      adopting.reroute(TOPIC, 0, it -> it.setUpstream(Upstream.newBuilder().setKafkaLeader(100)));
+      var request = fetch(1);
+      request
+          .topics()
+          .getFirst()
+          .setTopicId(adopting.get(() -> TopicIds.of(adopting, adopting.topic(TOPIC))));
+
+      var answer = partitions(consumer.call(request, 16, FetchResponseData.class)).getFirst();
+
+      assertThat(answer.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+      assertThat(answer.currentLeader().leaderId()).isEqualTo(100);
+    }
+  }
+
+  private static final class AnyBroker implements KafkaSide {
+    @Override
+    public Endpoint broker(int id) {
+      return new Endpoint(id, "kafka", 9092, null);
+    }
+
+    @Override
+    public boolean isSilent() {
+      return false;
+    }
+
+    @Override
+    public CompletableFuture<ApiMessage> serveFollower(FetchRequestData request) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<ApiMessage> relay(ApiMessage request, short version) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  private ProduceResponseData send(int sequence) throws IOException {
+    return client.call(produce(0, idempotentBatch(sequence)), 10, ProduceResponseData.class);
+  }
+}

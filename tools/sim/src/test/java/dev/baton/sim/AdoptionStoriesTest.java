@@ -1,0 +1,218 @@
+package dev.baton.sim;
+
+import static dev.baton.core.testing.SampleTransactions.batch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.Losses;
+import dev.baton.core.api.Operator;
+import dev.baton.core.model.Digests;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.AdoptedKafka;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.Upstream.Phase;
+import dev.baton.core.proto.UpstreamChange;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A realm that adopts Kafka, with the story in the place of Kafka and of the importer. */
+class AdoptionStoriesTest extends Stories {
+  private static final int EPOCH = 4;
+
+  private PartitionId second;
+
+  @BeforeEach
+  void copyOneRecordOfEachPartition() {
+    var kafka = AdoptedKafka.newBuilder().setClusterId("theirs").build();
+    scenario =
+        Scenario.start(
+            1,
+            Layout.of(3, 0),
+            it -> {
+              it.limitHeap(96 << 20);
+              it.initBy(
+                  (operator, done) -> operator.adopter().init(kafka, _ -> operator.init(done)));
+            });
+    realm = scenario.realm();
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    Topic topic =
+        Topic.newBuilder()
+            .setName("orders")
+            .setKafkaId(ByteString.copyFrom(new byte[16]))
+            .setReplicas(3)
+            .build();
+    Incarnation via = realm.machine(1).process();
+    this.<Reply>await(via, done -> via.operator().adopter().createTopic(topic, 2, done));
+    scenario.runFor(2_000);
+    partition = new PartitionId(via.broker().catalog().topic("orders").getNumber(), 0);
+    second = new PartitionId(partition.topic(), 1);
+    for (PartitionId each : List.of(partition, second)) {
+      step(each, it -> it.getWishBuilder().setOnBaton(true));
+      step(each, it -> it.getEpochBuilder().setEpoch(EPOCH).setKafkaLeader(0));
+      assertThat(copy(each, 0, 10).getStatus()).isEqualTo(Status.OK);
+    }
+  }
+
+  @Test
+  void aHeldPartitionTakesWritesOnlyUnderItsLeadersLease() {
+    adopt();
+    assertThat(write(partition).getStatus()).isEqualTo(Status.LED_BY_KAFKA);
+    lease(5_000);
+    assertThat(write(partition).getOffset()).isEqualTo(1);
+    scenario.runFor(5_000);
+    assertThat(write(partition).getStatus()).isEqualTo(Status.LED_BY_KAFKA);
+
+    lease(60_000);
+    depose(Machine::kill);
+    assertThat(write(partition).getStatus()).isEqualTo(Status.LED_BY_KAFKA);
+  }
+
+  @Test
+  void aBatchThatComesBetweenTheTwoWritersWaitsForBaton() {
+    step(partition, it -> it.getCaughtUpBuilder().setEpoch(EPOCH).setCaughtUp(true));
+    var replies = new ArrayList<Reply>();
+    Incarnation via = leader().process();
+    via.run(() -> via.broker().call(partition, Requests.write(batch()), replies::add));
+    lease(5_000);
+    adopt();
+    scenario.runUntil("an answer", () -> !replies.isEmpty());
+
+    assertThat(replies.getFirst().getOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void aBatchThatTheHeapsCannotCarryIsNotCopied() {
+    assertThat(copy(partition, 1, 3 << 20).getReason()).contains("offset 1", "a heap of 145 MiB");
+  }
+
+  @Test
+  void aTopicIsDeletedToBeCopiedAfreshOnlyOnceKafkaHasAllOfIt() {
+    adopt();
+    step(second, it -> it.setDiscard("it may keep deleted keys"));
+    scenario.runFor(10_000);
+    assertThat(route().getUpstream().getPhase()).isEqualTo(Phase.ADOPTED);
+
+    step(partition, UpstreamChange.Builder::getWishBuilder);
+    step(partition, it -> it.getReturnBuilder().setAdoptedEpoch(EPOCH + 1));
+    scenario.runFor(10_000);
+    assertThat(route().getUpstream().getPhase()).isEqualTo(Phase.RETURNED);
+
+    step(partition, it -> it.getEpochBuilder().setEpoch(EPOCH + 2).setKafkaLeader(0));
+    scenario.runUntil(
+        "the topic has gone",
+        () -> realm.machine(1).process().broker().catalog().topic("orders") == null);
+  }
+
+  @Test
+  void aRecoveryLeavesEachPartitionOnItsSideAndInKafkasEpoch() {
+    adopt();
+    scenario.runFor(1_000);
+    for (Machine lost : List.of(leader(), follower(0))) {
+      lost.powerOff();
+      lost.wipe();
+    }
+    realm.heal();
+    scenario.runFor(3_000);
+    scenario.recoverLostDisks();
+    scenario.runFor(10_000);
+
+    assertThat(route().getLeaderEpoch()).isEqualTo(EPOCH + 1);
+    lease(5_000);
+    assertThat(write(partition).getOffset()).isGreaterThan(1L << 32);
+    assertThat(write(second).getStatus()).isEqualTo(Status.LED_BY_KAFKA);
+    assertThat(scenario.route(second).getUpstream().getDiscarded()).isTrue();
+  }
+
+  @Test
+  void withoutKafkaEachPartitionGoesOnWithWhatBatonHas() {
+    adopt();
+    scenario.runFor(1_000);
+    assertThat(abandon(false).partitions())
+        .extracting(Losses.Loss::partition)
+        .containsExactly("orders-1", "(groups)", Losses.UNKNOWN_PARTITIONS);
+    assertThat(write(second).getStatus()).isEqualTo(Status.LED_BY_KAFKA);
+
+    abandon(true);
+    scenario.runFor(3_000);
+    assertThat(abandon(true).abandoned()).isTrue();
+    assertThat(write(partition).getOffset()).isEqualTo(1);
+    assertThat(write(second).getOffset()).isGreaterThan(1L << 32);
+  }
+
+  private Losses abandon(boolean acceptLoss) {
+    Incarnation via = leader().process();
+    var request = new Operator.AbandonRequest("kafka", acceptLoss, List.of());
+    return await(via, done -> via.operator().abandon(request, done, _ -> {}));
+  }
+
+  private void adopt() {
+    step(
+        partition,
+        it -> it.getProveBuilder().setEpoch(EPOCH + 1).getTailBuilder().setFromOffset(1));
+    step(partition, it -> it.getAdoptBuilder().setProvedEpoch(EPOCH + 1).setEpoch(EPOCH + 1));
+  }
+
+  private void lease(long lengthMs) {
+    long untilMs = leader().process().broker().scheduler().nowMs() + lengthMs;
+    step(partition, it -> it.getLeaseBuilder().setNode(leader().id()).setUntilMs(untilMs));
+  }
+
+  private Reply copy(PartitionId into, long offset, int bytes) {
+    ByteString payload = ByteString.copyFrom(new byte[bytes]);
+    return step(
+        into,
+        it ->
+            it.getImportBuilder()
+                .setEpoch(EPOCH)
+                .setFromOffset(offset)
+                .addBatchesBuilder()
+                .setBaseOffset(offset)
+                .setCount(1)
+                .setLeaderEpoch(EPOCH)
+                .setPayload(payload)
+                .setChecksum(Digests.checksum(payload)));
+  }
+
+  private Reply write(PartitionId to) {
+    return call(to, batch());
+  }
+
+  private static Entry.Builder batch() {
+    ByteString payload = ByteString.copyFromUtf8("on Baton");
+    return Entry.newBuilder()
+        .setRecords(
+            Records.newBuilder()
+                .setCount(1)
+                .setPayload(payload)
+                .setChecksum(Digests.checksum(payload)));
+  }
+
+  private Reply step(PartitionId of, Consumer<UpstreamChange.Builder> change) {
+    Entry.Builder entry = Entry.newBuilder();
+    change.accept(entry.getUpstreamBuilder());
+    return call(of, entry);
+  }
+
+  private Reply call(PartitionId to, Entry.Builder entry) {
+    Incarnation via = scenario.leader(to).process();
+    return await(via, done -> via.broker().call(to, Requests.write(entry), done));
+  }
+
+  private <T> T await(Incarnation via, Consumer<Consumer<T>> question) {
+    var answers = new ArrayList<T>();
+    via.run(() -> question.accept(answers::add));
+    scenario.runUntil("an answer", () -> !answers.isEmpty());
+    return answers.getFirst();
+  }
+}
