@@ -42,6 +42,7 @@ PLANS = {
         100,
         20,
     ),
+    "adoption": Plan(["steady", "move", "back", "move", "retire"], 3, 50, 12, 0, adopts=True),
     "faults": Plan(
         ["kill-in-move", *["faulty-move", "faulty-upgrade"] * 2], 5, 100, 10, cuts_links=True
     ),
@@ -83,9 +84,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--baton", type=Path, help="the command to test, if not a build of these sources")
     add("--publish", action="store_true", help="write the results into the journal")
     arguments = parser.parse_args()
-    forms = PLANS if arguments.form == "faults" else ["table"]
+    adopts = arguments.form == "adoption"
+    forms = PLANS if arguments.form == "faults" else ["adoption" if adopts else "table"]
     known = sorted({step for form in forms for step in PLANS[form].steps})
     known += FIREWALL_STEPS if arguments.form == "faults" else []
+    known += ["upgrade"] if adopts else []
     if not set(arguments.steps or []) <= set(known):
         parser.error(f"--steps takes {', '.join(known)}")
     roster = everyone(arguments.kafkajs_refresh_ms)
@@ -95,13 +98,17 @@ def parse_arguments() -> argparse.Namespace:
         roster = [client for client in roster if not client.name.startswith("java-2.8")]
     if arguments.form in PLANS:
         steps = arguments.steps or PLANS[arguments.form].steps
-        stops_nodes = not set(steps) <= STEPS_THAT_STOP_NO_NODE
+        stops_nodes = not adopts and not set(steps) <= STEPS_THAT_STOP_NO_NODE
         roster = [client for client in roster if not (stops_nodes and client.holds_drains)]
+    if adopts:  # Any retry can break an idempotent Sarama before 1.50, and every cut brings some.
+        roster = [client for client in roster if not (client.idempotent and client.harmed_by_stops)]
     arguments.clients = [client for client in roster if arguments.only.search(client.name)]
     if not arguments.clients:
         parser.error(f"--only matches none of {', '.join(client.name for client in roster)}")
     if arguments.transactions and (arguments.form == "compacted" or arguments.publish):
         parser.error("--transactions goes with neither compacted nor --publish")
+    if adopts and (arguments.transactions or arguments.secure or arguments.publish):
+        parser.error("adoption goes with none of --transactions, --secure and --publish")
     if arguments.form == "check" and not arguments.folder:
         parser.error("check needs the folder of a run")
     return arguments

@@ -35,6 +35,8 @@ CHANGE_OF_COORDINATOR = re.compile(
 # These end their session at any refused heartbeat, and only that moves them to a new coordinator.
 REJOINING_LIBRARIES = {"kafkajs", "sarama", "kafka-go"}
 
+REFUSED_COMMIT = re.compile("commit: .*(RetriableCommitFailed|Not ?Coordinator)")
+
 DEAD_CONNECTION = re.compile("consume: .*(EOF|broken pipe|connection reset)")
 
 Check = Callable[[Record], Iterator[str]]
@@ -52,7 +54,8 @@ def something_happened(record: Record) -> Iterator[str]:
     acked = [message for message in record.messages.values() if message.acked]
     # Sarama does not tell its application of commits, so only the auditor sees them.
     seen = record.library == "sarama" and any(look.offset > 0 for look in record.looks)
-    if not (record.steps and (record.commits or seen) and any(message.due for message in acked)):
+    scheduled = record.adoption or any(message.due for message in acked)
+    if not (record.steps and (record.commits or seen) and scheduled):
         yield "the record lacks steps, commits or scheduled messages"
     elif not any(look.began >= record.steps[-1].at for look in record.looks):
         yield "the run was cut short: nobody looked at the group's offsets after its last step"
@@ -218,19 +221,18 @@ def no_errors(record: Record) -> Iterator[str]:
     for error in record.errors:
         if _holds_dead_connections(record, error.at) and DEAD_CONNECTION.match(error.text):
             continue
-        if (step := record.planned_step(error.at)) and not _is_dropped_commit(error):
+        if (step := record.planned_step(error.at)) and not _is_dropped_commit(record, error):
             yield f"at {error.at}, during '{step.name}': {error.text}"
 
 
 def few_commits_are_dropped(record: Record) -> Iterator[str]:
     """Some libraries fail the asynchronous commits that meet a change of coordinator."""
     bursts: dict[Step, list[int]] = defaultdict(list)
-    for error in filter(_is_dropped_commit, record.errors):
-        if not (step := record.planned_step(error.at)):
+    for error in record.errors:
+        if not (step := record.planned_step(error.at)) or not _is_dropped_commit(record, error):
             continue
-        if step.name == "steady" or not (
-            record.commit_failure and record.commit_failure in error.text
-        ):
+        is_known = record.commit_failure and record.commit_failure in error.text
+        if step.name == "steady" or not (is_known or _is_refused_by_kafka(record, error)):
             yield f"at {error.at}, during '{step.name}': {error.text}"
         elif not bursts[step] or error.at - bursts[step][-1] >= BURST_MS:
             bursts[step].append(error.at)
@@ -287,8 +289,16 @@ def _with_true_offsets(record: Record) -> list[Message]:
     return [each for each in record.messages.values() if each.partition not in unreliable]
 
 
-def _is_dropped_commit(error: Complaint) -> bool:
-    return error.text.startswith("commit: ") and bool(CHANGE_OF_COORDINATOR.search(error.text))
+def _is_dropped_commit(record: Record, error: Complaint) -> bool:
+    met_change = error.text.startswith("commit: ") and CHANGE_OF_COORDINATOR.search(error.text)
+    return bool(met_change) or _is_refused_by_kafka(record, error)
+
+
+def _is_refused_by_kafka(record: Record, error: Complaint) -> bool:
+    """Kafka's brokers send a client to its next coordinator only by refusing a request."""
+    step = record.planned_step(error.at)
+    moves_groups = record.adoption and step and step.name in ("retire", "upgrade")
+    return bool(moves_groups and REFUSED_COMMIT.match(error.text))
 
 
 def _is_owed_order(record: Record, message: Message) -> bool:

@@ -23,6 +23,7 @@ Each line is an object with an `event` and its time `at`, in epoch milliseconds 
     From the harness
     step       name, began, done, faulty         Its command was done then, and it lingered
     fault      kind, text                        It is about to break something
+    adoption                                     The run begins on Apache Kafka
 """
 
 import json
@@ -37,6 +38,8 @@ Event = dict[str, Any]
 
 # How long after its step a fault can still show: librdkafka waits that long for a silent node.
 AFTERMATH_MS = 60_000
+
+STEPS_WITH_ELECTIONS = {"move", "back", "upgrade"}
 
 
 @dataclass
@@ -114,6 +117,7 @@ class Record:
     idempotent: bool = False
     commit_failure: str = ""
     """The error, if any, with which a change of coordinator is known to fail its commits."""
+    adoption: bool = False
     faults: list[Fault] = field(default_factory=list)
     steps: list[Step] = field(default_factory=list)
     messages: dict[str, Message] = field(default_factory=dict)
@@ -142,7 +146,17 @@ class Record:
         return not any(each.at <= last and time <= self._over_at(each) for each in self.faults)
 
     def had_calm(self, message: Message) -> bool:
-        return self.is_calm(message.intended, message.settled)
+        return self.is_calm(message.intended, message.settled) and not self._met_election(message)
+
+    def _met_election(self, message: Message) -> bool:
+        """Kafka's elections refuse writes in flight, which is a fault to these producers."""
+        if not self.adoption or (self.idempotent and self.library != "kafkajs"):
+            return False
+        return any(
+            step.began <= message.settled and message.intended < step.at
+            for step in self.steps
+            if step.name in STEPS_WITH_ELECTIONS
+        )
 
     def _over_at(self, fault: Fault) -> float:
         return next((s.at for s in self.steps if s.holds(fault.at)), math.inf) + AFTERMATH_MS
@@ -189,6 +203,8 @@ class Record:
                 self.steps.append(Step(**fields))
             case "fault":
                 self.faults.append(Fault(**fields))
+            case "adoption":
+                self.adoption = True
             case unknown:
                 raise ValueError(f"{self.name} has recorded an unknown event: {unknown}")
 

@@ -88,7 +88,8 @@ class Application:
                 lines = ""
                 for partition in draw.sample(range(PARTITIONS), BURST):
                     value = f"{next(numbers)}-{draw.randbytes(8).hex()}"
-                    scheduled = partition == SCHEDULED_PARTITION and draw.random() < 0.5
+                    may_wait = longest_delay_ms > 0 and partition == SCHEDULED_PARTITION
+                    scheduled = may_wait and draw.random() < 0.5
                     due_ms = intended_ms + draw.randrange(longest_delay_ms) if scheduled else 0
                     lines += f"{intended_ms:.0f} {partition} {value} {due_ms:.0f}\n"
                 self._process.stdin.write(lines.encode())

@@ -3,6 +3,7 @@
 import logging
 import threading
 import time
+from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
@@ -24,6 +25,9 @@ DORMANT = "-dormant"
 # Lost connections are expected here, and are not worth a line each.
 QUIET = logging.getLogger("auditor")
 QUIET.disabled = True
+
+Answer = Callable[[], list[TopicPartition]]
+Asker = Callable[[str, list[TopicPartition]], Answer]
 
 
 class Auditor:
@@ -71,22 +75,30 @@ class Auditor:
             if time.monotonic() > deadline:
                 raise RuntimeError("the auditor cannot read the groups' offsets")
 
-    def _try_to_look(self) -> bool:
+    def _asker(self) -> Asker:
         """With a new admin client each time, since one keeps to the first coordinator it found."""
         admin = AdminClient(self._settings)
+
+        def ask(group: str, partitions: list[TopicPartition]) -> Answer:
+            (answer,) = admin.list_consumer_group_offsets(
+                [ConsumerGroupTopicPartitions(group, partitions)], request_timeout=LOOK_TIMEOUT_S
+            ).values()
+            return lambda: answer.result().topic_partitions
+
+        return ask
+
+    def _try_to_look(self) -> bool:
+        ask = self._asker()
         began = now_ms()
         asked = {
-            (name, event): admin.list_consumer_group_offsets(
-                [ConsumerGroupTopicPartitions(group, _partitions(name))],
-                request_timeout=LOOK_TIMEOUT_S,
-            )[group]
+            (name, event): ask(group, _partitions(name))
             for name in self._files
             for event, group in (("looked", name), ("found", name + DORMANT))
         }
         seen = 0
         for (name, event), answer in asked.items():
             with suppress(KafkaException):  # No answer is not a wrong answer.
-                for each in answer.result().topic_partitions:
+                for each in answer():
                     if not each.error:
                         seen += 1
                         offset = max(each.offset, -1)

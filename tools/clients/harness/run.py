@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
+from clients.harness.adoption import AdoptingRealm, AdoptionAuditor
 from clients.harness.application import Application
 from clients.harness.auditor import Auditor
 from clients.harness.events import EventFile
@@ -31,6 +32,8 @@ class Plan:
     """Of a scheduled message. One that outlasts a move is delivered by a cluster that copied it."""
     secure: bool = False
     cuts_links: bool = False
+    adopts: bool = False
+    """The old cluster is Apache Kafka, which has no scheduled messages."""
 
 
 def start_realm(
@@ -39,7 +42,8 @@ def start_realm(
     for client in clients:
         (folder / client.name).mkdir()
     harms_clients = any(client.harmed_by_stops for client in clients)
-    realm = Realm(folder / "realm", baton, harms_clients=harms_clients)
+    kind = AdoptingRealm if plan.adopts else Realm
+    realm = kind(folder / "realm", baton, harms_clients=harms_clients)
     cleanup.callback(realm.down)
     realm.up(plan.new_nodes, secure=plan.secure, cuttable=plan.cuts_links)
     os.environ |= realm.credentials()
@@ -48,9 +52,12 @@ def start_realm(
 
 def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path | None) -> None:
     events = EventFile(folder / "steps.jsonl")
+    if plan.adopts:
+        events.add("adoption")
     with ExitStack() as cleanup:
         realm = start_realm(plan, clients, folder, baton, cleanup)
-        auditor = Auditor(clients, folder, realm.bootstrap("old", "new"))
+        witness = AdoptionAuditor if plan.adopts else Auditor
+        auditor = witness(clients, folder, realm.bootstrap("old", "new"))
         auditor.create_topics()
         auditor.leave_dormant_groups()
         bootstrap = realm.bootstrap("old")

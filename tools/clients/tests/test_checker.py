@@ -237,6 +237,19 @@ def test_order_and_repeats_are_always_judged() -> None:
     assert broken(events, judge_waits=False) == {"stored_in_sending_order", "stored_once"}
 
 
+def test_kafkas_elections_excuse_repeats_only_without_idempotence() -> None:
+    spoils = (add(event("adoption", 0)), swap_the_sending_of_b_and_c, STORE_C_TWICE)
+    assert broken(spoiled(*spoils)) == set()
+    for stricter in (change("client", idempotent=True), change("step", name="steady")):
+        assert broken(spoiled(*spoils, stricter)) == {"stored_in_sending_order", "stored_once"}
+
+
+def test_kafka_may_refuse_a_commit_only_while_groups_move() -> None:
+    spoils = (add(event("adoption", 0)), dropped_commit(1_000))
+    assert broken(spoiled(*spoils)) == {"few_commits_are_dropped"}
+    assert broken(spoiled(*spoils, change("step", name="retire"))) == set()
+
+
 def test_a_fault_excuses_nothing_once_it_is_over() -> None:
     later = event("step", 90_000, name="move", began=70_001, done=80_000, faulty=False)
     repeat = [*journey("d", 0, 3, at=75_000), *journey("d", 0, 4, at=75_000)[2:]]
