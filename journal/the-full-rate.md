@@ -39,3 +39,11 @@ They were not replaced, and other machines were the starved ones a few minutes l
 - The bench took `DUPLICATE_SEQUENCE_NUMBER` for success, as Java does, and then rejected its offset. It now counts such a batch, and requires it to be read once.
   By a reading of the code, no path answers a plain batch with `NONE` and -1. But a node with no replica sent only the search's first read to the leader, and gave up unless that batch was the first copy.
   That is a likely source of the run's -1, and is fixed (`OldRetryIT`). A search that waits over 250 ms in a storm gives the same answer, and still does.
+
+## The second run
+
+**Question.** Since then a verdict on a link no longer makes the whole realm retry, slow and drained nodes [lose their elections](one-weak-node.md), a copy [yields to congestion](background-pace.md#the-minimum-was-too-much-for-a-full-network),
+and the commands' checks take few rounds. Each loop that they break needed dozens of neighbourhoods, or a few starved machines among many, and a tenth has neither. Does a move at the full rate still collapse?
+Do `move back`, `retire` and an upgrade by zones now end? And does 600,000 a second pass on 60 nodes?
+
+The cluster is the same, but the nodes' machines have 6 cores, as two nodes share each at the full rate.

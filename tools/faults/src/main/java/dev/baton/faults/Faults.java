@@ -59,7 +59,7 @@ public final class Faults implements Callable<Integer> {
 
   @Command(description = "Name the scenarios.")
   void list() {
-    Scenarios.all().forEach(each -> System.out.printf("%-17s%s%n", each.name(), each.summary()));
+    Scenarios.all().forEach(each -> System.out.printf("%-19s%s%n", each.name(), each.summary()));
   }
 
   @Command(
