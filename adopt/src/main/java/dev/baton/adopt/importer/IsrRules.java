@@ -104,10 +104,14 @@ final class IsrRules {
     return at.levelAtMs() >= 0 && context.scheduler.nowMs() - at.levelAtMs() <= NEAR_MS;
   }
 
-  /** With fewer, Kafka would refuse {@code acks=all} writes once it leads. */
+  /**
+   * With fewer, Kafka would refuse {@code acks=all} writes once it leads. Kafka 3.9's metadata
+   * lacks a {@code min.insync.replicas} from the brokers' files, so it takes half of the replicas
+   * anyway.
+   */
   private long needed(KafkaPartition seen) {
     long brokers = kafkasReplicas(seen).size();
-    return Math.max(1, Math.min(brokers, kafka.minInSync(seen)));
+    return Math.max(1, Math.clamp(kafka.minInSync(seen), (brokers + 1) / 2, brokers));
   }
 
   /** A broker that has restarted since its fetch may have lost what it had not synced. */

@@ -228,6 +228,18 @@ class ImporterTest implements LocalLogs {
   }
 
   @Test
+  void aPartitionDoesNotGoBackToOneBrokerOfThree() {
+    kafka.minInSync = 1;
+    adopt();
+    wish(false);
+    fetched(100, 1);
+    assertThat(settle()).isEqualTo(Phase.ADOPTED);
+
+    fetched(101, 1);
+    assertThat(settle()).isEqualTo(Phase.RETURNED);
+  }
+
+  @Test
   void aLogThatHasLostCommittedRecordsIsNeverAdopted() {
     kafka.log.clear();
     kafka.elect(101);

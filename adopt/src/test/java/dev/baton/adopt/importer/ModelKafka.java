@@ -38,6 +38,7 @@ final class ModelKafka implements KafkaSource {
   OptionalLong lastHeardMs = OptionalLong.empty();
   int maxBatchesInAFetch = Integer.MAX_VALUE;
   int fetches;
+  int minInSync = 2;
   long logStart;
   long highWatermark;
 
@@ -147,7 +148,7 @@ final class ModelKafka implements KafkaSource {
 
   @Override
   public int minInSync(KafkaPartition partition) {
-    return 2;
+    return minInSync;
   }
 
   @Override

@@ -56,7 +56,10 @@ class AdoptionRemediesIT {
       both.move(TO_BATON);
       List<NodeListing> nodes = realm.nodes();
       signal(nodes, "STOP");
-      Program.await("Kafka has fenced Baton", () -> kafka.partition(0, FIRST).leaderId() < 0);
+      for (int broker : TestKafka.BROKERS) {
+        Program.await(
+            "it lists no paused node", () -> kafka.metadata(broker).brokers().size() == 3);
+      }
       long batonsEnd = probe.end(FIRST);
       try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrap()))) {
         admin.electLeaders(ElectionType.UNCLEAN, Set.of(FIRST)).all().get();
