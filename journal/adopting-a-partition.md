@@ -46,13 +46,34 @@ goes out with its own base offset. An empty batch only updates its producer. A `
 **Producers come from batch headers, corrected by DescribeProducers.** That answer includes batches above the high watermark. Seeding from it at once would
 acknowledge the retry of a batch that Kafka then loses. So the seed waits until the copy has passed the log's end as of that answer, in the same epoch.
 
-**A copy that may have missed a tombstone is never adopted.** Kafka drops a tombstone `delete.retention.ms` after it drops the key's old value. A copy that has
-been behind for longer (and for at least ten minutes), and then meets a cleaned batch, becomes `BROKEN`. For the same reason a copy goes on after `move back`.
-Starting the copy afresh would be better, but a partition's history cannot be erased.
+**A copy that may have missed a tombstone is read again.** Kafka drops a tombstone `delete.retention.ms` after it drops the key's old value. A copy that has
+been behind for longer, and then meets a cleaned batch, is in doubt. If a second reading gives the same sum of checksums, Kafka has removed nothing that was
+copied. Otherwise the copy is discarded (`CutReadiness`). The first version broke such a copy at once, and so had to ignore settings under ten minutes, which
+revived keys. Comparing keys would also keep copies that Kafka has cleaned harmlessly, but needs decompression and a key map. It was not built.
 
 **Before `Adopt`, Kafka's followers get an empty answer.** An error makes them pause for a second, and the true end would make the old leader cut off its tail.
 
 **No transactions or scheduled messages in the hold.** Kafka would get neither a coordinator's state nor a pending message on the way back.
+
+## Dead ends, and the ways out
+
+The rivals were reasoned about, and not built.
+
+| State | Way out | Rival, and why not |
+|---|---|---|
+| Baton leads, with no proof and no Kafka broker in the ISR | Ask all Kafka replicas for their logs' ends, log `Undo`, and put the best back | Without the entry, a deposed leader could open the ISR that its successor has locked |
+| A broken copy | The whole topic goes back, is discarded and deleted, and the envoy creates it again (`FreshCopies`). So a topic's partitions are released together | Erasing one partition reuses its offsets, which is safe only with every node up and a round like that of `abandon` |
+| The same, with records that Kafka lacks | Only after the operator has moved it to Kafka | Kafka's own replicas drop such records unasked, but then no report would show the loss |
+| An unclean election while Baton is paused or cut off | A held partition writes only under a lease of 8 s (`WriteLease`) | A flag in the log comes too late for a thawed node, which first reads the requests in its sockets |
+| Kafka's controllers are down | All the partition's Kafka replicas can renew that lease, by answering in its epoch | Their fetches would cost nothing, but may have lain in a socket too |
+| Kafka is lost | `abandon kafka`. Copies that Kafka led go on after a gap | Without the gap, consumers that had read further would skip new records |
+| Most of Baton's disks are lost | `recover` keeps each partition's side and Kafka's epoch. A copy that Kafka leads, then or later, is discarded | Its offsets have leapt, so it cannot follow Kafka |
+| A transactional producer comes after the plan | Each imported transactional batch holds the cut, until Kafka lists no such producer | Waiting only for open transactions lets the next one hang |
+
+The lease has a price: with all of Kafka out of reach, held partitions take no writes until it is back or abandoned.
+
+Baton's compaction drops markers in its first pass. A Kafka broker that then fetched the partition would keep those transactions open for good. So until
+the release, a partition with transactions is not compacted, and the others keep their tombstones.
 
 ## What failed: 600 partitions
 
@@ -84,6 +105,23 @@ six processes throughout. The idempotent producer lost and doubled nothing, and 
 
 Kafka fences a dead broker after 9 s. The first run with frozen nodes ended before its last fault: a thawed node had gone back to its
 bootstrap addresses, which did not lead through the test's proxy.
+
+Later runs had more victims, mostly on `packs`. Two of them and a build shared the three cores, which had no idle time, so restarts were slow. All passed.
+
+| Killed | Kafka | Joining | Election | Lock | Back in the ISR | Reassignment |
+|---|---|---|---|---|---|---|
+| Baton's leader | 3.9.1 | 1.6 | 0.4 | 0.6 | 1.4 | 1.5 |
+| Kafka's leader | 3.9.1 | 14.0 | 14.0 | 0.4 | 13.6 | 10.4 |
+| Both | 3.9.1 | 8.5 | 9.0 | 9.9 | 43.4 | 16.1 |
+| The envoy | 4.4.0 | 1.3 | 1.5 | 1.0 | 2.5 | 0.5 |
+| Kafka's controller, a broker too | 4.4.0 | 6.0 | 2.2 | 5.1 | 12.1 | 16.2 |
+| | 3.9.1 | 4.2 | 4.9 | 4.6 | 14.3 | 13.8 |
+| All of Baton's nodes | 4.4.0 | 10.4 | 1.4 | 0.9 | 31.6 | 1.0 |
+| | 3.9.1 | 9.1 | 10.8 | 1.5 | 10.7 | 1.9 |
+
+In the wait of 43 s, the producer was sent to the dead broker, and later got NOT_ENOUGH_REPLICAS. The servers' logs were not kept. The likely cause is
+that the partition went back with that broker alone in its ISR: Kafka 3.9's metadata log lacks a `min.insync.replicas` from the brokers' files, so the
+importer took it for 1. It now waits for at least half of the replicas. That run was not repeated.
 
 ## Leaving a rule out
 
