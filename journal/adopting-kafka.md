@@ -6,7 +6,7 @@ Every real user's first move starts from Apache Kafka, and no application may re
 controller as brokers, and [take each partition by an election](adopting-a-partition.md). Something must speak for those nodes, copy
 Kafka's metadata, and turn `move start --from kafka` into reassignments. That is the **envoy**, in the module `adopt`.
 
-The runbook works on Kafka 4.4.0 and 3.9.1. `--adopt` is still refused, in `AdoptOption`, for [what is missing](#what-is-missing). So is `POST /v1/init` with `adopt`, in `AdminApi`, unless the node has `-Dbaton.adoption=true`, as in the tests.
+[The runbook](../docs/coming-from-kafka.md) works on Kafka 4.4.0 and 3.9.1.
 
 ## Choices
 
@@ -24,6 +24,33 @@ The rivals in this table were reasoned about, and not built.
 | Who is a super user? | The operator repeats `super.users` in the properties, or the plan refuses | Kafka shows that it is set, but not its value |
 | When do nodes register? | At the first `move start`. They unregister once all has gone back | At `init`, clients would be sent to Baton before any plan had passed |
 | When does the envoy stop? | Ten minutes after a retired Kafka falls silent. The properties are then erased | At `retire`, Kafka would fence Baton's nodes and tell its clients that no partition has a leader |
+
+## Kafka's password
+
+The first version put all of the operator's properties into the catalog, and erased them ten minutes after Kafka's end. But journals and backups would have kept them.
+
+| Option | Judgement |
+|---|---|
+| Seal them with a key derived from the realm's secret | That secret lies beside the disks, and each rotation would need them sealed again. Not built |
+| Require Kafka's config providers | One forgotten line stores a password, and the admin API could make a node send any of its files to any host. Not built |
+| **Store the file's path, and have each node read and watch it** | Nothing needs erasing. Every node needs the file, as it does the trust store, and the plan names one that lacks it |
+
+Only the addresses and `super.users` may be stored, so an unknown property counts as secret. Kafka's JAAS parser quotes the word at which it stops, so its message is dropped.
+
+## After `retire`
+
+Kafka's brokers ran on, took changes that never reached Baton, and named themselves as transaction coordinators. Copying on was no option, as the catalog now changes too.
+So the envoy unregisters them. They go on answering Metadata, with Baton's nodes alone: a `kafka-topics --create` that was pointed at a retired broker made its topic on Baton.
+A request that is sent straight to one is still accepted. Digests of Kafka's topics, configs, ACLs, users and quotas, recorded just before the retirement, show it (`LateChanges`).
+
+## The plan
+
+| Check | How, and why so |
+|---|---|
+| Old message formats | It fetches each log's first batch, `__consumer_offsets` included, for at most 3 s a plan, and remembers those that pass |
+| Offsets | It fetches each group's, for at most 5 s. The log's size would say little, as its active segment is not compacted |
+| Heaps and disks | Partitions have their seats from `init` on, so each node's share is summed, and no placement is tried |
+| The release | It repeats the checks, as groups move only after it and may have changed in the hold |
 
 ## The pace of cuts
 
@@ -54,13 +81,17 @@ That halves the worst wait, and doubles the length of a first move, when all cod
 - **A refusal is enough on the way back.** Kafka led a partition for 2 s while the producer went on asking Baton.
 - **A cancel restores what was.** It elects the first of Kafka's replicas, which may lack the old leader's `acks=1` writes. So a cut puts the leader first among them.
   This came from reading Kafka's code, and it changes the preferred leader of a partition that was not on it.
-- **A route with no upstream is released.** `recover` makes such routes too, and Kafka would then have deleted the only copy. It is now refused until Kafka is retired.
+- **A route with no upstream is released.** `recover` makes such routes too, and Kafka would then have deleted the only copy.
+- **One request can fetch all of a broker's offsets.** With 700 groups the answer had 68 MB, over the link's limit, and the release timed out without naming the cause. It now asks for 50 groups at a time.
+- **Any listener's address will do.** Baton relayed Metadata through the listener that it dials, so a client of any other was told of addresses that it might not reach. Answers are now rewritten for the client's listener.
+- **A broker's configs are those of its clients.** The plan also refused PLAIN or certificates on the controllers' listener, which no client meets.
 
 ## Tests
 
     scripts/mvn -pl cli -am -Pend-to-end verify -Dit.test=AdoptionIT -Dbaton.adoption=true
 
-That needs about eight minutes after the unit tests, so CI skips it. `KAFKA_VERSION=3.9.1` chooses another Kafka.
+That needs about eight minutes after the unit tests, so CI skips it. `KAFKA_VERSION=3.9.1` chooses another Kafka. `AdoptionGatesIT` has the refusals, gates and listeners.
+CI runs `KafkaRunbookIT`, with TLS, SCRAM, ACLs, a controller by itself and the signpost. It took 66 s on two cores, and no write waited over 1.2 s.
 One test keeps the old leader from reading the metadata log. With the epoch left out of the proof, it fails with both sides taking writes.
 
 The whole runbook ran once on each version, under `baton bench --planned` with 48 partitions, 500 messages a second and four groups of two: a quarter held,
@@ -75,26 +106,10 @@ Those errors fail the bench.
 
 ## What is missing
 
-[Groups](adopting-groups.md#what-is-missing) have their own list.
+[Groups](adopting-groups.md#what-is-missing) and [known issues](../docs/known-issues.md#adopting-kafka) have their own lists.
 
-Faults:
-
-- `recover` and `abandon` are refused until Kafka is retired. So a partition that loses most of its disks stays down, and a Kafka that is lost for good cannot be retired.
-- Until `retire`, Baton relays Metadata, so clients stall while all of Kafka's brokers are down, even for released partitions.
-- A cut stays closed if all of Kafka's replicas leave the ISR after the election and the epoch rises again before the proof. So does a new partition that Kafka
-  has placed only on Baton's nodes, if its leader changes before it is mended.
-- After an unclean election, a partition takes no more writes on Baton and fails the report. Nothing gives out the records that only Baton has, or lets it move again.
-- A topic, user or ACL that is changed at Kafka's brokers after `retire` is accepted there, and never reaches Baton.
-
-The plan and the report:
-
-- Transactional producers are refused only by the plan. One that first writes to a partition after it is not noticed.
-- The plan does not list Kafka's clients, and does not check heaps or try the placement. The health gate and `--max-wait` show in the status, but hold back no cut.
-  `retire kafka` does not ask whether clients still depend on Kafka's addresses.
-- Every listener of Kafka must have the protocol of Baton's one port. PLAIN is refused, as its passwords cannot be copied. Groups' configs are not copied.
-- The report compares with one of Kafka's replicas, one partition at a time, through the node that was asked. It says of a partition that has gone back that it has always been on Kafka.
-- The properties lie in the catalog in clear text, with any password that is not given through a config provider.
-- The way back needs a pace that follows its waits.
-
-Not run: TLS, `depot`, librdkafka, Streams, Connect, the signpost at Kafka's addresses, dedicated controllers, more than four nodes, an upgrade or decommission during
-a hold, and the erasing of the properties. CI has no test with real Kafka. The manual needs its page, and someone who did not write this must check clients' records under faults.
+- Neither the plan nor `retire kafka` can see Kafka's clients.
+- The plan weighs offsets, but not group members or producers' state. Where its time runs out, it only warns.
+- Users who log in by certificate or token are refused, though Baton has those logins. So are Kafka 4.0 to 4.3, which nobody has tried.
+- The report compares with one of Kafka's replicas, one partition at a time, through the node that was asked.
+- No test waits the ten minutes after which nodes disconnect from a retired Kafka. One scripted run did, and they stayed disconnected after a restart.

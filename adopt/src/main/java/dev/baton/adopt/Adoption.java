@@ -13,7 +13,7 @@ import dev.baton.adopt.standby.StandbyPort;
 import dev.baton.adopt.standby.Standbys;
 import dev.baton.adopt.survey.FirstContact;
 import dev.baton.adopt.survey.KafkaSurvey;
-import dev.baton.adopt.survey.OwnPort;
+import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Replies;
@@ -49,7 +49,7 @@ public final class Adoption implements KafkaSide, AutoCloseable {
 
   private final Broker broker;
   private final Adopter adopter;
-  private final OwnPort port;
+  private final OwnListeners listeners;
   private final Executor loop;
   private final SettingsWatch settings = new SettingsWatch();
   private volatile @Nullable Parts parts;
@@ -57,10 +57,10 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   private String lastFailure = "";
   private Optional<String> lateChange = Optional.empty();
 
-  public Adoption(Broker broker, Adopter adopter, OwnPort port, Executor loop) {
+  public Adoption(Broker broker, Adopter adopter, OwnListeners listeners, Executor loop) {
     this.broker = broker;
     this.adopter = adopter;
-    this.port = port;
+    this.listeners = listeners;
     this.loop = loop;
     lastHeardMs = broker.scheduler().nowMs();
   }
@@ -169,9 +169,10 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   }
 
   @Override
-  public @Nullable Endpoint broker(int id) {
+  public @Nullable Endpoint broker(int id, String listener) {
     return Optional.ofNullable(parts)
-        .map(it -> it.kafka.view().broker(id))
+        .map(it -> it.kafka.view())
+        .map(it -> new KafkaView(it.image(), listeners.counterpartOf(listener, it)).broker(id))
         .map(KafkaView.Broker::node)
         .filter(it -> !it.isEmpty())
         .map(it -> new Endpoint(id, it.host(), it.port(), it.rack()))
@@ -216,9 +217,9 @@ public final class Adoption implements KafkaSide, AutoCloseable {
       standbyPort = new StandbyPort(broker, standbys);
       importer = Importer.start(broker, kafka, standbys, loop);
       groups = new GroupImport(broker, adopter, kafka, relay, importer);
-      outlook = new Outlook(broker, kafka, survey, groups::routeOf, port, loop);
+      outlook = new Outlook(broker, kafka, survey, groups::routeOf, listeners, loop);
       adopter.attach(outlook);
-      envoy = new Envoy(broker, adopter, kafka, outlook, port, loop);
+      envoy = new Envoy(broker, adopter, kafka, outlook, listeners, loop);
       envoy.start();
     }
 

@@ -115,7 +115,8 @@ final class ClientServices implements AutoCloseable {
             metadataCache,
             leaders,
             detours,
-            id -> shared.adopted().map(kafka -> kafka.broker(id)).orElse(null));
+            (id, listener) ->
+                shared.adopted().map(kafka -> kafka.broker(id, listener)).orElse(null));
     this.traffic = new ProducerTraffic(mirror, clients, redirects, shared.shedding());
     this.unreadWrites = new UnreadWrites(mirror, clients, traffic);
     this.refresh = new ForcedRefresh(mirror, clients, metadataCache, leaders, shared.shedding());

@@ -58,7 +58,7 @@ class AdoptedLeadersTest extends OnFakeRealm {
 
   private static final class AnyBroker implements KafkaSide {
     @Override
-    public Endpoint broker(int id) {
+    public Endpoint broker(int id, String listener) {
       return new Endpoint(id, "kafka", 9092, null);
     }
 

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.adopt.Adoption;
-import dev.baton.adopt.survey.OwnPort;
+import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.control.node.Node;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState.Stage;
@@ -288,9 +288,9 @@ final class RunningNode implements AutoCloseable {
 
   private void startAdoptionIfAny(Node node) {
     if (node.broker().catalog().adoptedKafka().getPropertiesCount() > 0) {
-      ListenerConfig first = config.listeners().getFirst();
-      var port = new OwnPort(first.encrypted(), first.mechanisms());
-      var started = new Adoption(node.broker(), node.operator().adopter(), port, loop);
+      var listeners =
+          new OwnListeners(config.listeners().stream().map(ListenerConfig::info).toList());
+      var started = new Adoption(node.broker(), node.operator().adopter(), listeners, loop);
       adoption = started;
       loop.execute(started::start);
     }

@@ -2,7 +2,7 @@ package dev.baton.adopt.envoy;
 
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaView;
-import dev.baton.adopt.survey.OwnPort;
+import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Adoptions;
@@ -54,7 +54,7 @@ public final class Envoy {
       Adopter adopter,
       KafkaCluster kafka,
       Outlook outlook,
-      OwnPort port,
+      OwnListeners listeners,
       Executor loop) {
     this.broker = broker;
     this.adopter = adopter;
@@ -63,7 +63,7 @@ public final class Envoy {
     this.loop = loop;
     calls = new ControllerCalls(kafka, this::wake);
     registrations =
-        new Registrations(kafka, calls, port, broker.catalog().realmId(), broker.scheduler());
+        new Registrations(kafka, calls, listeners, broker.catalog().realmId(), broker.scheduler());
     copier = new CatalogCopier(broker, adopter);
     heartbeatDueMs = broker.scheduler().nowMs();
     cuts = new Cuts(heartbeatDueMs);

@@ -7,7 +7,7 @@ import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.report.LogComparisons;
 import dev.baton.adopt.survey.KafkaSurvey;
 import dev.baton.adopt.survey.Objections;
-import dev.baton.adopt.survey.OwnPort;
+import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.adopt.survey.ServerConfigs;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
@@ -53,7 +53,7 @@ public final class Outlook implements Adopter.KafkaSide {
   private final KafkaSurvey survey;
   private final LogComparisons logs;
   private final Function<KafkaPartition, Optional<Route>> groupRoutes;
-  private final OwnPort port;
+  private final OwnListeners listeners;
   private final Executor loop;
   private final LateChanges lateChanges = new LateChanges();
   private ServerConfigs configs = ServerConfigs.UNKNOWN;
@@ -70,14 +70,14 @@ public final class Outlook implements Adopter.KafkaSide {
       KafkaCluster kafka,
       KafkaSurvey survey,
       Function<KafkaPartition, Optional<Route>> groupRoutes,
-      OwnPort port,
+      OwnListeners listeners,
       Executor loop) {
     this.broker = broker;
     this.kafka = kafka;
     this.survey = survey;
     this.groupRoutes = groupRoutes;
     this.logs = new LogComparisons(broker, kafka, loop);
-    this.port = port;
+    this.listeners = listeners;
     this.loop = loop;
     configsDueMs = broker.scheduler().nowMs();
   }
@@ -239,7 +239,7 @@ public final class Outlook implements Adopter.KafkaSide {
 
   private Objections objections(KafkaView view) {
     List<Integer> nodes = broker.nodes().stream().map(NodeInfo::getId).toList();
-    return new Objections(view, configs(), port, broker.catalog(), nodes);
+    return new Objections(view, configs(), listeners, broker.catalog(), nodes);
   }
 
   private Findings findings(

@@ -2,7 +2,8 @@ package dev.baton.adopt.envoy;
 
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaView;
-import dev.baton.adopt.survey.OwnPort;
+import dev.baton.adopt.survey.OwnListeners;
+import dev.baton.core.model.Listeners;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.kafka.routing.Endpoint;
@@ -10,10 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.apache.kafka.common.Uuid;
@@ -23,6 +21,7 @@ import org.apache.kafka.common.message.UnregisterBrokerRequestData;
 import org.apache.kafka.common.requests.BrokerHeartbeatRequest;
 import org.apache.kafka.common.requests.BrokerRegistrationRequest;
 import org.apache.kafka.common.requests.UnregisterBrokerRequest;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.server.common.MetadataVersion;
 
@@ -38,16 +37,20 @@ final class Registrations {
 
   private final KafkaCluster kafka;
   private final ControllerCalls calls;
-  private final OwnPort port;
+  private final OwnListeners own;
   private final long realmId;
   private final Scheduler scheduler;
   private final Map<Integer, Long> liftedAtMs = new HashMap<>();
 
   Registrations(
-      KafkaCluster kafka, ControllerCalls calls, OwnPort port, long realmId, Scheduler scheduler) {
+      KafkaCluster kafka,
+      ControllerCalls calls,
+      OwnListeners own,
+      long realmId,
+      Scheduler scheduler) {
     this.kafka = kafka;
     this.calls = calls;
-    this.port = port;
+    this.own = own;
     this.realmId = realmId;
     this.scheduler = scheduler;
   }
@@ -62,9 +65,9 @@ final class Registrations {
     if (!calls.isIdle(laneOf(node.getId()))) {
       return;
     }
-    Set<String> listeners = listenerNames(view);
-    if (known == null ? isUp : !isCurrent(known, node, listeners)) {
-      var request = registration(node, realmId, port, view).setClusterId(kafka.clusterId());
+    Map<String, Endpoint> addresses = addressesOf(node, own, view);
+    if (!addresses.isEmpty() && (known == null ? isUp : !isCurrent(known, addresses))) {
+      var request = registration(node, realmId, own, view).setClusterId(kafka.clusterId());
       var _ = calls.send(laneOf(node.getId()), new BrokerRegistrationRequest.Builder(request));
     }
     if (known != null) {
@@ -112,24 +115,36 @@ final class Registrations {
     return broker.incarnationId().equals(KafkaView.incarnationOf(realmId, broker.id()));
   }
 
-  private static Set<String> listenerNames(KafkaView view) {
-    var names = new TreeSet<String>();
-    view.image().cluster().brokers().values().forEach(it -> names.addAll(it.listeners().keySet()));
-    return names;
+  /** By the names of Kafka's listeners. Empty if the node would turn the clients of any away. */
+  private static Map<String, Endpoint> addressesOf(
+      NodeInfo node, OwnListeners own, KafkaView view) {
+    var addresses = new TreeMap<String, Endpoint>();
+    for (String name : view.listenerNames()) {
+      String address = Listeners.addressFor(node, own.standInFor(name));
+      if (address == null) {
+        return Map.of();
+      }
+      addresses.put(name, Endpoint.at(address, node));
+    }
+    return addresses;
   }
 
-  private static boolean isCurrent(BrokerRegistration known, NodeInfo node, Set<String> listeners) {
-    Endpoint address = Endpoint.of(node);
-    return known.listeners().keySet().equals(listeners)
-        && known.rack().equals(Optional.ofNullable(address.rack()))
-        && known.nodes().stream()
-            .allMatch(it -> it.host().equals(address.host()) && it.port() == address.port());
+  private static boolean isCurrent(BrokerRegistration known, Map<String, Endpoint> addresses) {
+    var registered = new HashMap<String, Endpoint>();
+    known
+        .listeners()
+        .forEach(
+            (name, it) ->
+                registered.put(
+                    name,
+                    new Endpoint(known.id(), it.host(), it.port(), known.rack().orElse(null))));
+    return registered.equals(addresses);
   }
 
   /** It claims only the features' present levels, so Kafka refuses to raise any of them. */
   static BrokerRegistrationRequestData registration(
-      NodeInfo node, long realmId, OwnPort port, KafkaView view) {
-    Endpoint address = Endpoint.of(node);
+      NodeInfo node, long realmId, OwnListeners own, KafkaView view) {
+
     var request =
         new BrokerRegistrationRequestData()
             .setBrokerId(node.getId())
@@ -137,18 +152,20 @@ final class Registrations {
 
             // Java takes a broker with two racks for two brokers, and mixes up their fetch
             // sessions.
-            .setRack(address.rack())
+            .setRack(Endpoint.of(node).rack())
             .setLogDirs(List.of(new Uuid(DIRECTORY, node.getId())));
-    for (String name : listenerNames(view)) {
-      request
-          .listeners()
-          .add(
-              new BrokerRegistrationRequestData.Listener()
-                  .setName(name)
-                  .setHost(address.host())
-                  .setPort(address.port())
-                  .setSecurityProtocol(port.protocol().id));
-    }
+    addressesOf(node, own, view)
+        .forEach(
+            (name, address) ->
+                request
+                    .listeners()
+                    .add(
+                        new BrokerRegistrationRequestData.Listener()
+                            .setName(name)
+                            .setHost(address.host())
+                            .setPort(address.port())
+                            .setSecurityProtocol(
+                                SecurityProtocol.forName(own.standInFor(name).getProtocol()).id)));
     var levels = new TreeMap<>(view.image().features().finalizedVersions());
     levels.put(
         MetadataVersion.FEATURE_NAME,

@@ -28,6 +28,7 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.helpers.NOPLogger;
 
 /**
  * Connections to Kafka's nodes, one to each, on a thread of their own. Any thread may send. A node
@@ -48,6 +49,17 @@ public final class KafkaLink implements AutoCloseable {
   private static final long IDLE_POLL_MS = 1_000;
   private static final long MAX_IDLE_CONNECTION_MS = 300_000;
   private static final Logger LOG = LoggerFactory.getLogger(KafkaLink.class);
+
+  /**
+   * Kafka's client would log each failed connection, twice a second. Senders hear of them anyway.
+   */
+  private static final LogContext QUIET =
+      new LogContext() {
+        @Override
+        public Logger logger(Class<?> owner) {
+          return NOPLogger.NOP_LOGGER;
+        }
+      };
 
   private record Call(
       Node node,
@@ -97,7 +109,7 @@ public final class KafkaLink implements AutoCloseable {
             Time.SYSTEM,
             /* discoverBrokerVersions= */ true,
             new ApiVersions(),
-            context,
+            QUIET,
             MetadataRecoveryStrategy.NONE,
             BootstrapConfiguration.DISABLED,
             false);

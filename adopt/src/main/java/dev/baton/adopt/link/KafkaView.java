@@ -6,7 +6,9 @@ import static org.apache.kafka.common.internals.Topic.isInternal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
@@ -68,6 +70,13 @@ public record KafkaView(MetadataImage image, String listener) {
             it.epoch(),
             it.fenced() || it.inControlledShutdown(),
             isBaton(id));
+  }
+
+  /** Those that any registered broker has. */
+  public Set<String> listenerNames() {
+    var names = new TreeSet<String>();
+    image.cluster().brokers().values().forEach(it -> names.addAll(it.listeners().keySet()));
+    return names;
   }
 
   public boolean isBaton(int id) {

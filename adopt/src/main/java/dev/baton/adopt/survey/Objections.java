@@ -9,11 +9,14 @@ import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
+import dev.baton.core.proto.ListenerInfo;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.admin.ForeignSettings;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.server.common.MetadataVersion;
 
@@ -24,7 +27,11 @@ import org.apache.kafka.server.common.MetadataVersion;
  * @param nodes the ids of Baton's nodes
  */
 public record Objections(
-    KafkaView view, ServerConfigs configs, OwnPort port, Catalog catalog, List<Integer> nodes) {
+    KafkaView view,
+    ServerConfigs configs,
+    OwnListeners listeners,
+    Catalog catalog,
+    List<Integer> nodes) {
   /** The cut relies on Kafka's internal protocols, which any release may change. */
   private static final List<String> TESTED_VERSIONS = List.of("3.9", "4.4");
 
@@ -66,8 +73,18 @@ public record Objections(
             "Kafka's controllers elect only replicas that are in sync"),
         check(
             "logins",
-            Stream.concat(otherProtocols(), otherLogins()),
+            Stream.concat(
+                brokers()
+                    .flatMap(it -> it.listeners().values().stream())
+                    .map(it -> Map.entry(it.listener(), it.securityProtocol()))
+                    .distinct()
+                    .flatMap(it -> unfitListener(it.getKey(), it.getValue())),
+                otherLogins()),
             "clients log in to Baton as they do to Kafka"),
+        check(
+            "listeners",
+            brokers().flatMap(this::mixedNetworks),
+            "clients stay on the networks that they use"),
         check("defaults", unfitDefaults(), "Baton honours the brokers' defaults for topics"),
         check("group configs", unfitGroupConfigs(), "Baton honours the configs of Kafka's groups"));
   }
@@ -172,29 +189,49 @@ public record Objections(
         .formatted(subject, UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG);
   }
 
-  /** Baton's one port stands in for every listener, that of Kafka's own followers included. */
-  private Stream<String> otherProtocols() {
-    return brokers()
-        .flatMap(broker -> broker.listeners().values().stream())
-        .filter(it -> it.securityProtocol() != port.protocol())
-        .map(
-            it ->
-                "Kafka's listener %s is %s, and Baton's Kafka port is %s"
-                    .formatted(it.listener(), it.securityProtocol(), port.protocol()));
+  /** Each listener counts, that of Kafka's own followers included. */
+  private Stream<String> unfitListener(String name, SecurityProtocol protocol) {
+    ListenerInfo own = listeners.standInFor(name);
+    if (!own.getProtocol().equals(protocol.name)) {
+      return Stream.of(
+          "Kafka's listener %s is %s, and Baton's %s is %s; give every node a listener.%s like Kafka's"
+              .formatted(
+                  name, protocol, own.getName(), own.getProtocol(), OwnListeners.nameFor(name)));
+    }
+    boolean needsCertificate =
+        protocol.name.endsWith("SSL")
+            && atListener(name, "ssl.client.auth").anyMatch(it -> !it.equals("none"));
+    return Stream.concat(
+        when(
+            needsCertificate || own.getNeedsCertificate(),
+            "listener "
+                + name
+                + " asks for clients' certificates on either side, and such users are not carried over"),
+        atListener(name, "sasl.enabled.mechanisms")
+            .filter(_ -> own.getMechanismsCount() > 0)
+            .flatMap(it -> unfitMechanism(it, own)));
+  }
+
+  /**
+   * Baton cannot tell the clients of two such listeners apart, and gives all the addresses of one.
+   */
+  private Stream<String> mixedNetworks(BrokerRegistration broker) {
+    return broker.listeners().values().stream()
+        .flatMap(
+            it -> {
+              String told =
+                  listeners.counterpartOf(listeners.standInFor(it.listener()).getName(), view);
+              return when(
+                  broker.node(told).filter(other -> !other.host().equals(it.host())).isPresent(),
+                  "the clients of Kafka's listener %s would be sent to the hosts of %s; give every node a listener.%s"
+                      .formatted(it.listener(), told, OwnListeners.nameFor(it.listener())));
+            });
   }
 
   private Stream<String> otherLogins() {
-    boolean hasLogins = !port.mechanisms().isEmpty();
+    boolean hasLogins = listeners.haveLogins();
     boolean hasAcls = anyListener("authorizer.class.name").findAny().isPresent();
     return Stream.of(
-            anyListener("ssl.client.auth")
-                .filter(it -> port.encrypted() && !it.equals("none"))
-                .map(
-                    _ ->
-                        "Kafka asks for clients' certificates (ssl.client.auth), and Baton cannot"),
-            anyListener("sasl.enabled.mechanisms")
-                .filter(_ -> hasLogins)
-                .flatMap(this::unfitMechanism),
             anyListener("authorizer.class.name")
                 .filter(it -> !it.equals(STANDARD_AUTHORIZER))
                 .map(it -> "Baton cannot run the authorizer " + it),
@@ -221,28 +258,27 @@ public record Objections(
         .flatMap(it -> it);
   }
 
-  private Stream<String> unfitMechanism(String mechanism) {
-    if (!port.mechanisms().contains(mechanism)) {
+  private static Stream<String> unfitMechanism(String mechanism, ListenerInfo own) {
+    if (!own.getMechanismsList().contains(mechanism)) {
       return Stream.of(
           "Kafka offers the SASL mechanism %s, and Baton only %s"
-              .formatted(mechanism, port.mechanisms()));
+              .formatted(mechanism, own.getMechanismsList()));
     }
     return when(
-        mechanism.equals("PLAIN"),
-        "Kafka offers PLAIN, whose passwords cannot be copied; move its users to SCRAM");
+        !mechanism.startsWith("SCRAM-"),
+        "Kafka offers " + mechanism + ", whose users cannot be copied; move them to SCRAM");
   }
 
-  /** The items of a config's values at the brokers' listeners. No client meets the controllers'. */
+  /** No client meets the controllers' listeners, so they do not count. */
   private Stream<String> anyListener(String name) {
-    List<String> overrides =
-        brokers()
-            .flatMap(it -> it.listeners().keySet().stream())
-            .distinct()
-            .map(it -> ListenerName.normalised(it).configPrefix() + name)
-            .toList();
+    return view.listenerNames().stream().flatMap(it -> atListener(it, name));
+  }
+
+  /** The items of a config's values, which a listener may set for itself. */
+  private Stream<String> atListener(String listener, String name) {
+    String own = ListenerName.normalised(listener).configPrefix() + name;
     return configs.brokers().values().stream()
-        .flatMap(
-            all -> overrides.stream().map(key -> all.getOrDefault(key, all.getOrDefault(name, ""))))
+        .map(all -> all.getOrDefault(own, all.getOrDefault(name, "")))
         .flatMap(it -> Stream.of(it.split(",", -1)))
         .map(String::strip)
         .filter(it -> !it.isEmpty());

@@ -3,8 +3,10 @@ package dev.baton.adopt.envoy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.adopt.BothSides;
-import dev.baton.adopt.survey.OwnPort;
+import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.kafka.listener.Listener;
+import java.net.InetSocketAddress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -13,9 +15,9 @@ class RegistrationsTest {
   void aNodeHasTheRackInKafkaThatItsLeaderHintsGive() {
     NodeInfo node =
         NodeInfo.newBuilder().setId(11).setKafkaAddress("n11:9092").setZone("west").build();
-    var port = new OwnPort(false, List.of());
+    var listeners = new OwnListeners(List.of(Listener.open(new InetSocketAddress(0)).info()));
 
-    assertThat(Registrations.registration(node, 42, port, new BothSides().view()).rack())
+    assertThat(Registrations.registration(node, 42, listeners, new BothSides().view()).rack())
         .isEqualTo("west");
   }
 }

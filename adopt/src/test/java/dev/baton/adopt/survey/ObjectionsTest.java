@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.adopt.BothSides;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.api.MovePlan;
+import dev.baton.core.proto.ListenerInfo;
 import dev.baton.core.proto.Topic;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ObjectionsTest {
   private final BothSides sides = new BothSides();
-  private OwnPort port = new OwnPort(false, List.of());
+  private OwnListeners listeners = new OwnListeners(List.of(listener("default", "PLAINTEXT")));
   private List<Integer> nodes = List.of(11, 12, 13);
 
   @Test
@@ -96,7 +97,9 @@ class ObjectionsTest {
     "allow.everyone.if.no.acl.found, '', allow.everyone"
   })
   void aLoginThatBatonLacksIsRefused(String name, String value, String cause) {
-    port = new OwnPort(true, List.of("SCRAM-SHA-512", "PLAIN"));
+    listeners =
+        new OwnListeners(
+            List.of(listener("default", "SASL_SSL", "SCRAM-SHA-512", "PLAIN", "OAUTHBEARER")));
     sides.register(0, new Uuid(1, 1), SecurityProtocol.SASL_SSL);
     sides.brokerConfigs.put("sasl.enabled.mechanisms", "SCRAM-SHA-512");
     sides.brokerConfigs.put(
@@ -108,7 +111,8 @@ class ObjectionsTest {
 
   @Test
   void theControllersListenerMayHaveALoginThatBatonLacks() {
-    port = new OwnPort(true, List.of());
+    listeners =
+        new OwnListeners(List.of(listener("default", "PLAINTEXT"), listener("clients", "SSL")));
     sides.register(0, new Uuid(1, 1), SecurityProtocol.SSL);
     sides.brokerConfigs.put("listener.name.controller.ssl.client.auth", "required");
 
@@ -133,8 +137,16 @@ class ObjectionsTest {
         .contains("group 'one'", "group 'other'", "consumer.heartbeat.interval.ms");
   }
 
+  private static ListenerInfo listener(String name, String protocol, String... mechanisms) {
+    return ListenerInfo.newBuilder()
+        .setName(name)
+        .setProtocol(protocol)
+        .addAllMechanisms(List.of(mechanisms))
+        .build();
+  }
+
   private String blockers() {
-    var objections = new Objections(sides.view(), sides.configs(), port, sides, nodes);
+    var objections = new Objections(sides.view(), sides.configs(), listeners, sides, nodes);
     return Stream.concat(
             objections.toCluster().stream(), Stream.of(objections.toTopics(sides.topics)))
         .filter(it -> it.result() == MovePlan.Result.BLOCKED)

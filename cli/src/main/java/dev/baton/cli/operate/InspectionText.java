@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.baton.cli.console.Table;
 import dev.baton.core.api.Inspection;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Sizes;
 import java.util.List;
 import java.util.Locale;
@@ -27,7 +28,12 @@ public final class InspectionText {
         .unmoved()
         .forEach(
             (cluster, count) ->
-                text.add("%,d partitions have always been on %s.".formatted(count, cluster)));
+                text.add(
+                    "%,d partitions %s on %s."
+                        .formatted(
+                            count,
+                            cluster.equals(Adoptions.KAFKA) ? "are" : "have always been",
+                            cluster)));
     text.add(
         "Internal partitions, which a plan and the status count too, have no records to list.\n"
             + "The source's figures were written into each partition's log at its seal. "

@@ -2,12 +2,15 @@ package dev.baton.cli.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.cli.local.NodeListing;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -19,6 +22,7 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -165,6 +169,78 @@ class AdoptionGatesIT {
         () -> realm.status().problems().toString().contains("Kafka's configs were changed"));
     assertThat(realm.refusal("retire", "kafka")).contains("Kafka's configs were changed");
     realm.baton("retire", "kafka", "--accept", "clients");
+  }
+
+  @Test
+  void eachListenersClientsStayOnIt() throws Exception {
+    String login =
+        ScramLoginModule.class.getName() + " required username=\"shop\" password=\"shop\";";
+    kafka.up(3, List.of("--add-scram", "SCRAM-SHA-256=[name=shop,password=shop]"), Map.of());
+    create(new NewTopic("orders", ORDERS.size(), (short) 3));
+    int firstPort = kafka.controllerPort(10);
+    kafka.restartWith(
+        broker ->
+            """
+      listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d,OUT_SIDE://127.0.0.2:%d
+      listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,OUT_SIDE:SASL_PLAINTEXT
+      sasl.enabled.mechanisms=SCRAM-SHA-256
+      listener.name.out_side.scram-sha-256.sasl.jaas.config=%s
+      authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+      super.users=User:shop;User:ANONYMOUS
+      """
+                .formatted(
+                    kafka.address(broker),
+                    kafka.controllerPort(broker),
+                    firstPort + broker,
+                    login));
+    Map<String, String> superUsers = Map.of("super.users", "User:shop");
+    kafka.adoptBy(realm, 3, superUsers);
+    assertThat(realm.refusal("move", "start", "--from", "kafka", "--to", "new"))
+        .contains("give every node a listener.outside");
+
+    realm.local("down");
+    for (NodeListing node : realm.nodes()) {
+      Files.writeString(
+          Path.of(node.data()).resolveSibling("node.properties"),
+          """
+        kafka.anonymous=unrestricted
+        listener.outside.listen=127.0.0.2:%d
+        listener.outside.protocol=SASL_PLAINTEXT
+        listener.outside.sasl=SCRAM-SHA-256
+        """
+              .formatted(firstPort + 2 + node.id() % 1000),
+          StandardOpenOption.APPEND);
+    }
+    kafka.adoptBy(realm, 3, superUsers);
+    Map<String, String> outside =
+        Map.of(
+            "bootstrap.servers",
+            "127.0.0.2:" + (firstPort + 3),
+            "security.protocol",
+            "SASL_PLAINTEXT",
+            "sasl.mechanism",
+            "SCRAM-SHA-256",
+            "sasl.jaas.config",
+            login);
+    try (var writer = new CountingWriter("127.0.0.2:" + firstPort, outside, ORDERS)) {
+      both.move("start", "--from", "kafka", "--to", "new", "--hold");
+      writer.awaitProgress();
+      for (int i = 0; i < 10; i++) {
+        try (Admin admin = Admin.create(Map.<String, Object>copyOf(outside))) {
+          assertThat(admin.describeCluster().nodes().get())
+              .hasSize(6)
+              .allMatch(it -> it.host().equals("127.0.0.2"));
+          admin
+              .alterConsumerGroupOffsets(
+                  "group" + i, Map.of(ORDERS.getFirst(), new OffsetAndMetadata(0)))
+              .all()
+              .get();
+        }
+      }
+      both.move("back");
+      writer.awaitProgress();
+      writer.assertAllIsRead("127.0.0.2:" + firstPort);
+    }
   }
 
   private void allowUncleanElectionsOfGroups(boolean allowed) throws Exception {

@@ -12,6 +12,7 @@ import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.Listeners;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
@@ -97,8 +98,24 @@ record KafkaPreflight(
                             count.getValue().getKafka().getCatalog())
                         .filter(it -> !it.isEmpty())
                         .map(it -> "node " + count.getKey() + ": " + it));
+    Stream<String> unlike =
+        host.directory().keepersOf(move.getTo()).stream()
+            .flatMap(
+                node ->
+                    host.directory().selfInfo().getListenersList().stream()
+                        .filter(it -> !Listeners.offers(node, it))
+                        .map(
+                            it ->
+                                "node "
+                                    + node.getId()
+                                    + " lacks the listener "
+                                    + Listeners.describe(it)));
     Check found =
-        Check.of("connections", Result.BLOCKED, causes, "every node follows Kafka's metadata");
+        Check.of(
+            "connections",
+            Result.BLOCKED,
+            Stream.concat(causes, unlike),
+            "every node follows Kafka's metadata");
     return found.result() == Result.OK && !silent.isEmpty()
         ? new Check(found.name(), Result.WARNING, "nodes " + silent + " do not answer")
         : found;

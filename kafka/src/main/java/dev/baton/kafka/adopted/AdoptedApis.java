@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.Adoptions;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.RefusalLog;
@@ -11,11 +12,16 @@ import dev.baton.kafka.wire.RequestReader;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -112,6 +118,7 @@ public final class AdoptedApis {
         answer.whenCompleteAsync(
             (response, failure) -> {
               if (failure == null) {
+                readdress(response, exchange.client().usedListener().getName());
                 exchange.answer(response);
               } else {
                 log.warn("Closing " + exchange.client().describe() + ": " + failure.getMessage());
@@ -120,6 +127,36 @@ public final class AdoptedApis {
               }
             },
             mirror::fromAnyThread);
+  }
+
+  /**
+   * Kafka has named its brokers by the listener that Baton dials, which the client may not reach.
+   */
+  private void readdress(ApiMessage response, String listener) {
+    IntFunction<Optional<Endpoint>> at = id -> Optional.ofNullable(kafka.broker(id, listener));
+    switch (response) {
+      case MetadataResponseData all ->
+          all.brokers()
+              .forEach(
+                  it ->
+                      at.apply(it.nodeId())
+                          .ifPresent(to -> it.setHost(to.host()).setPort(to.port())));
+      case DescribeClusterResponseData all ->
+          all.brokers()
+              .forEach(
+                  it ->
+                      at.apply(it.brokerId())
+                          .ifPresent(to -> it.setHost(to.host()).setPort(to.port())));
+      case FindCoordinatorResponseData one when !one.host().isEmpty() ->
+          at.apply(one.nodeId()).ifPresent(to -> one.setHost(to.host()).setPort(to.port()));
+      case FindCoordinatorResponseData all ->
+          all.coordinators()
+              .forEach(
+                  it ->
+                      at.apply(it.nodeId())
+                          .ifPresent(to -> it.setHost(to.host()).setPort(to.port())));
+      default -> {}
+    }
   }
 
   private boolean isUnderWay() {

@@ -17,6 +17,9 @@ public interface KafkaSide {
   /** Whether none of its brokers answers this node. It answers at once. */
   boolean isSilent();
 
-  /** Null unless that broker is registered. It answers at once. */
-  @Nullable Endpoint broker(int id);
+  /**
+   * Where a client of that listener of Baton's finds the broker, if it is registered. It answers at
+   * once.
+   */
+  @Nullable Endpoint broker(int id, String listener);
 }

@@ -1,6 +1,7 @@
 package dev.baton.kafka.shedding;
 
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.Listeners;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
@@ -13,7 +14,7 @@ import dev.baton.kafka.wire.Client;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether, when and where to send on the client of a partition led by another node. */
@@ -39,7 +40,7 @@ public final class Redirects {
   private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final Detours detours;
-  private final IntFunction<@Nullable Endpoint> kafkasBrokers;
+  private final BiFunction<Integer, String, @Nullable Endpoint> kafkasBrokers;
   private final int self;
 
   public Redirects(
@@ -47,7 +48,7 @@ public final class Redirects {
       MetadataCache metadataCache,
       Leaders leaders,
       Detours detours,
-      IntFunction<@Nullable Endpoint> kafkasBrokers) {
+      BiFunction<Integer, String, @Nullable Endpoint> kafkasBrokers) {
     this.kafkasBrokers = kafkasBrokers;
     this.detours = detours;
     this.mirror = mirror;
@@ -85,11 +86,19 @@ public final class Redirects {
    * The adopted Kafka's broker that leads, if one does. Only for a request that is refused anyway:
    * a client may hear of a cut before this node does.
    */
+  public @Nullable Redirect toKafka(Client client, @Nullable Route route) {
+    return toKafka(client.usedListener().getName(), route);
+  }
+
   public @Nullable Redirect toKafka(@Nullable Route route) {
+    return toKafka(Listeners.DEFAULT, route);
+  }
+
+  private @Nullable Redirect toKafka(String listener, @Nullable Route route) {
     if (route == null || !route.getUpstream().hasKafkaLeader()) {
       return null;
     }
-    Endpoint leader = kafkasBrokers.apply(route.getUpstream().getKafkaLeader());
+    Endpoint leader = kafkasBrokers.apply(route.getUpstream().getKafkaLeader(), listener);
     return leader == null ? null : new Redirect(leader, route.getLeaderEpoch());
   }
 
