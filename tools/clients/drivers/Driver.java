@@ -186,6 +186,7 @@ public record Driver(String bootstrap, String name, List<String> options) {
   private KafkaConsumer<String, String> join(int member, boolean commitsItself) {
     Properties settings = settings();
     settings.put("group.id", name);
+    settings.put("client.rack", System.getenv().getOrDefault("CLIENT_RACK", ""));
     settings.put("auto.offset.reset", "earliest");
     settings.put("interceptor.classes", Commits.class.getName());
     settings.put("enable.auto.commit", !commitsItself);

@@ -1,5 +1,6 @@
 """The driver for librdkafka, through confluent-kafka."""
 
+import os
 import sys
 import threading
 from collections.abc import Callable
@@ -14,7 +15,7 @@ from clients.drivers.common import COMMITS_PER_ABORT, MEMBERS, PARTITIONS, emit,
 
 
 def connection(bootstrap: str) -> dict[str, Any]:
-    settings = {"bootstrap.servers": bootstrap}
+    settings = {"bootstrap.servers": bootstrap, "client.rack": os.environ.get("CLIENT_RACK", "")}
     if secure := login():
         settings |= {
             "security.protocol": "SASL_SSL",

@@ -109,6 +109,10 @@ final class FakeBroker implements Broker, Broker.Topics {
             .build();
   }
 
+  void setZone(String zone) {
+    self = self.toBuilder().setZone(zone).build();
+  }
+
   void listenOn(InetSocketAddress bound) {
     address = bound;
     self = self.toBuilder().setKafkaAddress(bootstrap()).build();

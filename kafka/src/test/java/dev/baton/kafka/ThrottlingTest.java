@@ -120,6 +120,18 @@ class ThrottlingTest extends OnFakeRealm {
   }
 
   @Test
+  void kafkaPythonIsSlowedWithoutAThrottleTimeThatItWouldOversleep() throws Exception {
+    limit("producer_byte_rate", 1_000, GREEDY);
+    try (var python = new RawClient(realm.old, "greedy")) {
+      python.call(hello("kafka-python"), 3, ApiVersionsResponseData.class);
+      assertThat(send(python, 2 * BURST).throttleTimeMs()).isZero();
+      python.send(produce(0, batch(10)), BY_NAME);
+      awaitSighting();
+      assertThat(endOffset(0)).isEqualTo(1);
+    }
+  }
+
+  @Test
   void batchesWithoutSequencesAreReadAtOnceWhenTheirPartitionMoves() throws Exception {
     runUpDebt();
     greedy.send(produce(0, batch(10)), BY_NAME);

@@ -56,6 +56,11 @@ final class Feed {
   long toldSettled;
   boolean toldHistoryWhole;
 
+  /** The receiver serves consumers of its zone, until that time. */
+  boolean hasReaders;
+
+  long readersUntilMs;
+
   /** The incarnation that the progress below belongs to. */
   @Nullable Member receiver;
 

@@ -32,6 +32,9 @@ final class Feeds {
   /** Each round travels down the whole tree. A crowd of more feeds rests a millisecond for each. */
   private static final int MIN_REST_MS = 25;
 
+  /** A follower that still has consumers says so again well within this. */
+  private static final long READERS_MS = 2_000;
+
   /** The rest of the room for committed entries is for members, which a standby must not cost. */
   private static final double STANDBYS_SHARE = 0.25;
 
@@ -267,7 +270,7 @@ final class Feeds {
         continue;
       }
       sendEntries(feed, room);
-      if (feed.prompted || (withCommitIndex && lacksCommitIndex(feed))) {
+      if (feed.prompted || ((withCommitIndex || hasReaders(feed)) && lacksCommitIndex(feed))) {
         AppendMessage notice = append(feed, feed.sentIndex);
         notice.quiet = !feed.prompted;
         send(feed, notice);
@@ -466,6 +469,22 @@ final class Feeds {
     return feed.windowStart < log.baseIndex() && feed.receiver != null
         ? MAX_BYTES_IN_FLIGHT
         : log.bytes(Math.max(feed.windowStart, log.baseIndex()), feed.sentIndex);
+  }
+
+  /** Consumers at that node see a record only once it hears of the commit. Zero names none. */
+  void noteReadReplica(int node) {
+    Feed feed = node == 0 ? null : to(node);
+    if (feed != null) {
+      feed.hasReaders = true;
+      feed.readersUntilMs = replica.host().scheduler().nowMs() + READERS_MS;
+    }
+  }
+
+  private boolean hasReaders(Feed feed) {
+    if (feed.hasReaders && replica.host().scheduler().nowMs() >= feed.readersUntilMs) {
+      feed.hasReaders = false;
+    }
+    return feed.hasReaders;
   }
 
   private boolean lacksCommitIndex(Feed feed) {

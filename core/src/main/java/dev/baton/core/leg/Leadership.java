@@ -143,6 +143,11 @@ public final class Leadership {
     }
   }
 
+  /** See {@link Feeds#noteReadReplica}. */
+  public void noteReadReplica(int node) {
+    replica.feeds().noteReadReplica(node);
+  }
+
   /**
    * Answers once a quorum has confirmed that the state here holds all that committed before now.
    */

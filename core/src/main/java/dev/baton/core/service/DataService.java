@@ -132,6 +132,7 @@ final class DataService implements Service {
     } else if (request.getWrite().hasBegin()) {
       transactions.begin(request.getWrite().getBegin(), done);
     } else if (request.hasBarrier()) {
+      term.noteReadReplica(request.getBarrier().getReadReplica());
       term.barrier(
           reply ->
               done.accept(Replies.isOk(reply) ? withBounds(reply, request.getBarrier()) : reply));

@@ -28,6 +28,7 @@ final class FetchAnswer {
 
     Errors error = Errors.NONE;
     @Nullable Redirect redirect;
+    int readReplica = ReadReplicas.NONE;
 
     // Copied from the cursor at the end, which moves on while the response is written.
     long startOffset;

@@ -57,7 +57,14 @@ public final class FetchApi {
     this.leaders = leaders;
     this.congestion = new Congestion(mirror.scheduler(), mirror::usualCallMs);
     var spacing = new FetchSpacing(loops, mirror::usualCallMs, congestion::delayMs);
-    this.context = new LongPoll.Context(mirror, metadataCache, redirects, rejoins, spacing);
+    this.context =
+        new LongPoll.Context(
+            mirror,
+            metadataCache,
+            redirects,
+            rejoins,
+            spacing,
+            new ReadReplicas(mirror, metadataCache, leaders));
     this.waiting = new WaitingPolls(mirror.scheduler(), rejoins::isPaused);
     leaders.onGain(waiting::gained);
     rejoins.onPause(waiting::paused);

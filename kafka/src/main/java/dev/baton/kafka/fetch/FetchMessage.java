@@ -27,6 +27,9 @@ public final class FetchMessage {
 
   final byte isolationLevel;
 
+  /** The consumer's {@code client.rack}, or empty. */
+  final String rack;
+
   final int sessionId;
   int sessionEpoch;
   final List<Position> positions = new ArrayList<>(2);
@@ -53,9 +56,7 @@ public final class FetchMessage {
     for (int topics = hasSessions ? in.readCount() : 0; topics > 0; topics--) {
       readForgotten(in, readTopic(in, version));
     }
-    if (version >= FIRST_VERSION_WITH_RACK) {
-      in.readString();
-    }
+    rack = version >= FIRST_VERSION_WITH_RACK ? in.readString() : "";
     in.endStruct();
   }
 

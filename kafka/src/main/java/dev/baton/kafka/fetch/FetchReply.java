@@ -118,7 +118,7 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
       out.endStruct();
     }
     if (version >= FIRST_VERSION_WITH_READ_REPLICA) {
-      out.writeInt(-1);
+      out.writeInt(share.readReplica);
     }
     out.writeLength(share.bytes);
     for (int i = 0; i < share.batches.size(); i++) {

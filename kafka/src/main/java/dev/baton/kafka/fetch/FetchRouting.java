@@ -35,6 +35,8 @@ final class FetchRouting {
   private final FetchSession session;
   private final EpochErasures erasures;
   private final boolean readCommitted;
+  private final String zone;
+  private int referrals;
 
   FetchRouting(
       LongPoll poll,
@@ -42,8 +44,9 @@ final class FetchRouting {
       Exchange exchange,
       FetchSession session,
       EpochErasures erasures,
-      boolean readCommitted) {
-    this.readCommitted = readCommitted;
+      FetchMessage request) {
+    this.readCommitted = request.readsCommitted();
+    this.zone = ReadReplicas.zoneOf(exchange, request);
     this.poll = poll;
     this.context = context;
     this.mirror = context.mirror();
@@ -80,7 +83,11 @@ final class FetchRouting {
           leader == null ? redirects.here(exchange.client(), route.getLeaderEpoch()) : leader);
       return false;
     }
+    if (!zone.isEmpty() && refers(cursor, tail, route)) {
+      return false;
+    }
     if (!redirects.isLedHere(route)
+        && (zone.isEmpty() || !context.readReplicas().servesHere(zone, tail, route))
         && (isForwarded(cursor, tail, route)
             ? awaitsRecords(cursor, tail)
             : shed(cursor, partition, route, endOffset >= 0))) {
@@ -103,6 +110,24 @@ final class FetchRouting {
           || cursor.stableOffset < tail.stableOffset();
     }
     return false;
+  }
+
+  /** librdkafka drops records that come with a referral, so a share that has begun goes on. */
+  private boolean refers(Cursor cursor, Tail tail, Route route) {
+    if (!redirects.isLedHere(route)
+        || session.size() - referrals <= ReadReplicas.partitionsToKeep(exchange.client())
+        || cursor.offset < 0
+        || cursor.offset > tail.endOffset()
+        || (cursor.share != null && cursor.share.bytes > 0)) {
+      return false;
+    }
+    int follower = context.readReplicas().refer(exchange.client(), zone, tail.partition, route);
+    if (follower != ReadReplicas.NONE) {
+      noteEnd(cursor);
+      referrals++;
+      poll.refer(cursor, follower);
+    }
+    return follower != ReadReplicas.NONE;
   }
 
   /**

@@ -38,7 +38,8 @@ final class LongPoll {
       MetadataCache metadataCache,
       Redirects redirects,
       Rejoins rejoins,
-      FetchSpacing spacing) {}
+      FetchSpacing spacing,
+      ReadReplicas readReplicas) {}
 
   private interface Read {
     void start(
@@ -116,7 +117,7 @@ final class LongPoll {
     this.context = context;
     this.turn = turn;
     this.readCommitted = request.readsCommitted();
-    this.routing = new FetchRouting(this, context, exchange, session, erasures, readCommitted);
+    this.routing = new FetchRouting(this, context, exchange, session, erasures, request);
     this.exchange = exchange;
     this.session = session;
     this.whenAnswered = whenAnswered;
@@ -331,6 +332,14 @@ final class LongPoll {
             .sent(exchange.client(), cursor.tail == null ? null : cursor.tail.route(), redirect);
       }
     }
+    share.complete = true;
+    due = true;
+  }
+
+  /** Answers for the partition with no records, but with the follower that is to serve them. */
+  void refer(Cursor cursor, int follower) {
+    Share share = answer.include(cursor);
+    share.readReplica = follower;
     share.complete = true;
     due = true;
   }

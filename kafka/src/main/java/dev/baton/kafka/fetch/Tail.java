@@ -48,6 +48,7 @@ final class Tail implements Broker.Watcher {
 
   private boolean usedSinceSweep;
   private @Nullable LeaderEnd leader;
+  private @Nullable FollowerLease lease;
 
   Tail(Mirror mirror, PartitionId partition, ObjIntConsumer<Tail> whenCached) {
     this.partition = partition;
@@ -88,6 +89,13 @@ final class Tail implements Broker.Watcher {
       leader = new LeaderEnd(mirror, partition, this::wakeCursors);
     }
     leader.follow(FOLLOW_MS, endOffset, ownReadableEnd(true));
+  }
+
+  FollowerLease lease() {
+    if (lease == null) {
+      lease = new FollowerLease(mirror, this);
+    }
+    return lease;
   }
 
   /** False for a while after the leader has failed to give its end. */
@@ -228,7 +236,7 @@ final class Tail implements Broker.Watcher {
     return run.subList(0, count);
   }
 
-  private void wakeCursors() {
+  void wakeCursors() {
     for (Cursor cursor = cursors; cursor != null; cursor = cursor.next) {
       cursor.session.wake(cursor);
     }

@@ -128,6 +128,11 @@ public final class Client {
     usedListener = listener.info().toBuilder().clearMechanisms().addMechanisms(mechanism).build();
   }
 
+  /** Drawn at random for each connection. */
+  public long id() {
+    return id;
+  }
+
   public InetAddress address() {
     return address;
   }

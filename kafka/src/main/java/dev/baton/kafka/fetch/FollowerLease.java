@@ -1,0 +1,89 @@
+package dev.baton.kafka.fetch;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.kafka.mirror.Mirror;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a follower keeps up well enough to serve its zone's consumers. It cannot tell a quiet
+ * partition from a leader that no longer feeds it. So while it has such consumers it keeps asking
+ * where the partition ends, and serves them only if it has reached a recent answer.
+ */
+final class FollowerLease {
+  private static final long CHECK_MS = 700;
+
+  /** A record waits this long at worst, and then for its consumer to turn to the leader. */
+  private static final long LEASE_MS = 2 * CHECK_MS;
+
+  private final Mirror mirror;
+  private final Tail tail;
+  private boolean checking;
+  private boolean asking;
+  private long wantedAtMs;
+  private long askedAtMs;
+  private long heldUntilMs;
+
+  /** The answer to the latest question, until this replica has reached it. */
+  private @Nullable Reply bounds;
+
+  private boolean reachedLatest = true;
+
+  FollowerLease(Mirror mirror, Tail tail) {
+    this.mirror = mirror;
+    this.tail = tail;
+  }
+
+  boolean isHeld() {
+    wantedAtMs = mirror.scheduler().nowMs();
+    renewIfReached();
+    if (!checking) {
+      checking = true;
+      // A consumer that has just been sent here is served until the first answer is due.
+      heldUntilMs = reachedLatest ? wantedAtMs + CHECK_MS : wantedAtMs;
+      check();
+    }
+    return wantedAtMs < heldUntilMs;
+  }
+
+  private void check() {
+    renewIfReached();
+    checking = mirror.scheduler().nowMs() - wantedAtMs < LEASE_MS;
+    if (!checking) {
+      return;
+    }
+    if (!asking) {
+      asking = true;
+      reachedLatest = false;
+      bounds = null;
+      askedAtMs = mirror.scheduler().nowMs();
+      var question = Request.Barrier.newBuilder().setReadReplica(mirror.self().getId());
+      mirror.call(
+          tail.partition, Request.newBuilder().setBarrier(question).build(), this::onAnswer);
+    }
+    mirror
+        .scheduler()
+        .after(
+            CHECK_MS,
+            () -> {
+              check();
+              tail.wakeCursors();
+            });
+  }
+
+  private void onAnswer(Reply answer) {
+    asking = false;
+    bounds = Replies.isOk(answer) ? answer : null;
+  }
+
+  private void renewIfReached() {
+    if (bounds != null
+        && tail.endOffset() >= bounds.getOffset()
+        && tail.stableOffset() >= LeaderEnd.stableOffsetOf(bounds)) {
+      bounds = null;
+      reachedLatest = true;
+      heldUntilMs = askedAtMs + LEASE_MS;
+    }
+  }
+}
