@@ -53,13 +53,14 @@ class MistakesTest {
 
   @Test
   void aMistakenAdoptionIsRefusedBeforeAnythingIsMade() throws IOException {
-String up = "local up DIR/fresh --cluster new --adopt DIR/kafka.properties";
-run(up).assertFailsWith("kafka.properties does not exist");
-run("init --adopt DIR/kafka.properties --local DIR").assertFailsWith("kafka.properties does not exist");
+    String up = "local up DIR/fresh --cluster new --adopt DIR/kafka.properties";
+    run(up).assertFailsWith("kafka.properties does not exist");
+    run("init --adopt DIR/kafka.properties --local DIR")
+        .assertFailsWith("kafka.properties does not exist");
 
-Files.createFile(dir.resolve("kafka.properties"));
-run(up + " --link old").assertFailsWith("takes neither --link");
-run(up + " --no-auto-create").assertFailsWith("nor --no-auto-create");
+    Files.createFile(dir.resolve("kafka.properties"));
+    run(up + " --link old").assertFailsWith("takes neither --link");
+    run(up + " --no-auto-create").assertFailsWith("nor --no-auto-create");
     assertThat(dir.resolve("fresh")).doesNotExist();
   }
 

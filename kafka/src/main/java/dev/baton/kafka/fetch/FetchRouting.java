@@ -142,7 +142,8 @@ final class FetchRouting {
       return true;
     }
     if (phase == Upstream.Phase.SHADOWING || phase == Upstream.Phase.BROKEN) {
-      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirects.toKafka(route));
+      poll.refuse(
+          cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirects.toKafka(exchange.client(), route));
       return true;
     }
     return false;

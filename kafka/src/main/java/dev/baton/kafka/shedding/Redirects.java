@@ -1,7 +1,6 @@
 package dev.baton.kafka.shedding;
 
 import dev.baton.core.model.Adoptions;
-import dev.baton.core.model.Listeners;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
@@ -87,18 +86,12 @@ public final class Redirects {
    * a client may hear of a cut before this node does.
    */
   public @Nullable Redirect toKafka(Client client, @Nullable Route route) {
-    return toKafka(client.usedListener().getName(), route);
-  }
 
-  public @Nullable Redirect toKafka(@Nullable Route route) {
-    return toKafka(Listeners.DEFAULT, route);
-  }
-
-  private @Nullable Redirect toKafka(String listener, @Nullable Route route) {
     if (route == null || !route.getUpstream().hasKafkaLeader()) {
       return null;
     }
-    Endpoint leader = kafkasBrokers.apply(route.getUpstream().getKafkaLeader(), listener);
+    Endpoint leader =
+        kafkasBrokers.apply(route.getUpstream().getKafkaLeader(), client.usedListener().getName());
     return leader == null ? null : new Redirect(leader, route.getLeaderEpoch());
   }
 
