@@ -2,26 +2,33 @@ package dev.baton.storage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-/** Tells from the journal's latest syncs whether they queue behind other work, of any process. */
+/**
+ * Tells whether the journal spends most of its time in syncs, because they are many or slow. Any
+ * other work of the disk then delays live writes.
+ */
 final class JournalStrain {
-  /** Several times what a sync takes on an SSD that has nothing else to do. */
-  private static final long SLOW_SYNC_NANOS = MILLISECONDS.toNanos(3);
+  private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MEMORY_NANOS = MILLISECONDS.toNanos(1_000);
 
-  private static final long MEMORY_NANOS = MILLISECONDS.toNanos(500);
-  private static final int SYNCS_IN_MEAN = 16;
-
-  private long meanNanos;
+  private long sampleStartNanos;
+  private long syncingNanos;
   private volatile long strainedUntilNanos;
 
   JournalStrain(long nowNanos) {
+    sampleStartNanos = nowNanos;
     strainedUntilNanos = nowNanos;
   }
 
   /** For the journal's writer. */
   void onSync(long startNanos, long endNanos) {
-    meanNanos += (endNanos - startNanos - meanNanos) / SYNCS_IN_MEAN;
-    if (meanNanos > SLOW_SYNC_NANOS) {
-      strainedUntilNanos = endNanos + MEMORY_NANOS;
+    syncingNanos += endNanos - startNanos;
+    long sampledNanos = endNanos - sampleStartNanos;
+    if (sampledNanos >= SAMPLE_NANOS) {
+      if (2 * syncingNanos > sampledNanos) {
+        strainedUntilNanos = endNanos + MEMORY_NANOS;
+      }
+      sampleStartNanos = endNanos;
+      syncingNanos = 0;
     }
   }
 

@@ -11,19 +11,18 @@ class JournalStrainTest {
   private final JournalStrain strain = new JournalStrain(nowNanos);
 
   @Test
-  void itTakesSeveralSlowSyncsAndEndsWhenTheJournalIsIdle() {
-    sync(100, 1);
-    sync(1, 10);
+  void itLastsWhileSyncsTakeMostOfTheTime() {
+    sync(100, 10, 20);
     assertThat(strain.isStrained(nowNanos)).isFalse();
-    sync(10, 10);
+    sync(200, 2, 1);
     assertThat(strain.isStrained(nowNanos)).isTrue();
-    assertThat(strain.isStrained(nowNanos + 1_000 * MS)).isFalse();
+    assertThat(strain.isStrained(nowNanos + 2_000 * MS)).isFalse();
   }
 
-  private void sync(int times, long ms) {
+  private void sync(int times, long ms, long gapMs) {
     for (int n = 0; n < times; n++) {
       strain.onSync(nowNanos, nowNanos + ms * MS);
-      nowNanos += ms * MS;
+      nowNanos += (ms + gapMs) * MS;
     }
   }
 }

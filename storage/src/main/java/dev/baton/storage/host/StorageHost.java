@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
  * @param journalWriter writes and syncs the journal
  * @param onJournalBusy told by that writer of a sync that many records shared. The host may then
  *     put off its next task a little, so that more share the next
- * @param isJournalStrained whether its syncs are slow, so that work which can wait should
+ * @param isJournalStrained whether it is mostly in a sync, so that work which can wait should
  * @param background writes and merges the store's files, and prepares the journal's
  * @param readers read the store's files
  * @param sleep holds a background thread for some milliseconds, or returns at once

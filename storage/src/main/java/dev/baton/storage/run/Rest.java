@@ -7,7 +7,7 @@ public interface Rest {
   /** Returns false if storage has stopped, and the work should too. The time may be zero. */
   boolean take(long ms);
 
-  /** Whether the journal's syncs are slow, so that only what cannot wait should be done. */
+  /** Whether the journal is mostly in a sync, so that only what cannot wait should be done. */
   default boolean isJournalStrained() {
     return false;
   }
