@@ -24,9 +24,9 @@ public final class TrainedClasses {
 
   /**
    * The JVM puts off optimizing a method whose last class arrives while it awaits the quick
-   * compiler.
+   * compiler. So classes keep to a schedule, which adds no delay on a host that is slower anyway.
    */
-  private static final long PAUSE_NANOS = 250_000;
+  private static final long NANOS_PER_CLASS = 450_000;
 
   private TrainedClasses() {}
 
@@ -50,13 +50,15 @@ public final class TrainedClasses {
     if (list == null) {
       return;
     }
+    long dueNanos = System.nanoTime();
     for (String name : Files.readAllLines(Path.of(list))) {
       try {
         Class.forName(name);
       } catch (ClassNotFoundException | LinkageError _) {
         // The training run generated it, or a library found that it does not suit the host.
       }
-      LockSupport.parkNanos(PAUSE_NANOS);
+      dueNanos += NANOS_PER_CLASS;
+      LockSupport.parkNanos(dueNanos - System.nanoTime());
     }
   }
 }
