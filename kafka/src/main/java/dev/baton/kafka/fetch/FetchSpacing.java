@@ -79,7 +79,7 @@ final class FetchSpacing {
       endSample(nowMs - sampleStartMs);
       sampleStartMs = nowMs;
     }
-    return spacingMs;
+    return Tune.storm && spacingMs > 0 ? Math.max(spacingMs, Tune.v[2]) : spacingMs;
   }
 
   private void endSample(long lengthMs) {

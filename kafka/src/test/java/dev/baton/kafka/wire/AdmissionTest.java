@@ -32,6 +32,7 @@ class AdmissionTest {
           QUEUED,
           WRITING,
           new WritePace(clock, () -> backlog, 1),
+          new Handshakes(clock),
           clock::nowMs);
   private long quietMs = 1_000;
   private int started;
