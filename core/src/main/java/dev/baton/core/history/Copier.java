@@ -319,19 +319,13 @@ final class Copier {
       return queues.computeIfAbsent(source, _ -> new ArrayDeque<>());
     }
 
-    /**
-     * The first job of the holder with the fewest reads under way. Followers' jobs go before
-     * leaders', as they end their partitions' copies, and the source stores every new record of a
-     * partition until then.
-     */
+    /** The first job of the holder with the fewest reads under way. */
     @Nullable Job poll(IntPredicate mayAsk) {
       List<Integer> sources = queues.keySet().stream().filter(mayAsk::test).toList();
       if (sources.isEmpty()) {
         return null;
       }
-      Comparator<Integer> followersFirst =
-          Comparator.comparing(it -> of(it).element().replica().leadership() != null);
-      int source = Collections.min(sources, followersFirst.thenComparingInt(readsBySource::get));
+      int source = Collections.min(sources, Comparator.comparingInt(readsBySource::get));
       Deque<Job> queue = of(source);
       if (queue.size() == 1) {
         queues.remove(source);

@@ -79,7 +79,7 @@ final class FetchSpacing {
       endSample(nowMs - sampleStartMs);
       sampleStartMs = nowMs;
     }
-    return Tune.storm && spacingMs > 0 ? Math.max(spacingMs, Tune.v[2]) : spacingMs;
+    return spacingMs;
   }
 
   private void endSample(long lengthMs) {

@@ -43,17 +43,11 @@ final class Admission {
     private long requests;
     private long queuedAtMs;
     private boolean queued;
-    private boolean isIn;
 
     /** {@code quietMs} gives the time since the connection's last answer. */
     Flow(Runnable resume, LongSupplier quietMs) {
       this.resume = resume;
       this.quietMs = quietMs;
-    }
-
-    void letIn() {
-      isIn = true;
-      resume.run();
     }
 
     /**
@@ -113,7 +107,6 @@ final class Admission {
   private final int maxQueuedWork;
   private final int maxWritingWork;
   private final WritePace pace;
-  private final Handshakes handshakes;
   private final Runnable onPaceAllows = this::giveTurnsSoon;
   private final Runnable onReceipt = this::onReceipt;
   private final Lane others = new Lane(0);
@@ -144,11 +137,9 @@ final class Admission {
       int maxQueuedWork,
       int maxWritingWork,
       WritePace pace,
-      Handshakes handshakes,
       LongSupplier nowMs) {
     this.nowMs = nowMs;
     this.pace = pace;
-    this.handshakes = handshakes;
     this.loop = loop;
     this.afterProtocol = afterProtocol;
     this.maxQueuedWork = maxQueuedWork;
@@ -171,13 +162,6 @@ final class Admission {
 
   /** Whether the flow's next request may start now. If not, the flow is resumed in its turn. */
   boolean admits(Flow flow, Kind kind) {
-    if (!flow.isIn && !handshakes.tryBegin(flow)) {
-      return false;
-    }
-    flow.isIn = true;
-    if (flow.requests == 1) {
-      handshakes.end(flow);
-    }
     Lane lane = laneOf(kind);
     if (flow.requests == 0 && !flow.queued && lane == others) {
       // A producer connects because it has batches waiting, so its handshake counts as their wait.

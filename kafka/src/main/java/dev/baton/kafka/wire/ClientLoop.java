@@ -54,7 +54,6 @@ record ClientLoop(
             maxQueuedWork,
             Limits.WRITING_WORK / shares,
             new WritePace(mirror.scheduler(), mirror::backlog, shares),
-            new Handshakes(mirror.scheduler()),
             mirror.scheduler()::nowMs);
     return new ClientLoop(
         loop,

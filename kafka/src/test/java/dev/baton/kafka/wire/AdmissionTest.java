@@ -32,7 +32,6 @@ class AdmissionTest {
           QUEUED,
           WRITING,
           new WritePace(clock, () -> backlog, 1),
-          new Handshakes(clock),
           clock::nowMs);
   private long quietMs = 1_000;
   private int started;
