@@ -89,6 +89,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [The baseline](baseline.md): the first commit that did the whole job.
 - [Libraries on the hot path](libraries-on-the-hot-path.md): Netty, Kafka's classes and one shared journal, from prototypes.
 - [The oldest request first](oldest-first.md): who waits at the port in a storm, and other calls beside Kafka.
+- [Quotas](quotas.md): throttling a tenant without misleading a move.
+- [Reads within a zone](zone-reads.md): getting consumers to a follower, and away from one that fails.
 - [Spacing fetches](spacing-fetches.md): fewer fetches and bare acknowledgements on a congested node.
 - [Clients' sockets](client-sockets.md): leaving Netty's channels on the Kafka port, socket options, and the tail of a write's wait.
 - [One protocol loop](one-protocol-loop.md): what a second thread would cost.
