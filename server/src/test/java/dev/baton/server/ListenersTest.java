@@ -49,8 +49,22 @@ class ListenersTest {
   private AdminClient operator;
 
   @BeforeEach
-  void start(@TempDir Path dir) throws Exception {
+  void create(@TempDir Path dir) throws Exception {
     nodes = new TestNodes(dir);
+  }
+
+  @Test
+  void theFirstUserIsRefusedWhileThatWouldCloseTheClientsOfAnotherNode() throws Exception {
+    String peer = nodes.freeAddress();
+    nodes.start(1, "old", peer, "kafka.listen=" + nodes.freeAddress());
+    String secure = SECURE.formatted(nodes.freeAddress());
+    operator = nodes.start(2, "new", nodes.freeAddress(), secure + "link=" + peer);
+
+    assertThatThrownBy(() -> insist(() -> operator.setUser("ann", "pass", true)))
+        .hasMessageContaining("on every node first");
+  }
+
+  private void start() throws Exception {
     open = nodes.freeAddress();
     guests = nodes.freeAddress();
     oldSecure = nodes.freeAddress();
@@ -76,6 +90,7 @@ class ListenersTest {
 
   @Test
   void clientsWithoutALoginHaveTheRightsThatTheirListenerNames() throws Exception {
+    start();
     var acl = List.of(TestNodes.mayWrite("ANONYMOUS"));
     try (var ann = Admin.create(ann(oldSecure));
         var anyone = Admin.create(nodes.client(open, "PLAINTEXT"));
@@ -94,6 +109,7 @@ class ListenersTest {
 
   @Test
   void aMoveKeepsEachClientOnItsListenerAndNamesThoseThatTheTargetCannotTake() throws Exception {
+    start();
     Map<String, Object> legacy = nodes.client(open, "PLAINTEXT");
     legacy.put("client.id", "legacy");
     long last;

@@ -8,9 +8,11 @@ import dev.baton.core.api.Sender;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AccessChange;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.User;
 import dev.baton.kafka.login.Credentials;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -45,20 +47,31 @@ public record Users(Broker broker, boolean enforced) {
 
   AdminApi.Action set(byte[] body, Sender sender) {
     AccessChange change = setting(body).get();
-    if (!enforced) {
-      String reason =
-          "set kafka.sasl on every node first, or add a listener with logins: with users, a node without any serves nobody";
-      return done -> done.accept(Answer.of(Replies.refused(reason)));
+    return done ->
+        obstacleTo(change)
+            .ifPresentOrElse(
+                reason -> done.accept(Answer.of(Replies.refused(reason))),
+                () -> broker.changeAccess(change, sender, reply -> done.accept(Answer.of(reply))));
+  }
+
+  private Optional<String> obstacleTo(AccessChange change) {
+    if (!enforced
+        || (broker.catalog().access().users().isEmpty()
+            && broker.brokers().stream().anyMatch(Users::lacksLogins))) {
+      return Optional.of(
+          "set kafka.sasl on every node first, or add a listener with logins: with users, a node without any serves nobody");
     }
-    return done -> {
-      if (change.getUsers(0).getExternal()
-          && broker.catalog().featureLevel() < FeatureLevel.ADOPTION) {
-        String reason = "a user without a password needs feature level " + FeatureLevel.ADOPTION;
-        done.accept(Answer.of(Replies.refused(reason)));
-      } else {
-        broker.changeAccess(change, sender, reply -> done.accept(Answer.of(reply)));
-      }
-    };
+    return change.getUsers(0).getExternal()
+            && broker.catalog().featureLevel() < FeatureLevel.ADOPTION
+        ? Optional.of("a user without a password needs feature level " + FeatureLevel.ADOPTION)
+        : Optional.empty();
+  }
+
+  /** Nodes before 0.7.0 do not say. */
+  private static boolean lacksLogins(NodeInfo node) {
+    return node.getListenersCount() > 0
+        && node.getListenersList().stream()
+            .allMatch(it -> it.getMechanismsCount() == 0 && !it.getNeedsCertificate());
   }
 
   AdminApi.Action remove(byte[] body, Sender sender) {
