@@ -25,7 +25,7 @@ One run each, untrained, with all nodes and the load on the same three cores of 
 Neither miss was traced. In the second row the takers have no writes, so they never yield, and they share the cores. The third includes a cold JVM that takes its leaders back.
 After these runs, a short lull stopped counting towards the usual wait. That was not measured.
 
-**Not paced:** merges of packs, and the store's write of a full buffer, which is a burst at any rate. Scrubs still read through the page cache.
+Merges of packs [yield to the journal instead](overload.md#what-one-machine-is-short-of). **Not paced:** the store's write of a full buffer, which is a burst at any rate. Scrubs still read through the page cache.
 
 ## The minimum was too much for a full network
 

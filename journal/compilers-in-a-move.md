@@ -34,3 +34,36 @@ It followed [three without](overload.md#six-runs-under-storms) on one 32-core AM
 | Every branch compiled | 3.3 | 54.3 | 2,804 | 0 |
 
 It shows no gain over the two quiet runs, and still misses 3 s. The compilers' own CPU was not recorded.
+
+## A target compiles while it waits
+
+In a move's first seconds the compilers of `stress` still took 6 to 7 of 32 cores, and the sources' protocol loops waited for a core 40% of the time. Yet the targets had been idle for a minute.
+The JVM can compile from a trained profile, but only once every class that the method touches is initialized. So the training lists its 5,800 classes, and a linked node initializes them at its first start.
+
+One idle node, 30 s after its start, on a crowded machine:
+
+| Setting | Optimized compilations | Optimizing compiler, s | Quick compiler, s | Resident, MB |
+|---|--:|--:|--:|--:|
+| Trained | 510 | 1.1 | 1.3 | 221 |
+| and `AOTCompileEagerly` | 560 | 1.2 | 4.6 | 235 |
+| and all classes initialized | 694 | 1.6 | 11.9 | 266 |
+| and `SkipTier2IfPossible` | 3,698 | 14.1 | 10.5 | 265 |
+| and 1 ms after each class | 4,251 | 13.5 | 3.1 | 269 |
+
+The last row delayed the start by 9 s, so a class now gets 0.45 ms. Then 800 partitions moved from three nodes to three, on five cores, once each. These are the move's first 14 s:
+
+| Targets | Their compilers, s | One target's compilations | Its deoptimizations | Cut over after, s | Worst wait, s |
+|---|--:|--:|--:|--:|--:|
+| Trained | 12.0 | 4,683 | Not counted | 35 | 10.0 |
+| Compiled ahead | 5.2 | 1,204 | At least 126 | 14 | 3.7 |
+| and every branch compiled, on all nodes | 3.7 | 729 | 14 | 22 | 2.1 |
+
+The deoptimizations hit the busiest methods, such as the fold and the loop's turn. So nodes with under six cores now compile every branch after all. On 32 cores, the first storm of `stress --scale 0.4`
+cost 2.9 s without that and 2.8 s with it. Its cost beside full inlining was not measured. The training also gained storms, scheduled messages and more groups, which was not measured by itself.
+
+| Option | Why not |
+|---|---|
+| At every start | A restart has no 3 s to spare, and a method that awaits the optimizing compiler is interpreted meanwhile |
+| On every new node | An idle one would take a fifth more memory |
+| On a thread beside the start | Two threads that initialize classes in different orders can deadlock |
+| A rehearsal inside the node | It needs scratch nodes, ports and a load in a production process |

@@ -99,3 +99,23 @@ The same at scale 0.33 and 36,000 a second, on 18 cores. That run failed a check
 cost 3.3 s, with every branch compiled 3.7, and with both 3.8.
 
 The counts behind `move wait` took 6% of the sources' loops in that storm. A large realm now makes them up to five times less often, which was not measured by itself.
+
+## A gate for handshakes
+
+A reconnect takes some eight round trips, through queues that `Admission` does not order: the turns of the client loops and of the clients. So those cut off first still finish near the storm's end.
+The idea was to let each client loop begin only a few handshakes at a time, until each connection's second request or a time limit. One node had 7,000 producers, on four cores of a crowded machine
+that it shared with the load. A storm came every 6 s, and the settings took turns, so a long wait spoils the next figure too.
+
+| Handshakes at once, and their limit | Worst wait in four storms, s |
+|---|---|
+| **No gate** (kept) | 4.8, 5.7, 11.4, 3.8 |
+| 32, 32 ms | 4.6, 7.6, 5.9, 18.4 |
+| 16, 32 ms | 15.6, 15.3, 5.0, 13.8 |
+| 16, 64 ms | 11.1, 16.2, 4.1, 8.4 |
+
+With the second row, `stress --scale 0.4` waited 3.0 s in its first storm and 3.7 s in its second, where another machine had given 2.5 s with no gate.
+
+**Wrong guess.** That the order of the work could change with no cost. Probably long round trips are also what thins out all other clients' requests, and short ones leave the storm less of the node.
+
+The commit "Try a gate for handshakes, wider fetches in storms and followers' copies first" has it, and two more trials. One spaces fetches by 120 ms while many clients connect. The other copies history for followers
+before leaders, so that the source is released sooner. Their one run, at 60,000 a second, lost 15% of its CPU to the host and waited 5.1 s. That decides nothing, so neither was kept.

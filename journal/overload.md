@@ -231,6 +231,45 @@ Commit 8dfdb7dc ran `stress --scale 0.4` on 32 cores. Each run moved every parti
 
 Each slowest write was due in the fourth second, in the first storm, and waited for a source node. Outside the storms no wait passed 1.4 s. So the storms miss the 3 s, and not the handoffs.
 
+## What one machine is short of
+
+Each thread's CPU, its wait for a core and its kernel stack were sampled, with the device's counters. These are single runs on three 32-core AMD EPYC virtual machines.
+
+**Cores, in the first storm.** [Targets now compile ahead](compilers-in-a-move.md#a-target-compiles-while-it-waits). And a turn of a loop has a fixed cost, which 45 loops paid a thousand times a second
+however little they had to do. So the beat now grows while a loop wakes late (`Beat`). Both rows are from one machine with no steal, with targets that compiled ahead:
+
+| Beat | First storm at scale 0.4, s | At 60,000 a second: first storm, s | Median write, ms | Cut over after, s |
+|---|--:|--:|--:|--:|
+| 1 ms | 2.8 | 1.9 | 66 | 24 |
+| **1 to 8 ms** | 2.5 | 2.0 | 45 | 17 |
+
+In the storm at scale 0.4 the machine is then 6% idle: the load takes 10 cores, the client loops 8, the protocol loops 5.5, and stores and the nodes' compilers 2 each.
+A host that steals a sixth of the CPU undoes the gain.
+
+**The disk's rate, at 60,000 a second.** Both of those runs had their worst wait, 2.3 and 3.6 s, about 29 s into the move. In the first:
+
+| Seconds | Written, MB/s | Discarded, MB/s | A flush, ms | Worst wait, s |
+|---|--:|--:|--:|--:|
+| 18 to 28 | 720 to 1,050 | 0 to 115 | 0.2 to 1.1 | 0.9 |
+| 28 to 34 | 570 to 610 | 8 to 28 | 4 to 10 | 2.3 |
+| 40 to 46 | 400 to 720 | 250 to 500 | 0.7 to 2.1 | 0.4 |
+
+So the device takes a burst of some gigabytes, and then 470 to 600 MB a second. A target's syncs went from 2.5 ms to 106. The live records alone need about 540 while both clusters store them,
+and nearly all sources were released only at the end. Merges of packs added at least 16 MiB a second for each target. Beside a busy journal they now take little more than they need,
+which was not measured by itself.
+
+**Wrong guess.** Discards. They peaked while waits were short, and had nearly stopped in the long one. So deletes are not paced. Journal files were already reused.
+
+**The same at 150,000.** The sources alone wrote 700 to 970 MB a second, with their protocol loops at 90%. After 27 s, before the move, the device fell to 470 to 550. The stores fell behind,
+and one node's disk was judged slow. Its heir went from 415 leaders to 762, and its port from 23,000 writes a second to 700 to 1,700. No pace of a move can mend that: three copies of the records,
+each in a journal and a store, are over 600 MB a second.
+
+| Option | Why it was not built |
+|---|---|
+| Slow all neighbours for the node that is furthest behind, so that its partitions do not starve alone | A disk of half the speed would then slow them for ever, and never be judged |
+| Drop written pages from the cache, as fresh memory is slow here | The copy and its check would read from the device that is short |
+| Write records once, with the journal as the store | A new format |
+
 ## Worst waits with too few resources
 
 The worst wait was [3.4 to 8.3 s under retry storms](../docs/performance.md#moves-under-storms) (`stress`), and at least 114 s at 150,000 messages a second on one machine. In [single runs](overload.md#on-real-processes) of an earlier build it was 4.7 s with one slow CPU and 6.9 s with one slow disk. On real machines [a tenth of the reference load](../docs/performance.md#tenth) waited 3.5 s in a move and 5.0 s in an upgrade.
