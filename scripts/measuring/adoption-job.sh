@@ -46,6 +46,8 @@ application_libraries() {
 }
 
 adopt_and_kill_kafka() {
+  sleep 10 # The timeline then begins with the waits on Kafka.
+  adoption_step "A first wave" move start --from kafka --to new --share 5% --hold
   adoption_step "Adopted" move start --from kafka --to new --hold
   adoption_step "Given back" move back
   adoption_step "Adopted again" move start --from kafka --to new --hold
