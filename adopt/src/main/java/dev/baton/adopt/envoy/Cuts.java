@@ -32,6 +32,7 @@ final class Cuts {
   private final Map<TopicIdPartition, Backoff> backoffs = new HashMap<>();
   private final CutWindow window = new CutWindow(SLOW_MS);
   private double allowance;
+  private long restsUntilMs = Long.MIN_VALUE;
   private int room;
   private long nowMs;
 
@@ -68,12 +69,20 @@ final class Cuts {
     return clock == null ? 0 : nowMs - clock.electedAtMs().orElse(nowMs);
   }
 
+  /**
+   * A write to a closed partition holds up its whole connection. So a slow cut is followed by a
+   * rest of the same length, in which producers catch up before they meet the next.
+   */
   void noteChangingSides(TopicIdPartition partition, boolean batonLeads) {
     OptionalLong electedAtMs =
         batonLeads ? OptionalLong.of(nowMs - electedMs(partition)) : OptionalLong.empty();
     var clock = new Clock(nowMs - joinedMs(partition), electedAtMs);
     underWay.put(partition, clock);
-    window.noteStillClosed(clock.joinedAtMs(), electedMs(partition), nowMs);
+    long closedMs = electedMs(partition);
+    window.noteStillClosed(clock.joinedAtMs(), closedMs, nowMs);
+    if (closedMs > SLOW_MS && closedMs <= Comparison.MAX_CLOSED_MS) {
+      restsUntilMs = Math.max(restsUntilMs, nowMs + closedMs);
+    }
   }
 
   void noteAtRest(TopicIdPartition partition) {
@@ -94,7 +103,10 @@ final class Cuts {
       return false;
     }
     if (step instanceof Step.Begin) {
-      if (allowance < 1 || room <= 0 || (backoff != null && nowMs < backoff.untilMs())) {
+      if (allowance < 1
+          || nowMs < restsUntilMs
+          || room <= 0
+          || (backoff != null && nowMs < backoff.untilMs())) {
         return false;
       }
       allowance--;

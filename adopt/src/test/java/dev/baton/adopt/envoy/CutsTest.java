@@ -39,6 +39,18 @@ class CutsTest {
   }
 
   @Test
+  void aSlowCutIsFollowedByARestOfItsLength() {
+    cuts.noteChangingSides(partition(0), true);
+    cuts.advance(900, 100);
+    cuts.noteChangingSides(partition(0), true);
+    cuts.noteAtRest(partition(0));
+    cuts.advance(1_799, 100);
+    assertThat(begin(10, 20)).isZero();
+    cuts.advance(1_800, 100);
+    assertThat(begin(10, 20)).isEqualTo(CutWindow.MIN_SIZE);
+  }
+
+  @Test
   void stuckPartitionsLeaveRoomForOthers() {
     IntStream.range(0, CutWindow.MIN_SIZE)
         .forEach(it -> cuts.noteChangingSides(partition(it), true));
