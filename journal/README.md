@@ -54,6 +54,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Where a move's second went](waits-in-a-move.md): the causes of the worst waits.
 - [Adopting a Kafka cluster](adopting-kafka.md): an envoy with no state, the pace of cuts, and what is missing.
 - [Adopting Kafka's groups](adopting-groups.md): lock first and keep no state, and a wrong answer on Kafka 3.9.
+- [What clients see of an adoption](adopting-clients.md): a missed 3 s, returns in groups, and why one asynchronous commit must fail.
 - [Adopting a partition from Kafka](adopting-a-partition.md): the proof, the tail and the lock, and a fault at each step.
 - [Busy loops and cold targets](busy-loops-and-cold-targets.md): waits from loops that wake too often, and from fresh JVMs.
 - [The history copy](copy-rate.md): where its time goes.

@@ -70,16 +70,16 @@ and answers "no offset" with no error if the group was unloaded meanwhile. Plain
 | 3.9.1 | yes | 157 | 194,101 | 56 |
 | 4.4.0 | yes | 154 | 137,644 | 0 |
 
-In the first failed run Baton's journal had the right offset, and the times fit Kafka's unloading. But neither wrong answer was traced to its sender, and two in four runs is more than
-this table would predict from so few reads. So Kafka is the likely cause, and Baton is not ruled out.
+Three more releases on 3.9.1 recorded who gave each answer, with readers at every broker and node for 50 groups.
+Kafka's brokers said "no offset" 10 times in 350,704 reads, once to a stock consumer. Baton's nodes were right in all 170,466.
+Nothing outside a broker can stop a read between that check and the unloading. So on 3.9 the step that moves groups is refused without `--accept clients`.
 
 ## What is missing
 
-- Trace that answer. If it is Kafka's, the plan must refuse 3.9 or warn of it, as a consumer that starts at that moment resets its position.
 - With 3.9's preview of KIP-848, a Java commit failed with a stale member epoch when the data partition was cut. Probably the new replicas' racks raised the group's epoch.
-- An asynchronous commit that meets the cut fails with a retriable error, as in any of Kafka's elections.
-- `move status` and `move wait` do not show groups. Only `retire` waits for them, and what blocks a cut is only in the log of the catalog's leader. Four blocked cuts hold up the rest.
-- The plan does not check that a partition's groups fit 64 MiB, or Baton's heaps. A partition that refuses a commit after the lock keeps that shard's groups of the cut closed.
+- An asynchronous commit that meets the cut fails with a retriable error, [as in any of Kafka's elections](adopting-clients.md#asynchronous-commits).
+- Four blocked cuts hold up the rest.
+- The plan does not check that groups fit Baton's heaps. A partition that refuses a commit after the lock keeps that shard's groups of the cut closed.
 - A partition's groups are parsed in one turn of the protocol loop. A group with over 4 MiB of members keeps only its offsets.
 - ListGroups omits a group during its cut. Offsets on Kafka's internal topics are dropped.
-- Not run with groups: logins, a rebalance during the cut, KIP-848 in librdkafka, other libraries, a compacted or compressed `__consumer_offsets`, and a real coordinator that is cut off from its controllers.
+- Not run with groups: a compacted or compressed `__consumer_offsets`, and a real coordinator that is cut off from its controllers.
