@@ -7,7 +7,7 @@ This entry has what that costs them, and what Baton could remove.
     scripts/measure adopt-applications    # the same under Kafka Streams and Connect
     scripts/clients adoption              # and under the stock libraries
 
-Except for the full `depot`, three brokers, three nodes and the clients shared five cores of a busy host, and used them up. Kafka is 4.4.0 unless named.
+Except for the full `depot`, three brokers, three nodes and the clients shared five cores of a busy host, and used them up. The clients of a crashed run took 0.4 of those cores throughout. Kafka is 4.4.0 unless named.
 
 ## `depot`
 
