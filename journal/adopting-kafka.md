@@ -104,6 +104,9 @@ back, everything, the report, the release and `retire`. Kafka was then killed, a
 
 Those errors fail the bench.
 
+The manual's rehearsal ran twice on four shared cores, with no violation and 3 and 4 such errors. Its worst wait was 1.75 s, and then 11.3 s. In the second run it had reached 9.5 s
+on Kafka alone, before any move, and the host was stealing 63% of the CPU a few minutes later.
+
 ## What is missing
 
 [Groups](adopting-groups.md#what-is-missing) and [known issues](../docs/known-issues.md#adopting-kafka) have their own lists.
