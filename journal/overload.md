@@ -244,7 +244,7 @@ however little they had to do. So the beat now grows while a loop wakes late (`B
 | **1 to 8 ms** | 2.5 | 2.0 | 45 | 17 |
 
 In the storm at scale 0.4 the machine is then 6% idle: the load takes 10 cores, the client loops 8, the protocol loops 5.5, and stores and the nodes' compilers 2 each.
-A host that steals a sixth of the CPU undoes the gain.
+The build before these changes ran only on a machine that lost up to a quarter of its CPU. It waited 6.1 s at 60,000, and under a profiler 8.0 s at scale 0.4.
 
 **The disk's rate, at 60,000 a second.** Both of those runs had their worst wait, 2.3 and 3.6 s, about 29 s into the move. In the first:
 
@@ -272,4 +272,4 @@ each in a journal and a store, are over 600 MB a second.
 
 ## Worst waits with too few resources
 
-The worst wait was [3.4 to 8.3 s under retry storms](../docs/performance.md#moves-under-storms) (`stress`), and at least 114 s at 150,000 messages a second on one machine. In [single runs](overload.md#on-real-processes) of an earlier build it was 4.7 s with one slow CPU and 6.9 s with one slow disk. On real machines [a tenth of the reference load](../docs/performance.md#tenth) waited 3.5 s in a move and 5.0 s in an upgrade.
+The worst wait was [2.3 to 5.1 s under retry storms](../docs/performance.md#moves-under-storms) (`stress`), and at least 114 s at 150,000 messages a second on one machine. In [single runs](overload.md#on-real-processes) of an earlier build it was 4.7 s with one slow CPU and 6.9 s with one slow disk. On real machines [a tenth of the reference load](../docs/performance.md#tenth) waited 3.5 s in a move and 5.0 s in an upgrade.
