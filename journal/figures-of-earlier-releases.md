@@ -119,3 +119,28 @@ Add `--on kafka` for Kafka. Upgrades, failures and Kafka's move on one machine w
 ## A move on a busy host
 
 On an earlier build, the move of `depot` waited 2.5 s when the machine lost 8 of its 32 cores to its host.
+
+## A message at feature level 8
+
+Commit 156e9513 took turns with 0.5.0 under the same load. The runs at 50,000, and those of the next table, are of b2ac008a, which has no transactions. Heaps were 2 GB, and every run passed the bench's checks.
+
+| `share` | Baton | 0.5.0 | Baton | Kafka | Required |
+|---|---|---|---|---|---|
+| Messages a second | 75,000 | 75,000 | 50,000 | 50,000 | |
+| Cores that the host took | 7.7, 0.7, 1.5 | 8.6, 6.9, 7.8 | | | |
+| Server CPU for a message, µs | 76, 88, 89 | 46, 70, 67 | 88 | 344 | Two thirds of 1e013a32's 79 to 96 |
+| Heap allocated for a message, KB | 6.2, 5.5, 5.6 | 8.4, 5.3, 5.1 | 5.4 | 50 | 3 |
+| Acknowledgement p99, ms | 320, 30, 35 | 22,348, 302, 218 | 23 | 265 | 20 |
+| Delivery p99, ms | 409, 34, 42 | 22,364, 367, 278 | 26 | 265 | 30 |
+| The load's own send delay, p99, ms | 71, 4, 5 | 91, 45, 56 | 2 | 4 | |
+| The busiest thread, % of a core | 59, 70, 72 | 33, 62, 60 | 49 | 45 | 40 |
+
+**At 75,000 every required figure is missed.** Only two runs had a quiet host. In the others messages shared requests and cost less, so [these runs do not show](transactional-clients.md#what-plain-messages-pay) which build is cheaper.
+The busiest thread is the one that replicates. Waits include the producers' linger of 5 ms.
+
+| One run each | Result | Required |
+|---|---|---|
+| One-record requests a second, and acknowledgement p99 | 160,000: 980 ms. 200,000: 1.7 s | 240,000 at 100 ms. Missed |
+| `depot` moved from 3 nodes to 5 | Worst wait 116 ms. Cut over after 12 s, released after 17 s | 169 ms. Met |
+| `depot` adopted from Kafka, given back and adopted again | Worst waits 4.8, 1.6 and 1.2 s, with no error or rebalance | 3 s. [Missed](adopting-clients.md) |
+| A lone message: acknowledgement p50 and p99, ms | 2.7 and 9.1. On 1e013a32, 2.6 and 6.5 | Within a tenth. Met only by the p50 |

@@ -68,7 +68,7 @@ in five alternating runs of 15 s. The later build has all of this release's chan
 
 That is 2.5% more, and the pairs range from 2% less to 10% more. So it does not prove the limit of 3%.
 
-Nor do [six alternating runs of `share`](../docs/performance.md#a-message) on 32 cores, as the host took a quarter of them in four runs. A starved realm answers fewer, larger fetches, and so looks cheaper.
+Nor do [six alternating runs of `share`](figures-of-earlier-releases.md#a-message-at-feature-level-8) on 32 cores, as the host took a quarter of them in four runs. A starved realm answers fewer, larger fetches, and so looks cheaper.
 
 | Run, in order | Cores taken | Fetches for a message | Client and protocol threads, µs | Storage threads, µs | All, µs |
 |---|--:|--:|--:|--:|--:|
@@ -80,4 +80,4 @@ Nor do [six alternating runs of `share`](../docs/performance.md#a-message) on 32
 | 156e9513 | 1.5 | 0.77 | 70.3 | 8.5 | 89.0 |
 
 In the three runs with about 0.25 fetches, the threads that run the code of transactions cost the same in both builds. The later build's total is 9 to 14% higher there, nearly all in the storage threads.
-That was not traced. [The longer journal](store-back-pressure.md) is one suspect, and the host's disk another. The two quiet runs lie within [b2ac008a's 80 to 89 µs](figures-of-earlier-releases.md#a-message-at-feature-level-7) on another machine.
+[Later runs](fewer-cold-objects.md) found a likely cause in the timing of checkpoints. The two quiet runs lie within [b2ac008a's 80 to 89 µs](figures-of-earlier-releases.md#a-message-at-feature-level-7) on another machine.
