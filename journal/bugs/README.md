@@ -29,6 +29,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [`abandon` took a blank node's empty replica for a copy](abandon-takes-blank-for-copy.md)
 - [`abandon` waited for a move that was waiting for it](abandon-waits-for-move-that-waits.md)
 - [An aborted transaction's offset committed with the next one](aborted-offset-joins-next-transaction.md)
+- [After an abort, librdkafka's next record was acknowledged and not stored](purged-send-swallows-next.md)
 - [A commit that waited at a paused node's port rewound a newer one](accept-queue-commit-rewinds.md)
 - [An acknowledged config came back after it was undone](acknowledged-config-comes-back.md)
 - [A move dropped writes that ask for no acknowledgement](acks0-lost-after-close.md)
