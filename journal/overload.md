@@ -270,6 +270,25 @@ each in a journal and a store, are over 600 MB a second.
 | Drop written pages from the cache, as fresh memory is slow here | The copy and its check would read from the device that is short |
 | Write records once, with the journal as the store | A new format |
 
+## With targets that compile ahead
+
+Commit 2393f0c2, on one 32-core AMD EPYC virtual machine with next to no steal, in this order.
+
+| Job | Worst wait, ms | Slowest write's trail, ms | The second storm, ms |
+|---|--:|---|--:|
+| `stress --scale 0.4` | 2,760 | `2729 ms at 2.5 s: window 1003 541, connect 1003 2045, in_flight 1003 143` | 2,088 |
+| `stress --scale 0.1 --rate 60000` | 1,976 | `1886 ms at 2.1 s: queued 1003 1045 x2, in_flight 1003 602, back_off NETWORK_EXCEPTION 141, in_flight 2009 99` | |
+| `stress --scale 0.4` | 2,540 | `2540 ms at 3 s: queued 1005 1546 x2, in_flight 1005 869 x2` | 2,250 |
+| `stress --scale 0.4` | 2,674 | `2631 ms at 2.2 s: queued 1005 1786 x2, in_flight 1005 706 x2, back_off NETWORK_EXCEPTION 139` | |
+| `stress-kill --scale 0.1 --rate 60000` | 19,623 | `19623 ms at 27.1 s: connect 1002 5846, window 1003 6210, in_flight 1003 4023 x6, back_off NOT_LEADER_OR_FOLLOWER 3269 x5` | |
+
+- Without kills, no wait outside the storms reached 1 s. Every error there was a commit's `NotCoordinatorException`. Scale 0.4 has about 230 `assign` consumers that commit asynchronously,
+  and each loses one. Only the counts were compared.
+- With kills, the storm and the first kill cost 2.5 s. Then 2,371 partitions waited over 3 s, from the 26th second until the last cut-over at 46 s. The disk has given way at that time in other runs,
+  but its counters were not kept here, and no earlier build has run this job at this size.
+- `stress-fan-in` released everything after 7 s, but had given no report when it was stopped, 110 s after its start. Why is not known.
+  With a tenth of its producers and rate, on five cores, a trial build had passed with 0.9 s.
+
 ## Worst waits with too few resources
 
-The worst wait was [2.3 to 5.1 s under retry storms](../docs/performance.md#moves-under-storms) (`stress`), and at least 114 s at 150,000 messages a second on one machine. In [single runs](overload.md#on-real-processes) of an earlier build it was 4.7 s with one slow CPU and 6.9 s with one slow disk. On real machines [a tenth of the reference load](../docs/performance.md#tenth) waited 3.5 s in a move and 5.0 s in an upgrade.
+The worst wait was [2.0 to 2.8 s under retry storms](../docs/performance.md#moves-under-storms) (`stress`), 19.6 s with kills too, and at least 114 s at 150,000 messages a second on one machine. In [single runs](overload.md#on-real-processes) of an earlier build it was 4.7 s with one slow CPU and 6.9 s with one slow disk. On real machines [a tenth of the reference load](../docs/performance.md#tenth) waited 3.5 s in a move and 5.0 s in an upgrade.
