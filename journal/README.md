@@ -119,6 +119,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## Security and monitoring
 
 - [TLS and operators](tls-and-operators.md): which TLS engine, and how operators are known.
+- [Listeners](listeners.md): several protocols at once, certificates, tokens, and changing them under load.
 - [Revocation](revocation.md): one wrapper for authorization, the lease, and blocking a user in a cut.
 - [What monitoring may cost](metrics.md): measuring without slowing the loop.
 
