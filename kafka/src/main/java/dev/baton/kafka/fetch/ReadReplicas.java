@@ -55,8 +55,8 @@ final class ReadReplicas {
   }
 
   /**
-   * Empty unless the consumer names one, and leaves a follower that Metadata no longer lists. Java
-   * does, and librdkafka from 2.10.
+   * Empty unless the consumer names one, and is Java or librdkafka. Only of those two is it known
+   * how they leave a follower that refuses them, or that Metadata no longer lists.
    */
   static String zoneOf(Exchange exchange, FetchMessage request) {
     ClientProfile profile = exchange.client().profile();
