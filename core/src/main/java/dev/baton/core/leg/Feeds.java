@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one replica's log to others: a leader's to members and shadows, a relay's to shadows. */
 final class Feeds {
+  private static final long OFFER_AGAIN_MS = 1_000;
+
   private static final int MAX_APPEND_BYTES = 1 << 20;
   private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
 
@@ -207,6 +209,9 @@ final class Feeds {
       if (ack.round >= feed.rewoundInRound) {
         feed.rewoundInRound = ++round;
         feed.wantedSnapshot = ack.wantsSnapshot;
+        if (ack.wantsSnapshot == Long.MAX_VALUE) {
+          replica.host().scheduler().after(OFFER_AGAIN_MS, () -> offerSnapshotAgain(feed));
+        }
         feed.sentIndex = Math.min(ack.index, sendableIndex(feed));
         feed.windowStart = feed.sentIndex;
         feed.prompted = true;
@@ -368,6 +373,14 @@ final class Feeds {
       }
     }
     settledIndex = Math.min(settled, persistent.commitIndex());
+  }
+
+  /** A node that had purged the topic may since have heard of a recovery that brought it back. */
+  private void offerSnapshotAgain(Feed feed) {
+    if (feed.wantedSnapshot == Long.MAX_VALUE && !replica.isDropped()) {
+      feed.wantedSnapshot = 0;
+      replica.flushSoon();
+    }
   }
 
   private boolean needsSnapshot(Feed feed) {
