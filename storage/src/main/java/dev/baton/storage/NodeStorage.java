@@ -267,13 +267,7 @@ public final class NodeStorage implements AutoCloseable {
     Disk folder = disk.folder(identity.journalFolder());
     BufferedStore store = stores.current();
     return new FileJournal(
-        folder,
-        identity.diskId(),
-        settings,
-        workers,
-        store::backlog,
-        store::bytesWorthAFlush,
-        store::isRefilling);
+        folder, identity.diskId(), settings, workers, store::backlog, store::bytesWorthAFlush);
   }
 
   private static Identity startBlank(

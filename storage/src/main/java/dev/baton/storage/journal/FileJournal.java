@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -43,7 +42,6 @@ public final class FileJournal implements Journal, Closeable {
   private final Workers workers;
   private final Supplier<Backlog> storeBacklog;
   private final LongSupplier bytesWorthAFlush;
-  private final BooleanSupplier storeIsRefilling;
   private final long minLimitBytes;
   private final JournalChecks checks;
 
@@ -82,7 +80,6 @@ public final class FileJournal implements Journal, Closeable {
   /**
    * @param storeBacklog call {@link #resume} when it may have fallen
    * @param bytesWorthAFlush checkpoints are at least so far apart, since each flushes the store
-   * @param storeIsRefilling a checkpoint that is due waits a little while this holds
    */
   public FileJournal(
       Disk folder,
@@ -90,13 +87,11 @@ public final class FileJournal implements Journal, Closeable {
       StorageSettings settings,
       Workers workers,
       Supplier<Backlog> storeBacklog,
-      LongSupplier bytesWorthAFlush,
-      BooleanSupplier storeIsRefilling) {
+      LongSupplier bytesWorthAFlush) {
     this.folder = new JournalFolder(folder, diskId, settings.journalFileBytes());
     this.workers = workers;
     this.storeBacklog = storeBacklog;
     this.bytesWorthAFlush = bytesWorthAFlush;
-    this.storeIsRefilling = storeIsRefilling;
     checks =
         new JournalChecks(this.folder, workers, () -> durablePosition, this::leaveFilesThrough);
     minLimitBytes = (long) MIN_FILES_IN_LIMIT * settings.journalFileBytes();
@@ -228,19 +223,6 @@ public final class FileJournal implements Journal, Closeable {
     return Math.max(askedCheckpointBytes, storeCheckpointBytes);
   }
 
-  /**
-   * A checkpoint flushes the store. Just after one of the store's own writes, that gives each
-   * partition so little that it goes to a tail file, and is read and written again later. So where
-   * the disk has room, the checkpoint waits to take the place of the store's next write.
-   */
-  private boolean isCheckpointDue() {
-    long intervalBytes = checkpointBytes();
-    long overdueBytes = position - startPosition - intervalBytes;
-    return overdueBytes > 0
-        && (overdueBytes > Math.min(intervalBytes / 2, extraBytes / 4)
-            || !storeIsRefilling.getAsBoolean());
-  }
-
   private Backlog ownBacklog() {
     long limitBytes = Math.max(2 * checkpointBytes(), minLimitBytes) + extraBytes;
     return new Backlog(
@@ -300,7 +282,7 @@ public final class FileJournal implements Journal, Closeable {
 
   /** Leaves actions that are added meanwhile to a later turn, so that none can starve the loop. */
   private void runWaiters() {
-    if (isCheckpointDue()) {
+    if (position - startPosition > checkpointBytes()) {
       onCheckpointDue.run();
     }
     int left = waiters.size();

@@ -104,11 +104,6 @@ public final class BufferedStore implements RecordStore {
     return files.bytesWorthAFlush(partitions.size());
   }
 
-  /** See {@link WriteBehind#isRefilling}. */
-  public boolean isRefilling() {
-    return writeBehind.isRefilling();
-  }
-
   /** See {@link RecordFiles#ruleOutEarlierBuilds}. */
   public void ruleOutEarlierBuilds(Workers.Task shutOut) {
     files.ruleOutEarlierBuilds(shutOut);

@@ -63,9 +63,6 @@ final class WriteBehind {
   /** Whether the last pass took over half of the time in which the buffer fills. */
   private boolean isBehind;
 
-  /** The last write of everything was set off by its size, and not by a flush. */
-  private boolean wroteWhenFull;
-
   private boolean tidying;
   private boolean changedSinceTidy = true;
 
@@ -178,11 +175,6 @@ final class WriteBehind {
     shareRoom();
   }
 
-  /** Whether a flush now would find little to write, only because the buffer has lately filled. */
-  boolean isRefilling() {
-    return wroteWhenFull && buffer.openBytes() < restingBytes * 3 / 4;
-  }
-
   private boolean isWriteDue() {
     return buffer.openBytes() > restingBytes;
   }
@@ -230,7 +222,6 @@ final class WriteBehind {
   }
 
   private List<Unwritten> takeAll() {
-    wroteWhenFull = isWriteDue();
     bytesLeftInPass.set(buffer.openBytes());
     return buffer.startWritingAll();
   }
