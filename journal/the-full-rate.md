@@ -5,7 +5,7 @@ Do 60 nodes carry 1.5 million messages a second, and move them to 90 within 3 s?
 
 No smaller cluster has those counts. It takes one machine of 5 cores for each node, and 100 load hosts of 4, which keeps each under half of a machine's packets.
 
-**Answer.** No. [Performance](../docs/performance.md#northwind) has the figures. The three runs took 570 core-hours.
+**Answer.** No. The last section has the figures. The three runs took 570 core-hours.
 
 ## The machines
 
@@ -47,3 +47,33 @@ and the commands' checks take few rounds. Each loop that they break needed dozen
 Do `move back`, `retire` and an upgrade by zones now end? And does 600,000 a second pass on 60 nodes?
 
 The cluster is the same, but the nodes' machines have 6 cores, as two nodes share each at the full rate.
+
+**Answer.** It still collapses, and 600,000 was worse than before. [Performance](../docs/performance.md#northwind) has the figures. `move back` now starts, and `retire` ends.
+The waits were not traced. Verdicts on links were again the commonest warning, and some machines lost half of their CPU. Our guess that these changes would end the collapse was wrong.
+The load at the full rate ran for about ten minutes longer than planned, as our commands came late.
+
+## Figures of the first run
+
+This has 24,000 partitions, 40,000 producers and 9,000 groups, from 100 hosts of 4 cores. The nodes have 150 machines of 5 cores. Baton is commit 8b3d3077, with heaps of 3 GiB.
+**No rate kept within 3 s.**
+
+**Sixty nodes do not carry 1.5 million messages a second here.** Waits passed 60 s, and no move could be started. A server that does nothing had a p99 of 1.7 s on those machines.
+So that rate ran on 120 nodes, which moved to 150 on the same machines.
+
+| Worst write, and delivery | 600,000 a second, 60 nodes to 90 | 1,500,000, 120 to 150 |
+|---|---|---|
+| Before the move | 9.7, 9.7, with a retry storm | 7.8, 8.4 |
+| A move, with a retry storm | 6.8, 6.9 | 119, 132 |
+| Kills of a source and the target's controller, a power loss, and a cut of 6 s | 6.8, 31 | Not run |
+| The move took | 230 s, with those faults | 266 s |
+| `retire` | 1.2, 2.6 | It timed out |
+| `move back` | It timed out | Not run |
+| An upgrade by zones | 17, 17. It was still draining its first zone after 125 s | Not run |
+| Messages acknowledged, and failed | 309 million, 0 | 644 million, 0 |
+| Rebalances | 0 | 12 |
+| Failed commits | 11,136 | 12,729 |
+
+At 600,000 all 101 hosts finished their checks, with no violation. At 1,500,000 all reported, but **two did not pass**:
+
+- One message was acknowledged with offset -1. That is probably the [documented answer to an old retry](../docs/guarantees.md), but the error code was not kept. `verify` found its partition intact.
+- One host's admin client timed out, so its last check did not end. It had found no violation until then.

@@ -77,8 +77,16 @@ class QuotasTest extends OnFakeRealm {
 
     alter(change(APP, RATE, null));
     assertThat(find(ClientQuotaFilter.all())).hasSize(3).doesNotContainKey(APP);
-    assertThat(realm.get(() -> realm.old.audited.getLast().getBody()))
-        .contains("\"removed\":\"[quota/producer_byte_rate/client-id=app/user=ann]\"");
+    String removal = "\"removed\":\"[quota/producer_byte_rate/client-id=app/user=ann]\"";
+    // A change is audited after its answer.
+    for (int i = 0; i < 1_000 && !audit().contains(removal); i++) {
+      Thread.sleep(20);
+    }
+    assertThat(audit()).contains(removal);
+  }
+
+  private String audit() {
+    return realm.get(() -> realm.old.audited.stream().map(it -> it.getBody()).toList().toString());
   }
 
   @Test
