@@ -96,6 +96,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Clients' sockets](client-sockets.md): leaving Netty's channels on the Kafka port, socket options, and the tail of a write's wait.
 - [One protocol loop](one-protocol-loop.md): what a second thread would cost.
 - [Forking the protocol loop](forking-the-loop.md): several threads for small batches, and why they are off by default.
+- [Fewer cold objects](fewer-cold-objects.md): what made the protocol loop cheaper.
 - [Cache misses](cache-misses.md): why the protocol loop's profile was flat.
 - [A record is encoded once](encode-once.md): pooled bytes through the log, the journal and the links.
 - [What did not make the protocol loop faster](waiting-for-memory.md): what was tried after that, and dropped.

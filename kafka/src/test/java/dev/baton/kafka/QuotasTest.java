@@ -77,16 +77,13 @@ class QuotasTest extends OnFakeRealm {
 
     alter(change(APP, RATE, null));
     assertThat(find(ClientQuotaFilter.all())).hasSize(3).doesNotContainKey(APP);
-    String removal = "\"removed\":\"[quota/producer_byte_rate/client-id=app/user=ann]\"";
-    // A change is audited after its answer.
-    for (int i = 0; i < 1_000 && !audit().contains(removal); i++) {
-      Thread.sleep(20);
+    // The admin client picks either node.
+    var audit = new StringBuilder();
+    for (var node : List.of(realm.old, realm.fresh)) {
+      realm.get(() -> List.copyOf(node.audited)).forEach(it -> audit.append(it.getBody()));
     }
-    assertThat(audit()).contains(removal);
-  }
-
-  private String audit() {
-    return realm.get(() -> realm.old.audited.stream().map(it -> it.getBody()).toList().toString());
+    assertThat(audit.toString())
+        .contains("\"removed\":\"[quota/producer_byte_rate/client-id=app/user=ann]\"");
   }
 
   @Test
