@@ -36,7 +36,7 @@ public final class FeatureLevel {
   /** Clients can be given quotas, which every node then enforces. */
   public static final int QUOTAS = 9;
 
-  public static final int LATEST = ADOPTION;
+  public static final int LATEST = 10;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
   public static final int OLDEST = CLUSTER_LEASES;
