@@ -36,6 +36,9 @@ public final class FeatureLevel {
   /** Clients can be given quotas, which every node then enforces. */
   public static final int QUOTAS = 9;
 
+  /** Imports parse Kafka's markers, and forget the producers that Kafka has forgotten. */
+  public static final int EXACT_IMPORTS = 10;
+
   public static final int LATEST = 10;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
