@@ -39,6 +39,9 @@ public final class FeatureLevel {
   /** Imports parse Kafka's markers, and forget the producers that Kafka has forgotten. */
   public static final int EXACT_IMPORTS = 10;
 
+  /** A transaction takes no batch from before an abort, and no limit stops its decided offsets. */
+  public static final int WHOLE_TRANSACTIONS = 10;
+
   public static final int LATEST = 10;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

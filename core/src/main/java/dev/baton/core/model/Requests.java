@@ -1,5 +1,6 @@
 package dev.baton.core.model;
 
+import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Begin;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Marker;
@@ -35,6 +36,13 @@ public final class Requests {
    */
   public static Request begin(Transaction transaction) {
     return write(Entry.newBuilder().setBegin(Begin.newBuilder().setTransaction(transaction)));
+  }
+
+  /** See {@code Barrier.pending_commit}. */
+  public static Request promiseOf(Commit pending) {
+    return Request.newBuilder()
+        .setBarrier(Request.Barrier.newBuilder().setPendingCommit(pending))
+        .build();
   }
 
   /** It may be repeated. No leader refuses it, whatever is open and however full its disk is. */
