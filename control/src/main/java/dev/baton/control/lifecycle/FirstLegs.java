@@ -74,7 +74,8 @@ public final class FirstLegs {
 
   private void start(PartitionId partition, Topic topic) {
     Leg leg = topic.getFirstLegs(partition.index());
-    Snapshot empty = RecoveredState.first(partition, leg, topic.getFirstEpoch());
+    Snapshot empty =
+        RecoveredState.first(partition, leg, Math.max(topic.getFirstEpoch(), leg.getFirstEpoch()));
     Route first = empty.getRoute();
     host.routes().offer(first);
     if (!Routes.names(first, host.node())

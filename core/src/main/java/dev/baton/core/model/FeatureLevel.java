@@ -42,6 +42,9 @@ public final class FeatureLevel {
   /** A transaction takes no batch from before an abort, and no limit stops its decided offsets. */
   public static final int WHOLE_TRANSACTIONS = 10;
 
+  /** A partition that is added to an adopted topic begins above a retired Kafka's leader epochs. */
+  public static final int FIRST_EPOCHS = 10;
+
   public static final int LATEST = 10;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
