@@ -71,9 +71,9 @@ class ScheduledTest extends OnFakeRealm {
   void noLibraryWorksOutAnOffsetForTheRecordsBesideAScheduledOne(String library, long baseOffset)
       throws IOException {
     client.call(Samples.hello(library), 3, ApiVersionsResponseData.class);
+    var future = record(1, null, due(Long.toString(System.currentTimeMillis() + 3_600_000)));
     var batch =
-        MemoryRecords.withRecords(
-            Compression.NONE, record(1, null, due("5")), record(1, null), record(1, null));
+        MemoryRecords.withRecords(Compression.NONE, future, record(1, null), record(1, null));
 
     assertThat(write(client, 0, batch).baseOffset()).isEqualTo(baseOffset);
   }
@@ -104,10 +104,10 @@ class ScheduledTest extends OnFakeRealm {
   }
 
   @Test
-  void acknowledgesEvenThatOneWithNoOffset() throws IOException {
+  void aBatchThatIsStoredWholeInPlaceGetsItsOffset() throws IOException {
     var batch = MemoryRecords.withRecords(Compression.NONE, record(9, null, due("5")));
 
-    assertThat(write(client, 0, batch).baseOffset()).isEqualTo(-1);
+    assertThat(write(client, 0, batch).baseOffset()).isZero();
   }
 
   @Test

@@ -17,7 +17,9 @@ public final class Payloads {
 
   public static boolean areIntact(Records records) {
     return Digests.checksum(records.getPayload()) == records.getChecksum()
-        && areIntact(records.getScheduledList());
+        && areIntact(records.getScheduledList())
+        && (!records.hasPast()
+            || Digests.checksum(records.getPast().getPayload()) == records.getPast().getChecksum());
   }
 
   public static boolean areIntact(UpstreamChange change) {

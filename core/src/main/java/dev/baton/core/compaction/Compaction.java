@@ -44,6 +44,12 @@ public final class Compaction {
 
     /** Runs the action once {@link #configure} has been given every change made before now. */
     void whenConfigIsConfirmed(Runnable action);
+
+    /** Starts the pass once retention has had its turn, and keeps that off the pass's inputs. */
+    void holdRetentionFor(Runnable pass);
+
+    /** Ends that hold, or the wait for it. */
+    void resumeRetention();
   }
 
   private final Resources resources;
@@ -121,6 +127,10 @@ public final class Compaction {
     leader.whenConfigIsConfirmed(action);
   }
 
+  void holdRetentionFor(Runnable pass) {
+    leader.holdRetentionFor(pass);
+  }
+
   void propose(Compact.Builder step, Consumer<Reply> done) {
     term.propose(
         Entry.newBuilder().setFeatureLevel(FeatureLevel.COMPACTION).setCompact(step), done);
@@ -133,6 +143,7 @@ public final class Compaction {
 
   void onPassEnded(@Nullable String failure) {
     pass = null;
+    leader.resumeRetention();
     if (failure != null) {
       obstacle = failure;
       backoffMs = Math.clamp(2 * backoffMs, MIN_LOOK_MS, MAX_BACKOFF_MS);

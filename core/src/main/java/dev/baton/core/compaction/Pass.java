@@ -33,7 +33,7 @@ final class Pass {
   private final Resources resources;
   private final Compaction owner;
   private final Replica replica;
-  private final Runnable turn = this::begin;
+  private final Runnable turn = this::awaitRetention;
   private final Set<Integer> reported = new HashSet<>();
   private final Set<Integer> failed = new HashSet<>();
 
@@ -61,7 +61,7 @@ final class Pass {
     resources.leading.await(turn);
   }
 
-  /** False while other partitions have the node's key map. */
+  /** False while other partitions have the node's key map, or retention has its turn. */
   boolean hasBegun() {
     return hasBegun;
   }
@@ -118,6 +118,10 @@ final class Pass {
       }
       owner.onPassEnded(cause);
     }
+  }
+
+  private void awaitRetention() {
+    owner.holdRetentionFor(this::begin);
   }
 
   private void begin() {

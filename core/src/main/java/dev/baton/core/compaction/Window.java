@@ -22,6 +22,9 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages, boolean feedsKa
   /** A record waits for the youngest of its chunk, so it lags by up to this share more. */
   private static final int CHUNKS_PER_LAG = 4;
 
+  /** Bounds the chunks of a partition whose two lags are equal. */
+  private static final int MOST_CHUNKS_PER_LAG = 64;
+
   /** Where a pass should end, or zero if none is due. */
   long end() {
     List<Chunk> cleanable = cleanable();
@@ -35,29 +38,38 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages, boolean feedsKa
         : 0;
   }
 
-  /** The open chunk, if no pass is due until it is closed. */
+  /** The open chunk, if it must be closed for a pass to come in time. */
   @Nullable Chunk chunkToClose() {
     Chunk open = data.records().open();
-    return open != null
-            && !keepsMarkers()
-            && open.getFirstOffset() <= data.stableOffset()
-            && ages.ofOldestMs(open) >= policy.minLagMs() / CHUNKS_PER_LAG
-            && isWorthCleaning(data.records().chunks())
-            && !isWorthCleaning(cleanable())
+    return open != null && !keepsMarkers() && (holdsUpPass(open) || spansBothLags(open))
         ? open
         : null;
   }
 
+  private boolean holdsUpPass(Chunk open) {
+    return open.getFirstOffset() <= data.stableOffset()
+        && ages.ofOldestMs(open) >= policy.minLagMs() / CHUNKS_PER_LAG
+        && isWorthCleaning(data.records().chunks())
+        && !isWorthCleaning(cleanable());
+  }
+
+  /** A later record would not have the minimum lag by the time that the first has the maximum. */
+  private boolean spansBothLags(Chunk open) {
+    long spanMs =
+        Math.max(policy.maxLagMs() - policy.minLagMs(), policy.minLagMs() / MOST_CHUNKS_PER_LAG);
+    return policy.minLagMs() > 0 && ages.ofOldestMs(open) >= spanMs;
+  }
+
   /**
    * Tombstones below this offset may go. Their time counts from when they were first cleaned, as a
-   * consumer may have read an older value until then. The last record always stays, or a consumer
-   * that waits to reach the end never would.
+   * consumer may have read an older value until then. The last stable record always stays, or a
+   * consumer that waits to reach the end never would.
    */
   long tombstonesBefore() {
     long leaseMs = ReadLeases.lengthMs(policy);
     return data.cleaned().marks().stream()
         .filter(mark -> !feedsKafka && ages.ofMs(mark) - leaseMs >= policy.tombstoneMs())
-        .mapToLong(mark -> Math.min(mark.getOffset(), data.endOffset() - 1))
+        .mapToLong(mark -> Math.min(mark.getOffset(), data.stableOffset() - 1))
         .reduce(0, Math::max);
   }
 
@@ -80,8 +92,15 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages, boolean feedsKa
         .takeWhile(_ -> !keepsMarkers())
         // A record that may yet be aborted must not supersede a committed one.
         .takeWhile(chunk -> chunk.getEndOffset() <= data.stableOffset())
+        .takeWhile(chunk -> !mayEndInLastStableAbort(chunk))
         .takeWhile(chunk -> chunk.getClosed() && ages.ofYoungestMs(chunk) >= policy.minLagMs())
         .toList();
+  }
+
+  /** Without that batch, nothing would take a consumer up to the stable offset. */
+  private boolean mayEndInLastStableAbort(Chunk chunk) {
+    return chunk.getEndOffset() == data.stability().openFrom()
+        && chunk.getEndOffset() < data.stability().abortedBefore();
   }
 
   private boolean keepsMarkers() {

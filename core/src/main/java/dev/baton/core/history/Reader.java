@@ -294,16 +294,19 @@ public final class Reader {
             return;
           }
           long start = replica.state().data().startOffset();
-          // The highest timestamp may have expired during the search.
-          Consumer<Broker.Reading> unlessExpired =
+          CleanedChunks cleaned = replica.state().data().cleaned();
+          // Retention or compaction may have removed the highest timestamp during the search.
+          Consumer<Broker.Reading> unlessRemoved =
               found -> {
-                if (found.status() == Status.OK && found.startOffset() != start) {
+                boolean compacted =
+                    found.batches().isEmpty() && !cleaned.equals(replica.state().data().cleaned());
+                if (found.status() == Status.OK && (compacted || found.startOffset() != start)) {
                   search(partition, offset, timestamp, memory, done, ifBehind);
                 } else {
                   done.accept(found);
                 }
               };
-          new TimeSearch(host, this, replica, memory, unlessExpired)
+          new TimeSearch(host, this, replica, memory, unlessRemoved)
               .findHighest(offset, Long.MIN_VALUE, offset);
         });
   }

@@ -1,6 +1,5 @@
 package dev.baton.core.service;
 
-import dev.baton.core.call.Calls;
 import dev.baton.core.call.Service;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.codec.Payloads;
@@ -80,7 +79,7 @@ final class DataService implements Service {
       Replica replica,
       Leadership term,
       Reader reader,
-      Calls calls,
+      OpenTransactions open,
       MemberClocks clocks,
       Retention retention,
       ScheduledDelivery scheduledDelivery,
@@ -97,7 +96,7 @@ final class DataService implements Service {
     this.refusals = new BatchRefusals(host, term, admission);
     this.unnoted = new UnnotedRests(host, replica, term, reader);
     this.transactions =
-        new TransactionService(host, replica, term, calls, clocks, retention, scheduledDelivery);
+        new TransactionService(host, replica, term, open, clocks, retention, scheduledDelivery);
     this.minInSync = new MinInSync(replica, term);
     this.replica = replica;
     this.term = term;
@@ -202,7 +201,7 @@ final class DataService implements Service {
     } else {
       writes.whenRoomFor(
           records.getSerializedSize(),
-          () -> appendOrRefuse(scheduledDelivery.settleTimes(records), done),
+          () -> appendOrRefuse(records, done),
           () -> done.accept(Replies.of(Status.NO_LEADER)));
     }
   }
@@ -264,11 +263,12 @@ final class DataService implements Service {
     return minInSync.exceedsMajority() && !records.getAnyQuorum();
   }
 
-  private void appendOrRefuse(Records records, Consumer<Reply> done) {
+  private void appendOrRefuse(Records sent, Consumer<Reply> done) {
+    Records records = scheduledDelivery.settleTimes(sent);
     boolean needsMore = needsMoreCopies(records);
     Reply tooFew = needsMore ? minInSync.refusal() : null;
     int full = FullDisks.refusingMember(host.directory(), replica.leg(), host.node());
-    if (!Payloads.areIntact(records)) {
+    if (!Payloads.areIntact(sent)) {
       host.observer().on(Observer.Event.DAMAGE_REFUSED, replica.id());
       done.accept(Replies.of(Status.OVERLOADED, "the batch was damaged on its way to the leader"));
     } else if (records.hasTooFar()) {
@@ -287,11 +287,10 @@ final class DataService implements Service {
                   : "a batch may take only a sixteenth of what is free on each replica's disk"));
     } else if (host.journal().isOverrun()) {
       done.accept(CANNOT_KEEP_UP);
-    } else if (records.getScheduledCount() > 0
-        && !scheduleBudget.admits(replica, records.getScheduledCount())) {
+    } else if (records.getScheduledCount() > 0 && !scheduleBudget.admits(replica, records)) {
       done.accept(Replies.of(Status.OVERLOADED, "too many scheduled messages are pending"));
     } else {
-      append(records, needsMore ? reply -> minInSync.confirm(reply, false, done) : done);
+      append(sent, needsMore ? reply -> minInSync.confirm(reply, false, done) : done);
     }
   }
 
@@ -322,6 +321,12 @@ final class DataService implements Service {
         return;
       }
     }
+    propose(records, done);
+  }
+
+  /** A batch that waited for another may no longer pass it, so each try settles its times anew. */
+  private void propose(Records sent, Consumer<Reply> done) {
+    Records records = scheduledDelivery.settleTimes(sent);
     writes.take(records.getSerializedSize());
     term.propose(
         records.hasSentTimestamp() ? withAppendTime(records) : records,
@@ -329,13 +334,13 @@ final class DataService implements Service {
         reply -> {
           writes.giveBack(records.getSerializedSize());
           if (reply.getStatus() == Status.AWAITS_MARKER) {
-            host.stripes().onLoop(() -> appendUnparked(records, done));
+            host.stripes().onLoop(() -> appendUnparked(sent, done));
             return;
           }
           if (records.hasTransactional()) {
             host.stripes().onLoop(transactions::onOpened);
           }
-          outOfOrder.answerOrPark(records, withEvidence(records, reply), done);
+          outOfOrder.answerOrPark(sent, withEvidence(records, reply), done);
           retention.onAppended();
           if (records.getScheduledCount() > 0) {
             scheduledDelivery.onScheduled(records);

@@ -41,6 +41,16 @@ public final class LeaderServices {
     }
 
     @Override
+    public void holdRetentionFor(Runnable pass) {
+      retention.yieldTo(pass);
+    }
+
+    @Override
+    public void resumeRetention() {
+      retention.resume();
+    }
+
+    @Override
     public void whenConfigIsConfirmed(Runnable action) {
       checks.whenConfirmed(action);
     }
@@ -96,7 +106,8 @@ public final class LeaderServices {
     PartitionId partition = replica.id();
     if (partition.isData()) {
       var clocks = new MemberClocks(host, term.members());
-      var retention = new Retention(host, replica, term, clocks, retentionChecks);
+      var open = new OpenTransactions(host, replica, term, calls);
+      var retention = new Retention(host, replica, term, clocks, retentionChecks, open);
       var scheduledDelivery =
           new ScheduledDelivery(
               host, replica, term, reader, clocks, retention, deliveries.open(term));
@@ -112,7 +123,7 @@ public final class LeaderServices {
                   replica,
                   term,
                   reader,
-                  calls,
+                  open,
                   clocks,
                   retention,
                   scheduledDelivery,

@@ -10,6 +10,7 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Transaction;
+import dev.baton.core.state.DataContent;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -58,7 +59,17 @@ final class OpenTransactions {
   void askAbout(long producerId) {
     Transaction open = replica.state().data().transactions().openOf(producerId);
     if (open != null && askAtMs.getOrDefault(open, 0L) != AWAITS_ANSWER) {
-      ask(open);
+      ask(open, false);
+    }
+  }
+
+  /** Has their coordinators abort the transactions that have records before an offset. */
+  void abortBefore(long offset) {
+    DataContent data = replica.state().data();
+    if (offset > data.stableOffset()) {
+      data.transactions().openBefore(offset).stream()
+          .filter(open -> askAtMs.getOrDefault(open, 0L) != AWAITS_ANSWER)
+          .forEach(open -> ask(open, true));
     }
   }
 
@@ -74,13 +85,13 @@ final class OpenTransactions {
       Long dueMs = before.get(open);
       askAtMs.put(open, dueMs == null ? nowMs : dueMs);
       if (dueMs != null && dueMs <= nowMs) {
-        ask(open);
+        ask(open, false);
       }
     }
     watch();
   }
 
-  private void ask(Transaction open) {
+  private void ask(Transaction open, boolean abort) {
     if (open.getId().isEmpty()) {
       // It is known only from its batches' headers, and has no coordinator in this realm.
       return;
@@ -90,6 +101,7 @@ final class OpenTransactions {
     var question =
         Request.Resolve.newBuilder()
             .setTransaction(open)
+            .setAbort(abort)
             .setPartition(replica.id().packed())
             .setBeforeLoss(
                 replica.state().data().transactions().isFromBeforeLoss(open.getProducerId()));
@@ -100,6 +112,14 @@ final class OpenTransactions {
           boolean goesOn = Replies.isOk(reply) && !reply.hasMarker();
           askAtMs.replace(open, host.scheduler().nowMs() + (goesOn ? WHILE_ENROLLED_MS : 0));
           if (Replies.isOk(reply) && reply.hasMarker()) {
+            if (abort && !reply.getMarker().getCommit()) {
+              host.observer()
+                  .warn(
+                      replica.id()
+                          + ": the transaction of producer "
+                          + open.getProducerId()
+                          + " is aborted, as it kept expired records on a disk that needs the room");
+            }
             calls.call(replica.id(), Requests.marker(reply.getMarker()), _ -> {});
           }
         });

@@ -9,22 +9,36 @@ import dev.baton.core.peer.Peers;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ChunkOrBuilder;
+import dev.baton.core.proto.CleaningPass;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Trim;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's care of its topic's retention. Only a committed Trim expires records, so replicas
  * never disagree on what is kept, and the only timer is for the moment when the oldest chunk
  * expires. What seems to have expired goes only once the topic's config has been confirmed.
+ *
+ * <p>Two things hold expired chunks back: an open transaction, whose commit would be partial, and a
+ * pass of compaction, which a Trim of its inputs ends. Both give way once a disk needs the room.
  */
 final class Retention {
 
   /** Long waits are taken in steps, in case a clock is set meanwhile. */
   private static final long MAX_WAIT_MS = 3_600_000;
+
+  /** While the oldest chunk is held back. A timer, unlike a notice of the end, cannot be missed. */
+  private static final long LOOK_MS = 500;
+
+  // The expired bytes that a partition may keep on a disk that is filling, and on a low one.
+  private static final long OVERDUE_BYTES_IF_FILLING = 64 << 20;
+  private static final long OVERDUE_BYTES_IF_LOW = 256 << 10;
 
   /** When records were found to have expired: by the members' clocks, and by monotonic time. */
   private record Moment(long wallMs, long steadyMs) {}
@@ -37,6 +51,7 @@ final class Retention {
   private final Leadership term;
   private final MemberClocks clocks;
   private final RetentionChecks checks;
+  private final OpenTransactions transactions;
   private long keepMs = Long.MAX_VALUE;
   private long keepBytes = Long.MAX_VALUE;
   private long chunkMs = RetentionLimits.NONE.chunkMs();
@@ -45,19 +60,28 @@ final class Retention {
   private long waitInDoubtMs = Peers.HEARTBEAT_MS;
   private @Nullable Sighting misdated;
 
-  /** The oldest chunk has records of an open transaction, so no timer runs. */
-  private boolean awaitsMarker;
+  private boolean isOldestHeldBack;
+  private boolean yieldsToPass;
+
+  /** A pass that starts once the present Trim has committed. */
+  private @Nullable Runnable nextPass;
 
   /** It is set from the question to the catalog until the Trim has committed. */
   private @Nullable Runnable trimming;
 
   Retention(
-      Host host, Replica replica, Leadership term, MemberClocks clocks, RetentionChecks checks) {
+      Host host,
+      Replica replica,
+      Leadership term,
+      MemberClocks clocks,
+      RetentionChecks checks,
+      OpenTransactions transactions) {
     this.host = host;
     this.replica = replica;
     this.term = term;
     this.clocks = clocks;
     this.checks = checks;
+    this.transactions = transactions;
     term.whenEnded(this::stop);
     // The last records of an idle partition may be among the inherited entries.
     term.whenOpen(this::onAppended);
@@ -92,7 +116,7 @@ final class Retention {
   }
 
   void onAppended() {
-    if (awaitsMarker) {
+    if (isOldestHeldBack) {
       return;
     }
     boolean lacksTimer = expiry == null && keepMs != Long.MAX_VALUE;
@@ -102,12 +126,22 @@ final class Retention {
     }
   }
 
-  void onMarker() {
-    if (awaitsMarker) {
-      enforce();
+  /**
+   * Starts a pass after the Trim that is under way, and spares its inputs until {@link #resume}.
+   */
+  void yieldTo(Runnable pass) {
+    if (trimming == null) {
+      yieldsToPass = true;
+      pass.run();
     } else {
-      onAppended();
+      nextPass = pass;
     }
+  }
+
+  void resume() {
+    nextPass = null;
+    yieldsToPass = false;
+    enforce();
   }
 
   private void enforce() {
@@ -117,13 +151,18 @@ final class Retention {
       return;
     }
     var now = new Moment(clocks.passedMs(), host.scheduler().nowMs());
-    long expired = expiredBefore(now);
     Chunk oldest = data().firstChunk();
-    awaitsMarker = oldest != null && !isStable(oldest);
-    if (expired > 0) {
-      trimming = () -> trim(Math.min(expired, expiredBefore(now)));
+    boolean expires = keepMs != Long.MAX_VALUE || keepBytes != Long.MAX_VALUE;
+    List<Chunk> expired = expiredAt(now);
+    if (trimmableBefore(expired) > 0 || crowdingBefore(expired) > 0) {
+      long end = expired.getLast().getEndOffset();
+      trimming =
+          () -> trim(expiredAt(now).stream().takeWhile(it -> it.getEndOffset() <= end).toList());
       checks.whenConfirmed(trimming);
-    } else if (oldest != null && keepMs != Long.MAX_VALUE && !awaitsMarker) {
+    } else if (expires && oldest != null && oldest.getEndOffset() > heldFrom()) {
+      isOldestHeldBack = true;
+      expiry = host.scheduler().after(LOOK_MS, this::enforce);
+    } else if (oldest != null && keepMs != Long.MAX_VALUE) {
       awaitExpiry(oldest, now);
     }
   }
@@ -132,42 +171,82 @@ final class Retention {
    * The confirmed config judges the records as of the question. The node may have been paused since
    * the answer, and what has aged meanwhile may be under a retention that was raised meanwhile.
    */
-  private void trim(long beforeOffset) {
-    Runnable next =
-        () -> {
-          trimming = null;
-          enforce();
-        };
+  private void trim(List<Chunk> expired) {
+    transactions.abortBefore(crowdingBefore(expired));
+    long beforeOffset = trimmableBefore(expired);
     if (beforeOffset > 0) {
       term.propose(
           Entry.newBuilder().setTrim(Trim.newBuilder().setBeforeOffset(beforeOffset)),
-          _ -> next.run());
+          _ -> onTrimmed());
     } else {
-      next.run();
+      onTrimmed();
     }
   }
 
-  /** The end of the chunks that had expired at that moment, or zero. */
-  private long expiredBefore(Moment moment) {
+  private void onTrimmed() {
+    trimming = null;
+    Runnable pass = nextPass;
+    nextPass = null;
+    if (pass != null) {
+      yieldTo(pass);
+    }
+    enforce();
+  }
+
+  /** No chunk that ends past this offset may go while the disks have room. */
+  private long heldFrom() {
+    CleaningPass pass = data().cleaned().pass();
+    long swappedTo = pass == null ? 0 : pass.getDoneTo();
+    return Math.min(data().stableOffset(), yieldsToPass ? swappedTo : Long.MAX_VALUE);
+  }
+
+  /** The end of those that may go, or zero. */
+  private long trimmableBefore(List<Chunk> expired) {
+    long limit = crowdingBefore(expired) > 0 ? data().stableOffset() : heldFrom();
+    return expired.stream()
+        .mapToLong(Chunk::getEndOffset)
+        .filter(it -> it <= limit)
+        .max()
+        .orElse(0);
+  }
+
+  /** Whatever holds back a record before this offset keeps more than the disks can spare. */
+  private long crowdingBefore(List<Chunk> expired) {
+    long spareBytes = Shares.leastOfAll(host, replica.route(), Retention::overdueShare);
+    for (Chunk chunk : expired.reversed()) {
+      spareBytes -= chunk.getBytes();
+      if (spareBytes < 0) {
+        return chunk.getEndOffset() > heldFrom() ? chunk.getEndOffset() : 0;
+      }
+    }
+    return 0;
+  }
+
+  private static long overdueShare(NodeState node) {
+    if (node.getDiskLow()) {
+      return OVERDUE_BYTES_IF_LOW;
+    }
+    return node.getDiskFilling() ? OVERDUE_BYTES_IF_FILLING : 0;
+  }
+
+  /** The chunks that had expired at that moment, oldest first. */
+  private List<Chunk> expiredAt(Moment moment) {
     long outlived =
         misdated != null && moment.steadyMs() - misdated.steadyMs() >= keepMs
             ? misdated.endOffset()
             : 0;
     long bytes = data().bytes();
-    long end = 0;
+    var expired = new ArrayList<Chunk>();
     for (Chunk chunk : data().chunks()) {
       if (ageMs(chunk, moment) < keepMs
           && chunk.getEndOffset() > outlived
           && !isSurplus(chunk, bytes)) {
         break;
       }
-      if (!isStable(chunk)) {
-        break;
-      }
       bytes -= chunk.getBytes();
-      end = chunk.getEndOffset();
+      expired.add(chunk);
     }
-    return end;
+    return expired;
   }
 
   /** A chunk that is dated in the future would hold up all behind it, so it ages from now on. */
@@ -186,11 +265,6 @@ final class Retention {
     expiry =
         host.scheduler()
             .after(Math.min(waitMs, agree ? MAX_WAIT_MS : waitInDoubtMs), this::enforce);
-  }
-
-  /** To expire an open transaction's records would make its commit partial. */
-  private boolean isStable(Chunk chunk) {
-    return chunk.getEndOffset() <= data().stableOffset();
   }
 
   private static long ageMs(Chunk chunk, Moment moment) {
@@ -217,6 +291,7 @@ final class Retention {
   }
 
   private void cancelExpiry() {
+    isOldestHeldBack = false;
     if (expiry != null) {
       expiry.cancel();
       expiry = null;

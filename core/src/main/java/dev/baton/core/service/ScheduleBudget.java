@@ -4,7 +4,9 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Records;
 import dev.baton.core.state.DataContent;
+import dev.baton.core.state.Schedule;
 
 /** Counts a node's scheduled messages, for its status and to bound the memory of their index. */
 final class ScheduleBudget {
@@ -29,13 +31,13 @@ final class ScheduleBudget {
   }
 
   /** Counts the messages if there is room for them, here and on the partition's other nodes. */
-  boolean admits(Replica replica, int messages) {
+  boolean admits(Replica replica, Records batch) {
     long share =
         Math.min(limitBytes / 2, Shares.least(host, replica.route(), NodeState::getScheduleShare));
     if (nodeBytes >= limitBytes || replica.state().data().schedule().indexBytes() + 1 >= share) {
       return false;
     }
-    nodeBytes += (long) messages * Long.BYTES;
+    nodeBytes += Schedule.indexBytesOf(batch);
     return true;
   }
 

@@ -111,7 +111,7 @@ final class ScheduledDelivery {
       records.clearTooFar();
     }
     Records.Past past = sent.getPast();
-    if (sent.hasPast() && past.getDueMs() <= clocks.passedMs() && past.getDueMs() < soonestMs()) {
+    if (sent.hasPast() && past.getDueMs() <= clocks.passedMs() && !wouldOvertake(sent)) {
       records
           .setPayload(past.getPayload())
           .setChecksum(past.getChecksum())
@@ -123,6 +123,15 @@ final class ScheduledDelivery {
                   .toList());
     }
     return records.build();
+  }
+
+  /** Another producer's open transaction holds nothing up, as nobody waits for its messages. */
+  private boolean wouldOvertake(Records sent) {
+    long dueMs = sent.getPast().getDueMs();
+    Schedule schedule = replica.state().data().schedule();
+    return soonestMs() <= dueMs
+        || (sent.hasTransactional()
+            && schedule.withholdsAnyDueBy(sent.getTransactional().getId(), dueMs));
   }
 
   /** To be called just after the batch has been proposed. */

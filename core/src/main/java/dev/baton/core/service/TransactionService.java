@@ -1,6 +1,5 @@
 package dev.baton.core.service;
 
-import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
@@ -28,7 +27,7 @@ final class TransactionService {
       Host host,
       Replica replica,
       Leadership term,
-      Calls calls,
+      OpenTransactions open,
       MemberClocks clocks,
       Retention retention,
       ScheduledDelivery delivery) {
@@ -36,7 +35,7 @@ final class TransactionService {
     this.clocks = clocks;
     this.retention = retention;
     this.delivery = delivery;
-    this.open = new OpenTransactions(host, replica, term, calls);
+    this.open = open;
     this.waits = new MarkerWaits(host, replica, term, open);
   }
 
@@ -70,7 +69,7 @@ final class TransactionService {
         entry().setMarker(marker),
         reply -> {
           waits.onFolded(sent.getTransaction());
-          retention.onMarker();
+          retention.onAppended();
           delivery.onMarker();
           done.accept(reply);
         });

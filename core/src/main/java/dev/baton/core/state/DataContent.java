@@ -54,7 +54,7 @@ public final class DataContent implements Content {
   DataContent(PartitionId partition, DataState state) {
     records =
         new History(partition, state.getChunksList(), state.getEndOffset(), state.getGapsList());
-    schedule = new Schedule(partition, state.getLanesList());
+    schedule = new Schedule(partition, state.getLanesList(), state.getTransactions().getOpenList());
     producers =
         new ProducerTable(state, id -> transactions != null && transactions.openOf(id) != null);
     stampedAhead = new StampedAhead(state);

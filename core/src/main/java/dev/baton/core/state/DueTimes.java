@@ -129,6 +129,12 @@ final class DueTimes {
     slots++;
   }
 
+  /** {@link Long#MAX_VALUE} unless the message is pending. */
+  long dueMs(long offset) {
+    Page page = pageIfPending(offset);
+    return page == null ? DELIVERED : page.dueMs[(int) (offset - page.firstOffset)];
+  }
+
   /** Moves a pending message's time. */
   void shift(long offset, long byMs) {
     Page page = pageIfPending(offset);

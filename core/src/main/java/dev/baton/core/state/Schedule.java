@@ -9,10 +9,14 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.ChunkOrBuilder;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Gap;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.ScheduleLane;
 import dev.baton.core.proto.Scheduled;
-import dev.baton.core.proto.TransactionsState;
+import dev.baton.core.proto.Transaction;
+import dev.baton.core.proto.TransactionsState.Ongoing;
+import dev.baton.core.proto.TransactionsState.Withheld;
 import dev.baton.core.proto.WriteOff;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -52,14 +56,38 @@ public final class Schedule {
   /** Added to a message's time while its transaction is open, so that it never comes due. */
   private static final long WITHHELD_MS = 1L << 62;
 
+  /** What one run of an open transaction's messages takes, with its copies in a snapshot. */
+  private static final int RUN_BYTES = 128;
+
   private record Lane(History history, DueTimes dueTimes) {}
+
+  /** An open transaction's id, and the true time of its soonest message. */
+  private record Withholder(String id, long soonestMs) {}
 
   private final PartitionId partition;
   private final Map<Integer, Lane> lanes = new TreeMap<>();
+  private final Map<Long, Withholder> withholdersByProducer = new HashMap<>(0);
+  private long withheldRuns;
 
-  Schedule(PartitionId partition, List<ScheduleLane> stored) {
+  Schedule(PartitionId partition, List<ScheduleLane> stored, List<Ongoing> transactions) {
     this.partition = partition;
     stored.forEach(lane -> lanes.put(lane.getNumber(), lane(lane)));
+    for (Ongoing open : transactions) {
+      withheldRuns += open.getWithheldCount();
+      for (Withheld run : open.getWithheldList()) {
+        offsetsOf(run)
+            .map(timesOf(run)::dueMs)
+            .min()
+            .ifPresent(soonestMs -> noteWithheld(open.getTransaction(), soonestMs));
+      }
+    }
+  }
+
+  /** The most that a batch's scheduled messages add to {@link #indexBytes}. */
+  public static long indexBytesOf(Records batch) {
+    long messages = batch.getScheduledCount();
+    long runs = batch.hasTransactional() ? Math.min(messages, PartitionId.LANES) : 0;
+    return messages * Long.BYTES + runs * RUN_BYTES;
   }
 
   /** Whether it has ever had a message. */
@@ -73,7 +101,7 @@ public final class Schedule {
 
   /** The memory that the index takes, which some delivered messages still add to. */
   public long indexBytes() {
-    return sum(DueTimes::bytes);
+    return sum(DueTimes::bytes) + withheldRuns * RUN_BYTES;
   }
 
   /** The size of the lanes' payloads, some delivered ones included. */
@@ -106,7 +134,13 @@ public final class Schedule {
         .orElse(0);
   }
 
-  /** The time of the soonest message, or {@link Long#MAX_VALUE} if there is none. */
+  /** Whether an open transaction of that id has a message whose time is no later. */
+  public boolean withholdsAnyDueBy(String transactionalId, long dueMs) {
+    return withholdersByProducer.values().stream()
+        .anyMatch(it -> it.soonestMs() <= dueMs && it.id().equals(transactionalId));
+  }
+
+  /** The time of the soonest message outside open transactions, or else {@link Long#MAX_VALUE}. */
   public long nextDueMs() {
     long next = Long.MAX_VALUE;
     for (Lane lane : lanes.values()) {
@@ -156,19 +190,51 @@ public final class Schedule {
   }
 
   /** Adds a message of an open transaction. It waits for {@link #settle}. */
-  Ticket withhold(Scheduled message, long nowMs, BatchSink store) {
-    return add(
-        message, WITHHELD_MS + Math.clamp(message.getDueMs(), 0, WITHHELD_MS / 2), nowMs, store);
+  void withhold(Scheduled message, Ongoing.Builder open, long nowMs, BatchSink store) {
+    long dueMs = WITHHELD_MS + Math.clamp(message.getDueMs(), 0, WITHHELD_MS / 2);
+    Ticket added = add(message, dueMs, nowMs, store);
+    noteWithheld(open.getTransaction(), dueMs);
+    // Until others' messages come between, a transaction has one run in each lane.
+    int count = open.getWithheldCount();
+    for (int i = count - 1; i >= Math.max(0, count - PartitionId.LANES); i--) {
+      Withheld run = open.getWithheld(i);
+      if (run.getLane() == added.lane() && run.getTo() == added.offset()) {
+        open.setWithheld(i, run.toBuilder().setTo(added.offset() + 1));
+        return;
+      }
+    }
+    withheldRuns++;
+    open.addWithheld(
+        Withheld.newBuilder()
+            .setLane(added.lane())
+            .setFrom(added.offset())
+            .setTo(added.offset() + 1));
   }
 
   /** Lets an ended transaction's messages come due, or else removes them. */
-  void settle(List<TransactionsState.Withheld> runs, boolean commit) {
-    for (TransactionsState.Withheld run : runs) {
-      DueTimes times = requireNonNull(lanes.get(run.getLane())).dueTimes();
-      LongStream.range(run.getFrom(), run.getTo())
-          .forEach(commit ? offset -> times.shift(offset, -WITHHELD_MS) : times::remove);
+  void settle(Ongoing ended, boolean commit) {
+    for (Withheld run : ended.getWithheldList()) {
+      DueTimes times = timesOf(run);
+      offsetsOf(run).forEach(commit ? offset -> times.shift(offset, -WITHHELD_MS) : times::remove);
     }
+    withheldRuns -= ended.getWithheldCount();
+    withholdersByProducer.remove(ended.getTransaction().getProducerId());
     dropDelivered();
+  }
+
+  private void noteWithheld(Transaction name, long withheldDueMs) {
+    withholdersByProducer.merge(
+        name.getProducerId(),
+        new Withholder(name.getId(), withheldDueMs - WITHHELD_MS),
+        (known, added) -> known.soonestMs() <= added.soonestMs() ? known : added);
+  }
+
+  private DueTimes timesOf(Withheld run) {
+    return requireNonNull(lanes.get(run.getLane())).dueTimes();
+  }
+
+  private static LongStream offsetsOf(Withheld run) {
+    return LongStream.range(run.getFrom(), run.getTo());
   }
 
   private Ticket add(Scheduled message, long dueMs, long nowMs, BatchSink store) {

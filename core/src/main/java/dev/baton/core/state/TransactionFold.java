@@ -74,9 +74,9 @@ public record TransactionFold(DataContent data) {
       addBatch(sent.producerId, data.records().nextOffset());
     }
     for (Scheduled message : sent.scheduled) {
-      data.transactions()
-          .addWithheld(
-              sent.producerId, data.schedule().withhold(message, sent.appendTimeMs, store));
+      data.schedule()
+          .withhold(
+              message, data.transactions().ongoing(sent.producerId), sent.appendTimeMs, store);
     }
   }
 
@@ -113,7 +113,7 @@ public record TransactionFold(DataContent data) {
 
   private void settle(Ongoing ended, boolean commit, long markerOffset, long chunkFrom) {
     if (ended.getWithheldCount() > 0) {
-      data.schedule().settle(ended.getWithheldList(), commit);
+      data.schedule().settle(ended, commit);
     }
     if (!commit && ended.hasFirstOffset()) {
       data.transactions().addAborted(ended, markerOffset, chunkFrom);

@@ -13,7 +13,6 @@ import dev.baton.core.proto.Transaction;
 import dev.baton.core.proto.TransactionsState;
 import dev.baton.core.proto.TransactionsState.Ended;
 import dev.baton.core.proto.TransactionsState.Ongoing;
-import dev.baton.core.proto.TransactionsState.Withheld;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +69,14 @@ public final class TransactionTable {
   /** Oldest first. One that is known only from its batches' headers has no id. */
   public List<Transaction> open() {
     return open.values().stream().map(Ongoing.Builder::getTransaction).toList();
+  }
+
+  /** Those with a record before the offset. */
+  public List<Transaction> openBefore(long offset) {
+    return open.values().stream()
+        .filter(it -> it.hasFirstOffset() && it.getFirstOffset() < offset)
+        .map(Ongoing.Builder::getTransaction)
+        .toList();
   }
 
   /** Whether any transaction has touched the partition. */
@@ -191,18 +198,9 @@ public final class TransactionTable {
     return firstOffsets.add(offset);
   }
 
-  /** Notes a scheduled message of an open transaction. */
-  void addWithheld(long producerId, Schedule.Ticket message) {
-    Ongoing.Builder ongoing = requireNonNull(open.get(producerId));
-    int last = ongoing.getWithheldCount() - 1;
-    Withheld run = last < 0 ? null : ongoing.getWithheld(last);
-    long to = message.offset() + 1;
-    if (run != null && run.getLane() == message.lane() && run.getTo() == message.offset()) {
-      ongoing.setWithheld(last, run.toBuilder().setTo(to));
-    } else {
-      ongoing.addWithheld(
-          Withheld.newBuilder().setLane(message.lane()).setFrom(message.offset()).setTo(to));
-    }
+  /** The record of a producer's open transaction, in which the schedule lists its messages. */
+  Ongoing.Builder ongoing(long producerId) {
+    return requireNonNull(open.get(producerId));
   }
 
   /**

@@ -20,12 +20,12 @@ import org.junit.jupiter.api.Test;
 class ScheduleTest {
   private static final long DAY_MS = 86_400_000;
 
-  private final Schedule schedule = new Schedule(Samples.PARTITION, List.of());
+  private final Schedule schedule = new Schedule(Samples.PARTITION, List.of(), List.of());
 
   /** The model is a list in order of production, with a stable sort by time. */
   @Property(tries = 40)
   void givesEachMessageOnceNeverEarlyAndInOrder(@ForAll Random random) {
-    var subject = new Schedule(Samples.PARTITION, List.of());
+    var subject = new Schedule(Samples.PARTITION, List.of(), List.of());
     var store = new MemoryStore();
     var model = new ArrayList<Scheduled>();
     int produced = 0;

@@ -176,6 +176,31 @@ class TransactionFoldTest {
     assertThat(state.data().endOffset()).isZero();
   }
 
+  @Test
+  void scheduledMessagesThatAlternateBetweenLanesTakeOneRunInEach() {
+    for (int sequence = 0; sequence < 100; sequence++) {
+      write(scheduling(name(1, 0, 0), sequence, sequence % 2 == 0 ? 500 : 600_000));
+    }
+
+    assertThat(state.snapshot().getData().getTransactions().getOpen(0).getWithheldList())
+        .hasSize(2);
+    end(name(1, 0, 0), true);
+    assertThat(state.data().schedule().due(1_000_000, 200)).hasSize(100);
+  }
+
+  @Test
+  void theRunsOfTransactionsThatScheduleInTurnCountAsMemoryUntilTheyEnd() {
+    for (int sequence = 0; sequence < 100; sequence++) {
+      write(scheduling(name(sequence % 2, 0, 0), sequence / 2, 500));
+    }
+    assertThat(state.data().schedule().indexBytes()).isGreaterThan(100 * (8 + 52));
+
+    end(name(0, 0, 0), true);
+    end(name(1, 0, 0), true);
+
+    assertThat(state.data().schedule().indexBytes()).isEqualTo(100 * 8);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 900})
   void aProducerIsForgottenOnlyBetweenTransactionsAndItsEpochBarsNoOther(int epoch) {

@@ -66,7 +66,13 @@ final class NodeRequests {
   void resolve(Request.Resolve question, Consumer<Reply> done) {
     Transaction name = question.getTransaction();
     TransactionRow row = rows.get(name.getId());
-    if (row != null && isCurrent(row, name)) {
+    if (row != null && isCurrent(row, name) && question.getAbort() && Transactions.isOpen(row)) {
+      if (!transactions.abort(name.getId(), row)) {
+        done.accept(BUSY);
+        return;
+      }
+      row = rows.get(name.getId());
+    } else if (row != null && isCurrent(row, name)) {
       Set<Long> missing = Transactions.missing(row, List.of(question.getPartition()));
       if (missing.isEmpty()) {
         answerProven(Replies.OK, done);

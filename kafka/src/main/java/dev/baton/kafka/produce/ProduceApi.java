@@ -533,11 +533,12 @@ public final class ProduceApi {
       RefusedBatches refused = exchange.client().refusedBatches();
       if (Replies.isOk(reply)) {
         refused.onStored(partition, write.records());
-        // Clients can rely on getting none here, though a batch whose times are all past has one.
-        boolean hasOffset = write.records().getScheduledCount() == 0 && reply.getOffset() >= 0;
+        boolean hasOffset =
+            reply.getOffset() >= 0 && ScheduleSplitter.mayStayWhole(write.records());
         write.baseOffset = hasOffset ? reply.getOffset() : noOffset(write.records());
         write.logStartOffset = reply.getStartOffset();
         if (hasOffset
+            && write.records().getScheduledCount() == 0
             && (write.records().hasSentTimestamp()
                 || reply.getOffset() < reply.getAppendTimesTo())) {
           tellAppendTime(write, partition, reply);

@@ -143,6 +143,14 @@ final class ScheduleSplitter {
         .setChecksum(Digests.checksum(payload));
   }
 
+  /** Whether all of a batch's records can keep their places, so that one offset gives them all. */
+  static boolean mayStayWhole(Records batch) {
+    return batch.getScheduledCount() == 0
+        || (batch.hasPast()
+            && batch.getScheduledList().stream()
+                .allMatch(it -> it.getDueMs() <= batch.getPast().getDueMs()));
+  }
+
   private ByteString alone(Record record, Compression codec) {
     int size = record.sizeInBytes();
     try (var batch = builder(size < MIN_COMPRESSED_BYTES ? Compression.NONE : codec, size)) {

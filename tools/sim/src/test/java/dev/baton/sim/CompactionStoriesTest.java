@@ -14,13 +14,16 @@ import dev.baton.core.api.Inspection;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Compact;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.Slots;
+import dev.baton.core.testing.Samples;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
@@ -152,6 +155,76 @@ class CompactionStoriesTest extends CompactionStories {
     scenario.runFor(10_000);
     assertThat(records()).containsExactly("a@1", "a@2");
     awaitRecords("a@2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {400_000, 500_000})
+  void theMinimumLagDoesNotAddToTheMaximum(long maxLagMs) {
+    begin(3, 0);
+    compact(
+        SEGMENT_MS, 604_800_000, MIN_COMPACTION_LAG_MS, 400_000, MAX_COMPACTION_LAG_MS, maxLagMs);
+    write("erased", "-erased");
+    long untilMs = realm.wallClockMs() + maxLagMs + 25_000;
+
+    while (realm.wallClockMs() < untilMs) {
+      write("other");
+      scenario.runFor(3_000);
+    }
+
+    assertThat(records()).doesNotContain("erased@0");
+  }
+
+  @Test
+  void steadyExpiryAndCompactionBothMakeProgress() {
+    begin(3, 0);
+    limitRetention(TopicSetting.RETENTION_BYTES, 128 << 10);
+    scenario.clients().padBatches(17_000);
+    write(Collections.nCopies(10, "").toArray(String[]::new));
+    members().forEach(it -> it.drive().slowDownEvenly(100));
+    compact(CLEANUP_POLICY, "compact,delete");
+
+    write(Collections.nCopies(200, "").toArray(String[]::new));
+
+    assertThat(swaps()).isGreaterThan(2);
+    assertThat(leader().process().broker().startOffset(partition)).isGreaterThan(150);
+  }
+
+  @Test
+  void theHighestTimestampIsFoundWhileCompactionRemovesItsRecord() {
+    begin(3, 0);
+    write("stays");
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    compact();
+    writeWithTimestamp(1L << 60);
+    scenario.runFor(10_000);
+    // A search takes time only if it reads files.
+    realm.machines().forEach(Machine::kill);
+    realm.machines().forEach(Machine::start);
+    scenario.runFor(10_000);
+    long before = swaps();
+    Incarnation server = leader().process();
+    leader().drive().slowDownEvenly(20);
+
+    writeWithTimestamp(1);
+    var found = new ArrayList<Broker.Reading>();
+    while (swaps() == before) {
+      server.run(
+          () ->
+              server
+                  .broker()
+                  .readByTime(partition, 0, Long.MAX_VALUE, ReadMemory.unlimited(), found::add));
+      scenario.runFor(15);
+    }
+    scenario.runFor(30_000);
+
+    assertThat(found).isNotEmpty().filteredOn(it -> it.batches().isEmpty()).isEmpty();
+  }
+
+  private void writeWithTimestamp(long timestamp) {
+    Incarnation server = leader().process();
+    var record = Samples.records("[a]", 1).setMaxTimestamp(timestamp);
+    var request = Requests.write(Entry.newBuilder().setRecords(record));
+    server.run(() -> server.broker().call(partition, request, _ -> {}));
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -95,6 +96,35 @@ class TransactionStoriesTest extends Stories {
     assertThat(answers).isEmpty();
     scenario.realm().heal();
     assertThat(committedRecords()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"JAVA_4", "JAVA_2"})
+  void aTransactionThatKeepsExpiredRecordsIsAbortedOnceDisksNeedTheRoom(Library library) {
+    startWithPorts(0);
+    configure("retention.bytes", 100_000);
+    TransactionalProducer producer = begin(library);
+    succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
+    TransactionalId idle = id;
+    id = new TransactionalId("busy");
+    TransactionalProducer busy = begin(library);
+    for (int batch = 0; batch < 400; batch++) {
+      succeeds(done -> busy.send(LEDGER, Collections.nCopies(20, 0), done));
+    }
+    succeeds(done -> busy.end(COMMIT, done));
+    busy.begin();
+    succeeds(done -> busy.send(LEDGER, ONE_RECORD, done));
+    scenario.runFor(3_000);
+    assertThat(leader().process().broker().startOffset(partition)).isZero();
+
+    idle.expectFence();
+    members().forEach(it -> it.drive().shrink(1 << 30, 40 << 20));
+    scenario.runFor(4_000);
+
+    assertThat(leader().process().broker().startOffset(partition)).isPositive();
+    assertThat(kafka.<Errors>await("its commit", done -> producer.end(COMMIT, done)))
+        .isNotEqualTo(Errors.NONE);
+    succeeds(done -> busy.end(COMMIT, done));
   }
 
   private void startWithPorts(int newNodes) {

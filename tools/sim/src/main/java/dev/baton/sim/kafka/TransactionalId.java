@@ -20,6 +20,11 @@ public final class TransactionalId {
     return name;
   }
 
+  /** For a story in which the realm has a reason of its own to fence the present instance. */
+  public void expectFence() {
+    initsSent++;
+  }
+
   /** Gives the InitProducerId its number. */
   int initSent() {
     if (initsSettled < initsSent++) {
