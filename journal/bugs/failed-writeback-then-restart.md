@@ -17,7 +17,14 @@ which is synced and takes its name. Cutting the tail off at an unreadable block 
 segment is all tail, durable or not.
 
 **Cost.** One read of the device at a start for each segment that has a tail, and one wait for the device at the end of
-each write of the store. A file system without direct I/O still needs a remount after a failed write.
+each write of the store.
 
 **Test.** `StoreTest.whatAFailedSyncLeftInThePageCacheIsNotTakenForStored`. The memory disk's failed sync now loses its
 writes as Linux does, in the simulator too. Before, it kept them for the next sync, which is why no seed found this.
+
+## Later: without direct I/O
+
+A model's reading found that `openDirect` falls back to cached reads, so such a file system still needed a remount. A start there now writes each segment's
+tail again, and the last frame of each journal file, so that the next sync covers them (`Disk.rewriteUnlessDirect`). Copying whole segments, as after EIO,
+would have cost that much at every start. Only the memory disk has shown it: `StoreTest.norOnAFileSystemWithoutDirectIo` and
+`JournalTest.aFrameThatAFailedSyncLeftInThePageCacheIsWrittenAgain`.

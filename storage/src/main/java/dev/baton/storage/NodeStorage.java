@@ -246,7 +246,7 @@ public final class NodeStorage implements AutoCloseable {
   private boolean takeNewId() throws IOException {
     LOG.warn("{} has been restored from a backup, so it counts as another disk", disk);
     try {
-      identity = Restore.giveNewId(disk, identity, random.nextLong(1, Long.MAX_VALUE));
+      identity = Restore.giveNewId(disk, identity, random.nextLong(1, Long.MAX_VALUE), settings);
       return true;
     } catch (DamagedFileException _) {
       return false;

@@ -1,7 +1,9 @@
 package dev.baton.storage;
 
 import dev.baton.storage.disk.Disk;
+import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.journal.JournalCopy;
+import dev.baton.storage.segments.SegmentFiles;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -16,14 +18,17 @@ final class Restore {
   private Restore() {}
 
   /** If it is cut short, the folder is whole under one of the two ids. */
-  static Identity giveNewId(Disk disk, Identity old, long diskId) throws IOException {
+  static Identity giveNewId(Disk disk, Identity old, long diskId, StorageSettings settings)
+      throws IOException {
     Identity next = old.withDiskId(diskId);
+    Disk store = disk.folder(old.format());
+    SegmentFiles.forgetSizes(store);
     deleteFolder(disk, DRAFT);
-    JournalCopy.write(disk.folder(old.journalFolder()), old.diskId(), disk.folder(DRAFT), diskId);
+    JournalCopy.write(
+        disk.folder(old.journalFolder()), old.diskId(), disk.folder(DRAFT), diskId, settings);
     disk.rename(DRAFT, next.journalFolder());
     disk.syncNames();
     // A store with no owner goes with either id.
-    Disk store = disk.folder(old.format());
     Optional<StoreOwner> owner = StoreOwner.load(store).filter(it -> it.diskId() == old.diskId());
     if (owner.isPresent()) {
       store.delete(StoreOwner.FILE);

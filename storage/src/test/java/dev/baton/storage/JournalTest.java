@@ -72,6 +72,23 @@ class JournalTest {
   }
 
   @Example
+  void aFrameThatAFailedSyncLeftInThePageCacheIsWrittenAgain() throws IOException {
+    var node = started(1);
+    node.disk.refuseDirectIo();
+    node.start();
+    append(node, 40);
+    node.disk.failNextSync();
+    node.journal().whenDurable(() -> {});
+    node.settle();
+    assertThat(node.failures).isNotEmpty();
+
+    assertThat(node.start()).isEqualTo(appended);
+    node.disk.crash();
+
+    assertThat(node.start()).isEqualTo(appended);
+  }
+
+  @Example
   void damageToTheLastFrameIsNoticedWhileMoreRecordsWait() throws IOException {
     var node = started(1);
     append(node, 40);

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.JournalRecord;
+import dev.baton.storage.disk.Disk;
 import dev.baton.storage.simulated.MemoryDisk.Births;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,11 +45,14 @@ class RestoreTest {
   }
 
   @Example
-  void oneWhoseJournalIsDamagedStartsBlankOnce() throws IOException {
+  void oneWhoseJournalIsGoneStartsBlankOnce() throws IOException {
     SimulatedNode node = written(1, StoreFormat.PACKS);
     long id = node.storage.diskId();
     node.disk.openOrCreate("restored").close();
-    node.disk.flipBit(path -> path.endsWith("manifest"));
+    Disk journal = node.disk.folder(Identity.load(node.disk).orElseThrow().journalFolder());
+    for (String name : journal.list()) {
+      journal.delete(name);
+    }
 
     assertThatThrownBy(node::start).isInstanceOf(DamagedJournalException.class);
     node.storage.resetJournal();

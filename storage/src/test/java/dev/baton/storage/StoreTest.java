@@ -56,6 +56,17 @@ class StoreTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void whatAFailedSyncLeftInThePageCacheIsNotTakenForStored(long seed) throws IOException {
     start(StoreFormat.SEGMENTS, seed);
+    failASyncAndLaterLosePower();
+  }
+
+  @Test
+  void norOnAFileSystemWithoutDirectIo() throws IOException {
+    start(StoreFormat.SEGMENTS);
+    node.disk.refuseDirectIo();
+    failASyncAndLaterLosePower();
+  }
+
+  private void failASyncAndLaterLosePower() throws IOException {
     addAndFlush(0, 2);
     batches(2, 5).forEach(batch -> node.store().add(PARTITION, batch));
     node.disk.failNextSync();

@@ -32,6 +32,18 @@ public interface Disk {
    */
   DiskFile openDirect(String name) throws IOException;
 
+  /**
+   * Makes the next sync cover a range that an earlier process may have failed to write. Linux keeps
+   * such pages as if they were clean, and without direct I/O no read can tell.
+   */
+  default void rewriteUnlessDirect(String name, long from, long to) throws IOException {
+    try (DiskFile file = openDirect(name)) {
+      for (long at = from; file.alignment() == 1 && at < to; at += Writeback.STEP_BYTES) {
+        file.write(at, file.read(at, (int) Math.min(Writeback.STEP_BYTES, to - at)));
+      }
+    }
+  }
+
   /** Replaces any file that has the new name. A folder can be given a name that is free. */
   void rename(String from, String to) throws IOException;
 

@@ -2,6 +2,8 @@ package dev.baton.storage.journal;
 
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.storage.disk.Checksums;
+import dev.baton.storage.disk.ReadAhead;
+import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -26,6 +28,11 @@ record Frame(long position, int bodyBytes, int bodyChecksum) {
 
   private static final VarHandle LENGTH =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  private static final int SCAN_BYTES = 4 << 10;
+
+  /** A header, and where its body lies in the file. */
+  record Found(Frame frame, long bodyAt) {}
 
   /** Adds a record to some of a body, and says by how much that has grown. */
   static int addRecord(ProtoWriter body, Consumer<ProtoWriter> record) {
@@ -54,6 +61,33 @@ record Frame(long position, int bodyBytes, int bodyChecksum) {
       return null;
     }
     return new Frame(header.getLong(), header.getInt(), header.getInt());
+  }
+
+  /** The first sound header at or after a place in a file. */
+  static @Nullable Found find(ReadAhead bytes, JournalFile file, long from) throws IOException {
+    for (long start = from; ; start += SCAN_BYTES) {
+      ByteBuffer window = bytes.read(start, SCAN_BYTES + HEADER_BYTES);
+
+      for (int i = 0; i + HEADER_BYTES <= window.limit(); i++) {
+        Frame frame =
+            window.getInt(i) == MAGIC
+                ? decode(window.slice(i, HEADER_BYTES), file.salt(start + i))
+                : null;
+        if (frame != null) {
+          return new Found(frame, start + i + HEADER_BYTES);
+        }
+      }
+      if (window.limit() < SCAN_BYTES + HEADER_BYTES) {
+        return null;
+      }
+    }
+  }
+
+  /** Passes over the next record of a body, and gives it. */
+  static ByteBuffer nextRecord(ByteBuffer body) {
+    int length = body.getInt();
+    body.position(body.position() + length);
+    return body.slice(body.position() - length, length);
   }
 
   boolean matches(ByteBuffer body) {

@@ -1,45 +1,147 @@
 package dev.baton.storage.journal;
 
+import dev.baton.core.proto.Gap;
+import dev.baton.core.proto.JournalRecord;
+import dev.baton.storage.disk.Checksums;
 import dev.baton.storage.disk.DamagedFileException;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.host.StorageSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
-/** Copies a closed journal for another disk id, with which every header must be sealed again. */
+/**
+ * Makes a sound journal, for another disk id, of all that can be replayed from a backup of one.
+ *
+ * <p>A partition's records count from a checkpoint up to the next missing frame. Those that the
+ * original had discarded count too, as the store may have been copied before it had their batches.
+ */
 public final class JournalCopy {
-  private JournalCopy() {}
+  private interface RecordVisitor {
+    void accept(long position, JournalRecord record, ByteBuffer encoded);
+  }
+
+  private final JournalFolder target;
+  private final List<JournalFile> files = new ArrayList<>();
 
   /**
-   * Fills an empty folder, durably. Every frame keeps its place and its position.
-   *
-   * @throws DamagedFileException if a replay would
+   * By partition. Earlier records would store again what has since been given up, or erase more.
    */
-  public static void write(Disk from, long oldId, Disk to, long newId) throws IOException {
-    var source = new JournalFolder(from, oldId, 0);
-    var target = new JournalFolder(to, newId, 0);
-    List<JournalFile> files = source.load();
-    for (JournalFile file : files) {
-      target.prepare(new JournalFile(newId, file.number(), file.preparedBytes()));
+  private final Map<Long, Long> firstPositions = new HashMap<>();
+
+  private final Map<Long, List<Gap>> gaps = new HashMap<>();
+
+  /** The partitions that have had a checkpoint since the last missing frame. */
+  private final Set<Long> unbroken = new HashSet<>();
+
+  private boolean lacksFrames;
+  private long readPosition;
+  private long writtenPosition;
+  private long filePosition;
+
+  private JournalCopy(JournalFolder target) {
+    this.target = target;
+  }
+
+  /**
+   * Fills an empty folder, durably.
+   *
+   * @throws DamagedFileException if it has lost all its records
+   */
+  public static void write(Disk from, long oldId, Disk to, long newId, StorageSettings settings)
+      throws IOException {
+    var frames = new SurvivingFrames(from, oldId);
+    var copy = new JournalCopy(new JournalFolder(to, newId, settings.journalFileBytes()));
+    long discardedTo = JournalFolder.startPositionIn(from);
+    frames.forEach(
+        (position, body) -> {
+          body.limit(Math.clamp(discardedTo - position, 0, body.limit()));
+          forEachRecord(position, body, (at, record, _) -> copy.noteDiscarded(at, record));
+        });
+    frames.forEach(copy::add);
+    if (copy.files.isEmpty()) {
+      new Replay(new JournalFolder(from, oldId, 0), _ -> {}).run(); // It may never have had any.
     }
-    Replay.Frames copier =
-        (original, at, frame, body) -> {
-          var copy = new JournalFile(newId, original.number(), original.preparedBytes());
-          try (DiskFile file = target.open(copy)) {
-            file.write(at, frame.seal(ByteBuffer.allocate(Frame.HEADER_BYTES), copy.salt(at)));
-            file.write(at + Frame.HEADER_BYTES, body);
+    copy.finish();
+  }
+
+  private void noteDiscarded(long position, JournalRecord record) {
+    List<Gap> now = record.getCheckpoint().getSnapshot().getData().getGapsList();
+    if (record.hasTombstone()
+        || (record.hasCheckpoint() && !now.equals(gaps.put(record.getPartition(), now)))) {
+      firstPositions.put(record.getPartition(), position);
+    }
+  }
+
+  private void add(long position, ByteBuffer body) throws IOException {
+    if (position != readPosition) {
+      lacksFrames = true;
+      unbroken.clear();
+    }
+    readPosition = position + body.limit();
+    var kept = ByteBuffer.allocate(body.limit());
+    forEachRecord(
+        position,
+        body,
+        (at, record, encoded) -> {
+          if (at >= firstPositions.getOrDefault(record.getPartition(), 0L) && follows(record)) {
+            kept.put(encoded);
           }
-        };
-    long end = new Replay(source, _ -> {}).run(copier).position();
+        });
+    if (kept.flip().hasRemaining()) {
+      append(kept);
+    }
+  }
+
+  private boolean follows(JournalRecord record) {
+    if (record.hasCheckpoint()) {
+      unbroken.add(record.getPartition());
+    }
+    boolean standsAlone = record.hasLineage() || !(record.hasEntries() || record.hasVote());
+    return !lacksFrames || standsAlone || unbroken.contains(record.getPartition());
+  }
+
+  private void append(ByteBuffer body) throws IOException {
+    if (files.isEmpty() || filePosition >= files.getLast().preparedBytes()) {
+      files.add(target.prepareNext());
+      filePosition = JournalFile.HEADER_BYTES;
+    }
+    var frame = new Frame(writtenPosition, body.limit(), Checksums.of(body));
+    try (DiskFile file = target.open(files.getLast())) {
+      long salt = files.getLast().salt(filePosition);
+      file.write(filePosition, frame.seal(ByteBuffer.allocate(Frame.HEADER_BYTES), salt));
+      file.write(filePosition + Frame.HEADER_BYTES, body);
+    }
+    filePosition += Frame.HEADER_BYTES + frame.bodyBytes();
+    writtenPosition += frame.bodyBytes();
+  }
+
+  private void finish() throws IOException {
+    if (files.isEmpty()) {
+      files.add(target.prepareNext());
+    }
     for (JournalFile written : files) {
       try (DiskFile file = target.open(written)) {
         file.sync();
       }
     }
     try (EndMark mark = target.openEndMark()) {
-      mark.set(end);
+      mark.set(writtenPosition);
     }
-    target.save(source.manifest());
+  }
+
+  private static void forEachRecord(long position, ByteBuffer body, RecordVisitor visitor)
+      throws IOException {
+    while (body.hasRemaining()) {
+      int start = body.position();
+      var record = JournalRecord.parseFrom(Frame.nextRecord(body));
+      visitor.accept(position + start, record, body.slice(start, body.position() - start));
+    }
   }
 }

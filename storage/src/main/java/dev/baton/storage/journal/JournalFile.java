@@ -1,6 +1,7 @@
 package dev.baton.storage.journal;
 
 import dev.baton.storage.disk.FileKind;
+import java.nio.ByteBuffer;
 
 /**
  * One of the journal's numbered files.
@@ -10,6 +11,10 @@ import dev.baton.storage.disk.FileKind;
  */
 record JournalFile(long diskId, long number, long preparedBytes) {
   static final int HEADER_BYTES = FileKind.headerBytes(3);
+
+  static JournalFile decode(ByteBuffer fields) {
+    return new JournalFile(fields.getLong(), fields.getLong(), fields.getLong());
+  }
 
   static String name(long number) {
     return number + ".log";

@@ -39,6 +39,10 @@ final class JournalFolder {
    * @param startPosition where replay starts
    */
   record Manifest(long firstFile, long lastFile, long firstFilePosition, long startPosition) {
+    static Manifest decode(ByteBuffer fields) {
+      return new Manifest(fields.getLong(), fields.getLong(), fields.getLong(), fields.getLong());
+    }
+
     ByteBuffer encode() {
       return FileKind.JOURNAL_MANIFEST.header(
           firstFile, lastFile, firstFilePosition, startPosition);
@@ -58,11 +62,18 @@ final class JournalFolder {
     this.fullFileBytes = fullFileBytes;
   }
 
+  /** Zero if the manifest cannot be read. */
+  static long startPositionIn(Disk folder) throws IOException {
+    return FileKind.JOURNAL_MANIFEST
+        .loadIfSound(folder, MANIFEST)
+        .map(it -> Manifest.decode(it).startPosition())
+        .orElse(0L);
+  }
+
   /** Reads the manifest, checks the files that it names, and deletes any others. */
   synchronized List<JournalFile> load() throws IOException {
     folder.syncNames();
-    ByteBuffer fields = FileKind.JOURNAL_MANIFEST.load(folder, MANIFEST);
-    manifest = new Manifest(fields.getLong(), fields.getLong(), fields.getLong(), fields.getLong());
+    manifest = Manifest.decode(FileKind.JOURNAL_MANIFEST.load(folder, MANIFEST));
     var files = new ArrayList<JournalFile>();
     var wanted = new HashSet<>(List.of(MANIFEST, EndMark.NAME));
     for (long number = manifest.firstFile(); number <= manifest.lastFile(); number++) {
@@ -97,6 +108,10 @@ final class JournalFolder {
 
   DiskFile openDirect(long number) throws IOException {
     return folder.openDirect(JournalFile.name(number));
+  }
+
+  void rewriteUnlessDirect(JournalFile file, long from, long to) throws IOException {
+    folder.rewriteUnlessDirect(file.name(), from, to);
   }
 
   EndMark openEndMark() throws IOException {
@@ -166,8 +181,7 @@ final class JournalFolder {
   /** What the header of an open file says, which must be that it is this one, and whole. */
   JournalFile describe(DiskFile file, long number) throws IOException {
     String name = JournalFile.name(number);
-    ByteBuffer fields = FileKind.JOURNAL.load(file, name);
-    var found = new JournalFile(fields.getLong(), fields.getLong(), fields.getLong());
+    var found = JournalFile.decode(FileKind.JOURNAL.load(file, name));
     if (found.diskId() != diskId || found.number() != number) {
       throw new DamagedFileException("file " + name + " belongs somewhere else");
     }

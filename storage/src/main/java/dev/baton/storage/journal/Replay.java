@@ -15,7 +15,6 @@ import java.util.List;
  * higher position: then the missing records were durable, and may have been acknowledged.
  */
 final class Replay {
-  private static final int SCAN_BYTES = 1 << 20;
 
   /**
    * Where writing goes on.
@@ -24,28 +23,19 @@ final class Replay {
    */
   record Tail(List<JournalFile> files, long filePosition, long position) {}
 
-  /** Takes each whole frame, and its place in its file. */
-  interface Frames {
-    void accept(JournalFile file, long at, Frame frame, ByteBuffer body) throws IOException;
-  }
-
   /** Apart from the store's, which may read its own files while it takes a replayed record. */
   private static final ThreadLocal<Scratch> WINDOWS = ThreadLocal.withInitial(Scratch::new);
 
   private final JournalFolder folder;
   private final FileJournal.Reader reader;
-  private Frames frames = (_, _, _, _) -> {};
+
   private long startPosition;
   private long position;
+  private long lastFrameAt;
 
   Replay(JournalFolder folder, FileJournal.Reader reader) {
     this.folder = folder;
     this.reader = reader;
-  }
-
-  Tail run(Frames each) throws IOException {
-    frames = each;
-    return run();
   }
 
   Tail run() throws IOException {
@@ -97,7 +87,11 @@ final class Replay {
   private long replayFrames(JournalFile source) throws IOException {
     try (DiskFile file = folder.open(source)) {
       file.sync(); // A killed process may have left its last frame in the page cache alone.
-      return followFrames(source, file, Long.MAX_VALUE);
+      lastFrameAt = JournalFile.HEADER_BYTES;
+      long end = followFrames(source, file, Long.MAX_VALUE);
+      folder.rewriteUnlessDirect(source, lastFrameAt, end);
+      file.sync();
+      return end;
     }
   }
 
@@ -113,8 +107,8 @@ final class Replay {
       if (!frame.matches(body)) {
         return at;
       }
-      frames.accept(source, at, frame, body.duplicate());
       replayRecords(body);
+      lastFrameAt = at;
       at += Frame.HEADER_BYTES + frame.bodyBytes();
     }
     return at;
@@ -122,28 +116,22 @@ final class Replay {
 
   private void replayRecords(ByteBuffer body) throws IOException {
     while (body.hasRemaining()) {
-      int length = body.getInt();
+      ByteBuffer record = Frame.nextRecord(body);
       if (position >= startPosition) {
-        reader.accept(JournalRecord.parseFrom(body.slice(body.position(), length)));
+        reader.accept(JournalRecord.parseFrom(record));
       }
-      body.position(body.position() + length);
-      position += Integer.BYTES + length;
+      position += Integer.BYTES + record.limit();
     }
   }
 
   private void requireNoLaterFrame(JournalFile source, long from) throws IOException {
     try (DiskFile file = folder.open(source)) {
-      long size = file.size();
-      for (long start = from; start < size; start += SCAN_BYTES) {
-        int length = (int) Math.min(size - start, SCAN_BYTES + Frame.HEADER_BYTES);
-        ByteBuffer bytes = file.read(start, length);
-        for (int i = 0; i + Frame.HEADER_BYTES <= bytes.limit(); i++) {
-          if (bytes.getInt(i) == Frame.MAGIC) {
-            Frame frame = Frame.decode(bytes.slice(i, Frame.HEADER_BYTES), source.salt(start + i));
-            if (frame != null && frame.position() > position) {
-              throw lostRecords(source);
-            }
-          }
+      var bytes = new ReadAhead(file, file.size(), WINDOWS.get());
+      for (var found = Frame.find(bytes, source, from);
+          found != null;
+          found = Frame.find(bytes, source, found.bodyAt())) {
+        if (found.frame().position() > position) {
+          throw lostRecords(source);
         }
       }
     }

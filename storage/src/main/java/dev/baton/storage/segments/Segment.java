@@ -121,6 +121,7 @@ final class Segment {
     if (run.end().position() >= size) {
       return;
     }
+    folder.rewriteUnlessDirect(run.file().name(), run.end().position(), size);
     try {
       adoptTail();
     } catch (IOException unreadable) {

@@ -64,6 +64,14 @@ public final class SegmentFiles extends Segments {
     return files;
   }
 
+  /**
+   * Makes the next start look at each segment. In a backup, one that is listed as full may have
+   * been copied while it was shorter, and would hide the journal's copy of the rest.
+   */
+  public static void forgetSizes(Disk folder) throws IOException {
+    FullSegments.save(folder, List.of());
+  }
+
   @Override
   public void write(List<Unwritten> batches, IntConsumer progress) throws IOException {
     Map<PartitionId, List<Unwritten>> direct =

@@ -51,6 +51,7 @@ public final class MemoryDisk implements Disk {
     long capacityBytes = Long.MAX_VALUE;
     long totalBytes = Long.MAX_VALUE;
     boolean failNextSync;
+    boolean hasDirectIo = true;
     Births births = Births.NONE;
     long changes;
     long syncedFiles;
@@ -156,6 +157,11 @@ public final class MemoryDisk implements Disk {
     return copy;
   }
 
+  /** As on a file system that has none. */
+  public void refuseDirectIo() {
+    device.hasDirectIo = false;
+  }
+
   public void keepBirths(Births births) {
     device.births = births;
   }
@@ -210,6 +216,9 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public DiskFile openDirect(String name) throws IOException {
+    if (!device.hasDirectIo) {
+      return open(name);
+    }
     MemoryFile file = existing(name);
     return new OpenFile(file, SECTOR_BYTES, file.hasLostWrites() && device.random.nextBoolean());
   }
