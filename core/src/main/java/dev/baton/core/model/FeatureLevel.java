@@ -45,6 +45,9 @@ public final class FeatureLevel {
   /** A partition that is added to an adopted topic begins above a retired Kafka's leader epochs. */
   public static final int FIRST_EPOCHS = 10;
 
+  /** A recovery can rebuild a compacted partition's chunk from other files. */
+  public static final int REBUILT_CHUNKS = 10;
+
   public static final int LATEST = 10;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

@@ -1,7 +1,7 @@
 package dev.baton.core.model;
 
-import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Begin;
+import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Plan;

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * idle      --Clean-->  reserved   the window is fixed, and the leader may fill some slots
  * reserved  --Offer-->  offered    new chunks are named, but are not history yet
  * offered   --Swap-->   reserved   they replace their inputs; idle if those ended the window
- * any       --Stop-->   idle       so do Open, Plan, Seal, WriteOff, and a Trim of the inputs
+ * any       --Stop-->   idle       so do Open, Plan, Seal, WriteOff, Rebuild, and a Trim of inputs
  * </pre>
  */
 record CompactionFold(DataContent data) {
@@ -37,6 +37,8 @@ record CompactionFold(DataContent data) {
       case SWAP -> swap(entry.getSwap());
       case MARK -> mark(entry.getMark());
       case STOP -> endPass();
+      case REBUILD ->
+          entry.getRebuild().hasInput() ? rebuild(entry.getRebuild()) : reserveOne(index);
       case STEP_NOT_SET -> throw new IllegalStateException("cannot fold " + entry);
     };
   }
@@ -109,11 +111,39 @@ record CompactionFold(DataContent data) {
     return History.gapsAround(parts, whole);
   }
 
+  private Reply reserveOne(long index) {
+    long slot = freeSlot(index);
+    set(state().toBuilder().clearPass().setNextSlot(slot + 1));
+    return Reply.newBuilder().setOffset(slot).build();
+  }
+
+  private Reply rebuild(Compact.Rebuild step) {
+    Chunk input = step.getInput();
+    if (!state().getChunksList().contains(input) && !input.equals(data.records().first())) {
+      return OVERTAKEN;
+    }
+    Chunk output = step.getOutput();
+    List<Chunk> outputs =
+        output.getFirstOffset() < output.getEndOffset() ? List.of(output) : List.of();
+    long end = input.getEndOffset();
+    set(swapped(input.getFirstOffset(), end, outputs).clearPass());
+    if (end == data.endOffset() && output.getEndOffset() < end) {
+      // A consumer must be able to reach the end.
+      data.records().lose(History.gapsAround(outputs, input), state().getChunksList());
+      data.records().dropBefore(data.startOffset());
+    }
+    return Replies.OK;
+  }
+
+  private long freeSlot(long index) {
+    return Math.max(state().getNextSlot(), Slots.lowestAt(index));
+  }
+
   private Reply clean(Compact.Clean clean, Route route, long index) {
     if (!CleanedChunks.allowsPass(route) || !endsChunk(0, clean.getEndOffset())) {
       return OVERTAKEN;
     }
-    long slot = Math.max(state().getNextSlot(), Slots.lowestAt(index));
+    long slot = freeSlot(index);
     if (slot + Slots.RESERVED > Slots.MAX_SLOT) {
       return Replies.refused("it has used up its addresses for cleaned records");
     }
@@ -141,20 +171,24 @@ record CompactionFold(DataContent data) {
     }
     List<Chunk> outputs = pass.getOffer().getChunksList();
     long end = pass.getOffer().getEndOffset();
-    data.crossings().compact(data.chunksBetween(pass.getDoneTo(), end), outputs);
-    data.records().dropChunksBefore(end);
-    data.dropSpentAborts();
+
     // The leader has written to no slot that its offer leaves out.
     long slot =
         1 + outputs.stream().mapToLong(Slots::slotOf).reduce(pass.getFirstSlot(), Math::max);
-    CleanedState.Builder next =
-        replacing(pass.getDoneTo(), end, outputs)
-            .setCleanedTo(Math.max(state().getCleanedTo(), end));
+    CleanedState.Builder next = swapped(pass.getDoneTo(), end, outputs);
     if (end == pass.getClean().getEndOffset() || slot + Slots.RESERVED > Slots.MAX_SLOT) {
       return set(next.clearPass().setNextSlot(slot));
     }
     next.getPassBuilder().clearOffer().setDoneTo(end);
     return set(reserving(slot, next));
+  }
+
+  /** Drops the uncleaned ones among the inputs, and gives the next state of the cleaned. */
+  private CleanedState.Builder swapped(long from, long end, List<Chunk> outputs) {
+    data.crossings().compact(data.chunksBetween(from, end), outputs);
+    data.records().dropChunksBefore(end);
+    data.dropSpentAborts();
+    return replacing(from, end, outputs).setCleanedTo(Math.max(state().getCleanedTo(), end));
   }
 
   /** Leaving a mark out only keeps its tombstones until the next, so the closest one goes. */

@@ -281,7 +281,7 @@ public final class History {
   }
 
   /** The offsets of a chunk that some parts of it, in order, leave out. */
-  static List<Gap> gapsAround(List<Chunk> parts, Chunk whole) {
+  public static List<Gap> gapsAround(List<Chunk> parts, Chunk whole) {
     var lost = new ArrayList<Gap>();
     long from = whole.getFirstOffset();
     for (Chunk part : parts) {

@@ -33,7 +33,8 @@ public final class Slots {
     return slot << SHIFT;
   }
 
-  static long slotOf(Chunk chunk) {
+  /** Zero unless it is cleaned. */
+  public static long slotOf(ChunkOrBuilder chunk) {
     return chunk.getAddress() >> SHIFT;
   }
 
