@@ -42,6 +42,11 @@ final class CostlyRequestTest extends RealmFixture {
         "[!-[:](t{1000}){1000}[:]",
         "(".repeat(8_000) + ")".repeat(8_000),
         "t?".repeat(16_000),
+        "()".repeat(12_000),
+        "(t?)*".repeat(1_000),
+        "t{0}".repeat(8_000),
+        "(?:^){1000}".repeat(16),
+        "\\B".repeat(16_000),
         "(?i)\\x{1C80}");
   }
 
@@ -60,6 +65,8 @@ final class CostlyRequestTest extends RealmFixture {
         ".{0,1000}.{0,1000}",
         "(".repeat(100) + TOPIC + ")".repeat(100),
         "t?".repeat(2_000) + TOPIC,
+        "(t?)*".repeat(500) + TOPIC,
+        "^*".repeat(1_000) + TOPIC,
         IntStream.range(0, 1_000)
                 .mapToObj(it -> it + ".tenant.events.of.today|")
                 .collect(Collectors.joining())

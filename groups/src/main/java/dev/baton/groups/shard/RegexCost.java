@@ -12,7 +12,10 @@ public final class RegexCost {
   private static final int MAX_SIZE = 50_000;
   private static final int MAX_DEPTH = 100;
 
-  /** The matcher recurses once for each, and so does the compiler for each optional repeat. */
+  /**
+   * Steps that consume no character: alternatives, optional repeats, the ends of groups, and
+   * assertions. The matcher recurses once for each, and the compiler for each optional repeat.
+   */
   private static final int MAX_CHOICES = 2_000;
 
   /** A class such as \p{L} has hundreds of ranges. */
@@ -23,7 +26,9 @@ public final class RegexCost {
 
     Cost {
       require(size <= MAX_SIZE, "is over " + MAX_SIZE + " steps long with its repeats written out");
-      require(choices <= MAX_CHOICES, "has over " + MAX_CHOICES + " alternatives and repeats");
+      require(
+          choices <= MAX_CHOICES,
+          "has over " + MAX_CHOICES + " alternatives, repeats, brackets and anchors");
       requireDepth(depth);
     }
 
@@ -86,19 +91,25 @@ public final class RegexCost {
   /** Null for flags and empty quotes, after which a repeat applies to what came before. */
   private @Nullable Cost item(char c, int depth) {
     if (c == '(') {
+      // A group that captures nothing leaves at most one empty step.
+      int ends = regex.startsWith("?:", at) ? 1 : 2;
       if (skipFlags()) {
         return null;
       }
       Cost inner = sequence(depth + 1);
-      return new Cost(inner.size() + 2, inner.choices(), inner.depth() + 1);
+      return new Cost(inner.size() + 2, inner.choices() + ends, inner.depth() + 1);
     } else if (c == '\\' && skip("Q")) {
       int end = regex.indexOf("\\E", at);
       int length = (end < 0 ? regex.length() : end) - at;
       at += length + 2;
       return length == 0 ? null : new Cost(length, 0, 0);
     }
+    boolean asserts =
+        c == '^'
+            || c == '$'
+            || (c == '\\' && at < regex.length() && "AzbB".indexOf(regex.charAt(at)) >= 0);
     int size = c == '[' ? charClass() : c == '\\' ? escape() : 1;
-    return new Cost(size, c == '|' ? 1 : 0, 0);
+    return new Cost(size, c == '|' || asserts ? 1 : 0, 0);
   }
 
   /** Null unless a repeat starts with this character. */
@@ -113,7 +124,7 @@ public final class RegexCost {
       at = start;
       return null;
     }
-    return subject.repeated(Math.max(1, Math.max(min, max)), max < 0 ? 1 : Math.max(0, max - min));
+    return subject.repeated(Math.max(1, Math.max(min, max)), max <= 0 ? 1 : Math.max(0, max - min));
   }
 
   /** Skips the flags that may follow an opening bracket, and says whether they were all of it. */
