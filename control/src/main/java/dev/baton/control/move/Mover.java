@@ -328,6 +328,10 @@ public final class Mover {
     if (copyFirst && Routes.isPlannedOn(item.route(), move.getFrom())) {
       return false;
     }
+    // Its topic may have been created or changed since the move was checked.
+    if (move.getKeepsReplicas() && placer.isTooSmallFor(item)) {
+      return false;
+    }
     List<Integer> nodes = reservations.take(item, placer);
     if (nodes.isEmpty()) {
       return false;

@@ -184,6 +184,7 @@ final class Moves {
                   .setCopyFirst(request.copyFirst())
                   .setHold(request.hold() || current.getHold())
                   .setIgnoresHealth(request.accept().contains(Risk.HEALTH))
+                  .setKeepsReplicas(!request.accept().contains(Risk.REPLICATION))
                   .setIgnoresStranded(acceptsStranded(request.from(), request.accept()))
                   .setMaxWaitMs(request.maxWaitMs())
                   .setHandoffsPerSecond(request.handoffsPerSecond())
@@ -213,6 +214,7 @@ final class Moves {
         current -> {
           Move.Builder next =
               MoveScope.wayBack(current).setIgnoresHealth(accept.contains(Risk.HEALTH));
+          next.setKeepsReplicas(!accept.contains(Risk.REPLICATION));
           next.setIgnoresStranded(acceptsStranded(next.getFrom(), accept));
           Reply ends = catalog.content().checkEnds(next.build());
           if (Replies.isOk(ends)) {

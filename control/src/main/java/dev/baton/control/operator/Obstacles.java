@@ -186,6 +186,13 @@ final class Obstacles {
     if (move.getState() != Move.State.RUNNING) {
       return null;
     }
+    if (move.getKeepsReplicas() && target.isTooSmallFor(item)) {
+      return new Block(
+          "it would lose replicas, as %s has only %d nodes for it"
+              .formatted(move.getTo(), replicas),
+          "add nodes, or repeat the move's command with --accept replication",
+          stillMs);
+    }
     if (seatable.computeIfAbsent(
         item.topic().getNumber(), _ -> !target.chooseForMove(item).isEmpty())) {
       return noRoom

@@ -94,10 +94,7 @@ final class Preflight {
     moving++;
     cost += MovePace.costOf(item.id(), host.routes().all().size());
     Topic topic = item.topic();
-    // The catalog takes five members where it can, and is as safe as the rest with three.
-    if (topic.getFirstLegsCount() > 0
-        && placer.replicas(item.id(), topic.getReplicas())
-            < item.route().getLeg().getMembersCount()) {
+    if (placer.isTooSmallFor(item)) {
       lowered.add(item);
       if (placer.replicas(item.id(), topic.getReplicas()) < TopicSetting.minInSyncReplicas(topic)) {
         unwritable.add(topic.getName());

@@ -3,6 +3,7 @@ package dev.baton.control.placement;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Leg;
@@ -11,6 +12,7 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
+import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Unplaced;
 import dev.baton.core.proto.Unplaced.Purpose;
 import java.util.ArrayList;
@@ -192,6 +194,20 @@ public final class Placer {
     return shared && nodes.size() >= CONTROL_REPLICAS
         ? CONTROL_REPLICAS
         : Math.min(Math.max(asked, DEFAULT_REPLICAS), nodes.size());
+  }
+
+  /**
+   * Whether this cluster has fewer nodes than a partition has members, or needs for its writes. The
+   * catalog takes five members where it can, and is as safe as the rest with three.
+   */
+  public boolean isTooSmallFor(Survey.Item item) {
+    Topic topic = item.topic();
+    int needed =
+        Math.max(
+            item.route().getLeg().getMembersCount(),
+            Math.min(TopicSetting.minInSyncReplicas(topic), topic.getReplicas()));
+    return topic.getFirstLegsCount() > 0
+        && nodes.size() < Math.min(needed, Math.max(topic.getReplicas(), DEFAULT_REPLICAS));
   }
 
   /**

@@ -4,7 +4,9 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.sim.world.Incarnation;
@@ -16,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Moves to nodes whose heaps are smaller than the source's. */
+/** Moves to a cluster with fewer nodes or smaller heaps than the source. */
 class SmallTargetStoriesTest extends OperatorStories {
   private static final int MIB = 1 << 20;
 
@@ -33,6 +35,32 @@ class SmallTargetStoriesTest extends OperatorStories {
     assertThat(start(moveOf()).getReason())
         .contains("scans takes batches of 8000000 bytes", "too small for more than 5592405");
     assertThat(start(moveOf("orders"))).matches(Replies::isOk);
+    awaitOpenOn(NEW);
+  }
+
+  @Test
+  void aLaterTopicThatWouldLoseReplicasStaysUntilThatIsAccepted() {
+    start(5, 3);
+    finish(start(moveOf("ord*")));
+    var replies = new ArrayList<Reply>();
+    Incarnation node = realm.cluster(OLD).getFirst().process();
+    var configs = Map.of("min.insync.replicas", "4");
+    node.run(() -> node.broker().topics().create("ordinals", 1, 5, configs, replies::add));
+    scenario.runFor(20_000);
+    assertThat(replies).singleElement().matches(Replies::isOk);
+    partition = new PartitionId(node.broker().catalog().topic("ordinals").getNumber(), 0);
+
+    assertThat(isOn(OLD)).isTrue();
+    status();
+    scenario.runFor(5_000);
+    assertThat(status().stuck())
+        .singleElement()
+        .matches(it -> it.cause().contains("would lose replicas"));
+
+    var accept = List.of(Operator.Risk.REPLICATION);
+    start(
+        new Operator.MoveRequest(
+            OLD, NEW, List.of("ord*"), List.of(), 0, 0, 0, false, false, accept));
     awaitOpenOn(NEW);
   }
 
