@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,7 @@ public final class ReassignmentAdmin implements Reassignments {
   private final class Change {
     private final Topic topic;
     private final Map<Integer, List<Integer>> asked;
+    private final long cancels;
     private final Map<Integer, Assignment> accepted = new TreeMap<>();
     private final Map<Integer, Reply> outcomes = new TreeMap<>();
     private final Map<Integer, Integer> newFactors = new TreeMap<>();
@@ -130,6 +132,7 @@ public final class ReassignmentAdmin implements Reassignments {
     Change(Topic topic, Map<Integer, List<Integer>> asked) {
       this.topic = topic;
       this.asked = asked;
+      cancels = asked.values().stream().filter(List::isEmpty).count();
     }
 
     void judge(Survey.Item item) {
@@ -146,7 +149,7 @@ public final class ReassignmentAdmin implements Reassignments {
               : Assignment.newBuilder().addAllFormerNodes(members).setFormerReplicas(factor);
       List<Integer> named = asked.getOrDefault(index, List.of());
       if (named.isEmpty()) {
-        named = Assignments.named(next.getFormerNodesList(), next.getFormerReplicas());
+        named = afterCancel(next.build(), earlier, Math.max(factor, topic.getReplicas()));
         next.setState(Assignment.State.REVERTING);
       }
       Verdict verdict = verdictOn(item, named);
@@ -159,6 +162,17 @@ public final class ReassignmentAdmin implements Reassignments {
       if (named.size() != Math.max(factor, topic.getReplicas())) {
         newFactors.put(index, named.size());
       }
+    }
+
+    /** The former factor returns only if all partitions do, as a topic has one. */
+    private List<Integer> afterCancel(Assignment next, @Nullable Assignment cancelled, int factor) {
+      List<Integer> former = next.getFormerNodesList();
+      return cancelled == null || cancels == topic.getFirstLegsCount()
+          ? Assignments.named(former, next.getFormerReplicas())
+          : Stream.concat(former.stream(), cancelled.getNodesList().stream())
+              .distinct()
+              .limit(factor)
+              .toList();
     }
 
     private Verdict verdictOn(Survey.Item item, List<Integer> named) {

@@ -69,6 +69,29 @@ class ReassignmentStoriesTest extends Stories {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void partOfAChangeOfFactorIsCancelledAtTheNewFactor(int factor) {
+    start(3 + Math.max(3, factor), 0, 2);
+    scenario.write(partition, 5);
+    List<Integer> before = Routes.nodes(route().getLeg());
+    List<Integer> asked = realm.allBut(members()).stream().map(Machine::id).limit(factor).toList();
+    drop(PeerMessage::hasHistoryHeld);
+    assertThat(reassignAll(asked)).allMatch(Replies::isOk);
+    scenario.runUntil(
+        "they have the seats", () -> Routes.nodes(route().getLeg()).containsAll(asked));
+
+    assertThat(reassignFirst(1, CANCEL)).allMatch(Replies::isOk);
+
+    scenario.runUntil(
+        "it is back",
+        () ->
+            Routes.nodes(route().getLeg()).stream().filter(before::contains).count()
+                >= Math.min(factor, 3));
+    assertThat(topic().getReplicas()).isEqualTo(factor);
+    assertThat(scenario.readAll(partition)).hasSize(5);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void itEndsUnderLoadWhicheverNodeCrashesMeanwhile(int victim) {
     start(6, 0, 3);
@@ -136,10 +159,14 @@ class ReassignmentStoriesTest extends Stories {
   }
 
   private Collection<Reply> reassignAll(List<Integer> nodes) {
+    return reassignFirst(topic().getFirstLegsCount(), nodes);
+  }
+
+  private Collection<Reply> reassignFirst(int partitions, List<Integer> nodes) {
     scenario.runFor(500);
     Topic topic = topic();
     Map<Integer, List<Integer>> asked = new HashMap<>();
-    IntStream.range(0, topic.getFirstLegsCount()).forEach(index -> asked.put(index, nodes));
+    IntStream.range(0, partitions).forEach(index -> asked.put(index, nodes));
     var replies = new ArrayList<Reply>();
     Incarnation server = leader().process();
     server.run(
