@@ -59,14 +59,17 @@ public record Resizing(LocalRealm realm) {
       folder.nodes().forEach(ports::avoid);
       for (; present < size; present++) {
         List<LocalNode> nodes = folder.cluster(cluster);
-        create(nodes.getLast(), zone == null ? smallestZone(nodes) : zone, ports);
+        create(nodes, zone == null ? smallestZone(nodes) : zone, ports);
       }
       return folder.cluster(cluster);
     }
   }
 
-  /** The new node is a copy of the model in all but its id, zone, addresses and certificate. */
-  private void create(LocalNode model, String zone, Ports ports) throws IOException {
+  /**
+   * The new node is a copy of the last in all but its id, zone, addresses, seeds and certificate.
+   */
+  private void create(List<LocalNode> present, String zone, Ports ports) throws IOException {
+    LocalNode model = present.getLast();
     int id = model.id() + 1;
     while (Files.exists(removedFolder(model, id))) {
       id++;
@@ -81,13 +84,22 @@ public record Resizing(LocalRealm realm) {
     int port = ports.claim(InetAddress.ofLiteral(host), kafka.port());
     Map<String, Object> own =
         Map.of(
-            "node.id", id,
-            "zone", zone,
-            "host", "host-" + id,
-            "kafka.listen", host + ":" + port,
-            "peer.listen", host + ":" + (port + LocalNode.PEER_OFFSET),
-            "admin.listen", host + ":" + (port + LocalNode.ADMIN_OFFSET),
-            "peer.connect.from", host);
+            "node.id",
+            id,
+            "zone",
+            zone,
+            "seeds",
+            LocalNode.seeds(present.stream().map(LocalNode::peer).toList()),
+            "host",
+            "host-" + id,
+            "kafka.listen",
+            host + ":" + port,
+            "peer.listen",
+            host + ":" + (port + LocalNode.PEER_OFFSET),
+            "admin.listen",
+            host + ":" + (port + LocalNode.ADMIN_OFFSET),
+            "peer.connect.from",
+            host);
     var config = new ArrayList<String>();
     for (String line : Files.readAllLines(model.folder().resolve(LocalNode.CONFIG))) {
       String key = line.split("=", 2)[0].strip();
