@@ -42,6 +42,8 @@
           <archive>
             <manifest>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+              <!-- Names this build's jars, so that any others in its folder play no part. -->
+              <addClasspath>true</addClasspath>
             </manifest>
           </archive>
         </configuration>

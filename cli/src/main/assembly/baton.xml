@@ -7,6 +7,12 @@
   </formats>
   <includeBaseDirectory>false</includeBaseDirectory>
   <files>
+    <!-- The jars that the launcher names have no version, so that a later build replaces them. -->
+    <file>
+      <source>${project.build.directory}/${project.build.finalName}.jar</source>
+      <outputDirectory>lib</outputDirectory>
+      <destName>baton-cli.jar</destName>
+    </file>
     <file>
       <source>src/main/sh/baton</source>
       <outputDirectory>bin</outputDirectory>
@@ -25,6 +31,7 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
       <excludes>
         <exclude>dev.baton:baton-bench</exclude>
         <exclude>*:jackson-datatype-jsr310</exclude>
@@ -34,6 +41,7 @@
     <dependencySet>
       <outputDirectory>bench</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <outputFileNameMapping>${artifact.artifactId}.jar</outputFileNameMapping>
       <includes>
         <include>dev.baton:baton-bench</include>
         <include>*:jackson-datatype-jsr310</include>

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** How the launcher treats the caches of {@code baton train}, on a copy of the build. */
+/**
+ * How the launcher treats its jars and the caches of {@code baton train}, on a copy of the build.
+ */
 class CacheIT {
   private static final Map<String, String> SHOW =
       Map.of("BATON_JAVA_OPTS", "-XshowSettings:properties -version");
@@ -31,6 +36,19 @@ class CacheIT {
       assertThat(version.awaitSuccess()).matches("baton \\S+\n");
       assertThat(version.err()).isEmpty();
     }
+  }
+
+  @Test
+  void theJarsThatAnEarlierBuildLeftInItsFolderPlayNoPart() throws Exception {
+    String version = Program.run(home.resolve("bin/baton"), "version");
+
+    for (String name : List.of("baton-server-0.0.1.jar", "a.jar", "z.jar")) {
+      try (var jar = new JarOutputStream(Files.newOutputStream(home.resolve("lib/" + name)))) {
+        jar.putNextEntry(new JarEntry("dev/baton/server/Build.class"));
+      }
+    }
+
+    assertThat(Program.run(home.resolve("bin/baton"), "version")).isEqualTo(version);
   }
 
   @Test
