@@ -110,11 +110,10 @@ final class NodeSecurity implements AutoCloseable {
         : certificates.get().own().getNotAfter().toInstant().getEpochSecond();
   }
 
-  /** Once operators have names, the realm's secret only reads, so that no change is anonymous. */
+  /** Once operators have names, no change of a running realm is anonymous. */
   Optional<Caller> holderOf(String presented) {
     if (secret.matches(presented)) {
-      return Optional.of(
-          new Caller(SECRET_HOLDER, operators == null ? Role.OPERATOR : Role.VIEWER));
+      return Optional.of(new Caller(SECRET_HOLDER, operators == null ? Role.OPERATOR : Role.NODE));
     }
     return operators == null ? Optional.empty() : operators.get().holderOf(presented);
   }

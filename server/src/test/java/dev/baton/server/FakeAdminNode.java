@@ -36,10 +36,13 @@ import java.util.function.Consumer;
 /** A real admin port, before an operator that notes what it is asked and answers as it is told. */
 final class FakeAdminNode implements Operator, AutoCloseable {
   static final String VIEWERS_SECRET = "look-but-do-not-touch";
+  static final String NODES_SECRET = "the secret of a realm that has operators";
   private static final Map<String, Caller> CALLERS =
       Map.of(
           Loopback.SECRET,
           new Caller("alice", Caller.Role.OPERATOR),
+          NODES_SECRET,
+          new Caller("(realm secret)", Caller.Role.NODE),
           VIEWERS_SECRET,
           new Caller("dashboard", Caller.Role.VIEWER));
 

@@ -58,6 +58,14 @@ class GateTest {
   }
 
   @ParameterizedTest
+  @MethodSource("changes")
+  void theRealmsSecretOnlyStartsACluster(AdminRoute route) throws IOException {
+    assertThat(send(route, FakeAdminNode.NODES_SECRET, "{}"))
+        .isEqualTo(route == AdminRoute.INIT ? 200 : 403);
+    assertThat(send(route, FakeAdminNode.NODES_SECRET, "{\"adopt\": {}}")).isEqualTo(403);
+  }
+
+  @ParameterizedTest
   @MethodSource("recordedChanges")
   void everyChangeIsRecordedWithItsOperator(AdminRoute route) throws IOException {
     node.audit.reply = Replies.of(Status.NO_LEADER); // What would follow does not matter here.

@@ -1,5 +1,6 @@
 package dev.baton.server.admin;
 
+import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
@@ -126,7 +127,10 @@ public final class AdminApi {
             new RequestFields(body.length > 0 ? body : NO_FIELDS, "autoCreateTopics", "adopt");
         boolean autoCreateTopics = fields.flag("autoCreateTopics");
         Optional<Map<String, String>> adopt = fields.texts("adopt");
-
+        if (adopt.isPresent() && !asked.byOperator()) {
+          yield done ->
+              done.accept(Answer.refusal(FORBIDDEN, "an adoption needs an operator's secret"));
+        }
         adopt.ifPresent(AdoptedProperties::requirePublic);
         yield adopt
             .map(

@@ -59,13 +59,15 @@ public final class AdminGate {
         new CompletableFuture<Answer>()
             .completeOnTimeout(TOO_LATE, TIMEOUT_MS + route.extraMs(), MILLISECONDS);
     boolean byOperator = caller.isPresent() && caller.get().role() == Caller.Role.OPERATOR;
+    boolean founds =
+        route == AdminRoute.INIT && caller.isPresent() && caller.get().role() == Caller.Role.NODE;
     var request =
         new AdminApi.Request(route, body, byOperator, () -> !answer.isDone() && sender.isWaiting());
     if (route == AdminRoute.AUDIT) {
       protocolLoop.execute(() -> audit.list(trail -> answer.complete(new Answer(OK, trail))));
     } else if (!route.isChange()) {
       pass(request, answer);
-    } else if (!byOperator) {
+    } else if (!byOperator && !founds) {
       answer.complete(Answer.refusal(FORBIDDEN, "this secret only reads; use an operator's"));
     } else if (!route.isRecorded()) {
       pass(request, answer);

@@ -6,6 +6,8 @@ public record Caller(String name, Role role) {
   public enum Role {
     /** Reads and changes. */
     OPERATOR,
+    /** Reads, and starts a new cluster. A container has only the realm's secret for that. */
+    NODE,
     /** Only reads. */
     VIEWER
   }
