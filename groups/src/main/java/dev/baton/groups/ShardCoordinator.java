@@ -115,9 +115,6 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     var starts = new StartingPoints(shard, log, kafka);
     var evictions = new Evictions(shard, log);
     membership = new Membership(shard, log, kafka, sequencer, starts, evictions);
-    writer =
-        new OffsetWriter(
-            broker, log, kafka, topicIndex, store, sequencer, committers, starts, evictions);
     clock = new ServedClock(shard, log);
     var order = new RequestOrder(sequencer);
     transactions = new TransactionCoordinator(shard, log, kafka.budget(), clock, order);
@@ -125,6 +122,18 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     transactionalCommits =
         new TransactionalCommits(
             broker, log, kafka, topicIndex, committers, pendingOffsets, order, clock);
+    writer =
+        new OffsetWriter(
+            broker,
+            log,
+            kafka,
+            topicIndex,
+            store,
+            sequencer,
+            committers,
+            starts,
+            evictions,
+            pendingOffsets);
     reader =
         new OffsetReader(broker, log, kafka, topicIndex, store, starts, evictions, pendingOffsets);
     var cleaner = new OffsetCleaner(shard, log, topicIndex, store);

@@ -90,7 +90,7 @@ final class FakeRealm {
     if (topics.values().stream().noneMatch(topic -> topic.getNumber() == partition.topic())) {
       return Replies.of(Status.NOT_FOUND);
     }
-    if (partitionsFull && request.hasWrite()) {
+    if (partitionsFull && (request.hasWrite() || request.getBarrier().hasPendingCommit())) {
       return Replies.refused("full");
     }
     if (request.hasBarrier() && !partitionsDown && partition.index() != downIndex) {

@@ -10,6 +10,10 @@ import dev.baton.groups.proto.OffsetsRow;
 import dev.baton.groups.shard.ShardLog;
 import java.util.LinkedHashMap;
 import java.util.List;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -19,7 +23,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Offsets that count once their transaction commits. */
 class TransactionalOffsetTest extends TransactionFixture {
@@ -204,7 +207,6 @@ class TransactionalOffsetTest extends TransactionFixture {
   }
 
   @Test
-  @ExpectedToFail("A partition is asked for room only once the transaction has committed")
   void anOffsetForWhichItsPartitionHasNoRoomIsRefused() {
     realm.partitionsFull = true;
     assertThat(start(true).offset(Member.NONE, 10)).isEqualTo(Errors.INVALID_COMMIT_OFFSET_SIZE);
@@ -239,6 +241,28 @@ class TransactionalOffsetTest extends TransactionFixture {
     succeeds(producer.commit());
     assertThat(stable(0).committedOffset()).isEqualTo(-1);
     assertThat(client.listGroups()).isEmpty();
+  }
+
+  @Test
+  void deletingAnOffsetDeletesThoseThatWerePendingBefore() {
+    var producer = start(true);
+    succeeds(producer.offset(Member.NONE, 10));
+    var deletion = new OffsetDeleteRequestData().setGroupId(Connection.GROUP);
+    deletion
+        .topics()
+        .add(
+            new OffsetDeleteRequestTopic()
+                .setName(Connection.TOPIC)
+                .setPartitions(List.of(new OffsetDeleteRequestPartition())));
+    var answer = new Connection(realm.one).ask(deletion, OffsetDeleteResponseData.class);
+    assertThat(answer.errorCode()).isZero();
+    groups.handOff(realm.three);
+    assertThat(stable(0).errorCode()).isZero();
+    assertThat(stable(0).committedOffset()).isEqualTo(-1);
+
+    succeeds(producer.offset(Member.NONE, 20));
+    succeeds(producer.commit());
+    assertThat(stable(0).committedOffset()).isEqualTo(20);
   }
 
   private OffsetFetchResponsePartitions stable(int partition) {

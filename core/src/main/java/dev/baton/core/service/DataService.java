@@ -108,6 +108,7 @@ final class DataService implements Service {
         new OutOfOrderBatches(
             host, replica.id(), producerBudget.gaps(), this::appendUnparked, this::refuseForGap);
     term.whenEnded(outOfOrder::unparkAll);
+    term.whenEnded(() -> groupBudget.forgetPromises(replica.id()));
     term.prefetchWith(this);
   }
 
@@ -130,6 +131,8 @@ final class DataService implements Service {
       transactions.mark(request.getWrite().getMarker(), done);
     } else if (request.getWrite().hasBegin()) {
       transactions.begin(request.getWrite().getBegin(), done);
+    } else if (request.getBarrier().hasPendingCommit()) {
+      promise(request.getBarrier().getPendingCommit(), done);
     } else if (request.hasBarrier()) {
       term.noteReadReplica(request.getBarrier().getReadReplica());
       term.barrier(
@@ -404,24 +407,35 @@ final class DataService implements Service {
   }
 
   private void commit(Request request, Consumer<Reply> done) {
-    if (isOfDeletedTopic(request.getWrite().getCommit())) {
-      // A committed transaction's offset is sent again after any other refusal.
-      Status status =
-          request.getWrite().getCommit().getDecided() ? Status.NOT_FOUND : Status.REFUSED;
-      // Only a leader that has not been deposed knows the latest epoch.
-      Reply refusal = Replies.of(status, "the offset was read from a deleted topic of this name");
-      term.barrier(Replies.then(_ -> done.accept(refusal), done));
+    Commit commit = request.getWrite().getCommit();
+    if (!commit.getDecided() && isOfDeletedTopic(commit)) {
+      refuseAsOfDeletedTopic(done);
       return;
     }
     Reply refusal =
         term.uncommittedBytes() - writes.bytesHeld() > MAX_UNCOMMITTED_BYTES
             ? CANNOT_KEEP_UP
-            : groupBudget.refusal(replica, request.getWrite().getCommit());
+            : groupBudget.admit(replica, commit);
     if (refusal == null) {
       log.handle(request, done);
     } else {
       done.accept(refusal);
     }
+  }
+
+  /** A transaction's offset is judged now, as nothing may refuse it after the decision. */
+  private void promise(Commit pending, Consumer<Reply> done) {
+    if (isOfDeletedTopic(pending)) {
+      refuseAsOfDeletedTopic(done);
+    } else {
+      done.accept(groupBudget.promise(replica, pending));
+    }
+  }
+
+  /** Only a leader that has not been deposed knows the latest epoch. */
+  private void refuseAsOfDeletedTopic(Consumer<Reply> done) {
+    Reply refusal = Replies.refused("the offset was read from a deleted topic of this name");
+    term.barrier(Replies.then(_ -> done.accept(refusal), done));
   }
 
   /**

@@ -14,6 +14,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.state.CommitTable;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.KeyedContent;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ public final class GroupBudget {
   /** A topic's name takes a few bytes in the log, and hundreds in a coordinator. */
   private static final int WORST_EXPANSION = 64;
 
+  private static final PromisedCommits NO_PROMISES = new PromisedCommits();
+
   private final Host host;
   private final Replicas replicas;
   private final long commitLimit;
@@ -40,6 +43,10 @@ public final class GroupBudget {
   private final long coordinatorLimit;
   private final long loadLimit;
   private final Map<GroupShard.Coordinator, GroupShard> coordinators = new LinkedHashMap<>();
+
+  /** Only of the partitions that have any. */
+  private final Map<PartitionId, PromisedCommits> promises = new HashMap<>();
+
   private long grownBytes;
 
   GroupBudget(Host host, Replicas replicas, long heapBytes) {
@@ -61,10 +68,40 @@ public final class GroupBudget {
     return commitLimit / 4;
   }
 
-  /** The answer for a commit that there is no room for, or null. */
-  @Nullable Reply refusal(Replica replica, Commit commit) {
+  /**
+   * The answer for a commit that there is no room for, or null. That of a committed transaction
+   * always passes, as it was promised room.
+   */
+  @Nullable Reply admit(Replica replica, Commit commit) {
+    Reply refusal = commit.getDecided() ? null : refusal(replica, commit);
+    PromisedCommits promised = promises.get(replica.id());
+    if (refusal == null && promised != null) {
+      promised.remove(commit.getGroup());
+    }
+    return refusal;
+  }
+
+  /** The partition's next leader gets the offsets for which this one has set room aside. */
+  void forgetPromises(PartitionId partition) {
+    promises.remove(partition);
+  }
+
+  /** Sets room aside for an open transaction's offset, or refuses it. */
+  Reply promise(Replica replica, Commit pending) {
+    Reply refusal = refusal(replica, pending);
+    long growth = replica.state().data().commits().growthBy(pending);
+    if (refusal == null && growth > 0) {
+      promises
+          .computeIfAbsent(replica.id(), _ -> new PromisedCommits())
+          .add(pending.getGroup(), growth, host.scheduler().nowMs());
+    }
+    return refusal == null ? Replies.OK : refusal;
+  }
+
+  private @Nullable Reply refusal(Replica replica, Commit commit) {
     CommitTable table = replica.state().data().commits();
-    long growth = table.growthBy(commit);
+    PromisedCommits promised = promises.getOrDefault(replica.id(), NO_PROMISES);
+    long growth = table.growthBy(commit) - promised.bytesOf(commit.getGroup());
     if (growth <= 0) {
       return null;
     }
@@ -72,7 +109,7 @@ public final class GroupBudget {
         Math.min(
             ofOnePartition(commitLimit),
             Shares.least(host, replica.route(), NodeState::getCommitShare));
-    if (table.heapBytes() >= share) {
+    if (table.heapBytes() + promised.bytes() >= share || table.isFull(promised.bytes())) {
       return Replies.refused("a node of the partition has no room for more committed offsets");
     }
     if (grownBytes > commitLimit / GROWTH_PER_RECOUNT_ONE_IN) {
@@ -110,7 +147,7 @@ public final class GroupBudget {
         Math.min(shardLimit / 4, Shares.least(host, shard.route(), NodeState::getShardShare));
     // Coordinators can grow by far more than was sent to them, so their count cannot wait.
     long bytes = coordinators.keySet().stream().mapToLong(GroupShard.Coordinator::heapBytes).sum();
-    long own = share(bytes, coordinatorLimit, Math.max(1, coordinators.size()));
+    long own = share(bytes, coordinatorLimit, coordinators.size());
     return own == 0 ? share : Math.min(share, own);
   }
 
@@ -129,6 +166,11 @@ public final class GroupBudget {
         shards++;
       }
     }
+    for (PromisedCommits promised : promises.values()) {
+      promised.expire(host.scheduler().nowMs());
+      commitBytes += promised.bytes();
+    }
+    promises.values().removeIf(promised -> promised.bytes() == 0);
     long commitShare = share(commitBytes, commitLimit, tables);
     long shardShare = share(shardBytes, shardLimit, shards);
     NodeState nodeState = host.directory().nodeState();
@@ -146,7 +188,7 @@ public final class GroupBudget {
     if (bytes < limit) {
       return 0;
     }
-    return bytes < limit + limit / 2 ? Math.max(1, limit / replicas) : 1;
+    return bytes < limit + limit / 2 ? Math.max(1, limit / Math.max(1, replicas)) : 1;
   }
 
   private void warnIfNew(long before, long share, String what, long limit) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.codec.CommitView;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
@@ -151,7 +152,12 @@ public final class CommitTable {
     return shard < fenceByShard.length ? fenceByShard[shard] : 0;
   }
 
-  Reply commit(CommitView commit) {
+  /** Whether it takes no more groups once it has grown by so much. */
+  public boolean isFull(long moreBytes) {
+    return bytes + moreBytes > MAX_BYTES;
+  }
+
+  Reply commit(CommitView commit, int featureLevel) {
     Row stored =
         lastWritten != null && lastWritten.isOfSameGroup(commit)
             ? lastWritten
@@ -169,7 +175,8 @@ public final class CommitTable {
     if (stored != null && commit.forbidRewind && rewinds(commit, stored)) {
       return Replies.of(Status.REWIND);
     }
-    if (bytes > MAX_BYTES && (stored == null || hasMoreMetadata(commit, stored))) {
+    boolean isOwed = commit.decided && featureLevel >= FeatureLevel.WHOLE_TRANSACTIONS;
+    if (isFull(0) && !isOwed && (stored == null || hasMoreMetadata(commit, stored))) {
       return Replies.refused(
           "the partition's committed offsets have reached their limit of 64 MiB");
     }

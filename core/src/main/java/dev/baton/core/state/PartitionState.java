@@ -100,7 +100,7 @@ public final class PartitionState {
     return switch (encoded.body()) {
       case RECORDS ->
           data().append(encoded.records(), encoded.featureLevel(), leaderEpoch, answered, store);
-      case COMMIT -> data().commits().commit(encoded.commit());
+      case COMMIT -> data().commits().commit(encoded.commit(), encoded.featureLevel());
       default -> fold(encoded.parse(), store);
     };
   }

@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.sun.management.ThreadMXBean;
 import dev.baton.core.codec.CommitView;
 import dev.baton.core.codec.EntryPool;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Entry;
@@ -36,7 +37,7 @@ class CommitTableTest {
       @ForAll @Size(min = 1) List<@IntRange(max = 29) Integer> tokens) {
     var subject = new CommitTable(List.of(), List.of());
     tokens.forEach(
-        token -> subject.commit(CommitView.of(commit(token / 10, token % 10, token).build())));
+        token -> subject.commit(CommitView.of(commit(token / 10, token % 10, token).build()), 0));
 
     assertThat(requireNonNull(subject.of("group")).getOffset())
         .isEqualTo((long) Collections.max(tokens));
@@ -98,7 +99,9 @@ class CommitTableTest {
 
     assertThat(restored.of("group")).isEqualTo(commit(3, 1, 10).build());
     assertThat(
-            restored.commit(CommitView.of(commit(2, 9, 10).setGroup("other").build())).getStatus())
+            restored
+                .commit(CommitView.of(commit(2, 9, 10).setGroup("other").build()), 0)
+                .getStatus())
         .isEqualTo(Status.FENCED);
   }
 
@@ -149,7 +152,8 @@ class CommitTableTest {
               .setConnection(random.nextLong())
               .setDrop(random.nextInt(5) == 0);
       Commit sent = random.nextInt(5) == 0 ? commit.clearOffset().build() : commit.build();
-      subject.commit(pool.read(pool.encode(Entry.newBuilder().setCommit(sent).build())).commit());
+      subject.commit(
+          pool.read(pool.encode(Entry.newBuilder().setCommit(sent).build())).commit(), 0);
       if (sent.getDrop()) {
         expected.computeIfPresent(
             sent.getGroup(),
@@ -182,8 +186,22 @@ class CommitTableTest {
     assertThat(pages).isGreaterThan(1);
   }
 
+  @Test
+  void aFullTableTakesACommittedTransactionsOffsetFromLevel10() {
+    String metadata = "m".repeat(1 << 20);
+    for (int group = 0; !table.isFull(0); group++) {
+      send(commit(1, 1, 10).setGroup("other" + group).setMetadata(metadata));
+    }
+    var decided = CommitView.of(commit(1, 1, 10).setDecided(true).build());
+
+    assertThat(table.commit(decided, FeatureLevel.TRANSACTIONS).getStatus())
+        .isEqualTo(Status.REFUSED);
+    assertThat(table.commit(decided, FeatureLevel.WHOLE_TRANSACTIONS).getStatus())
+        .isEqualTo(Status.OK);
+  }
+
   private Status send(Commit.Builder commit) {
-    return table.commit(CommitView.of(commit.build())).getStatus();
+    return table.commit(CommitView.of(commit.build()), 0).getStatus();
   }
 
   private static Commit.Builder commit(int shardEpoch, int counter, long offset) {

@@ -10,6 +10,7 @@ import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Token;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.proto.Origin;
@@ -22,6 +23,7 @@ import dev.baton.groups.shard.Sequencer;
 import dev.baton.groups.shard.ShardLog;
 import dev.baton.groups.shard.StartingPoints;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -48,6 +50,7 @@ final class OffsetBatch {
       Committers committers,
       StartingPoints starts,
       Evictions evictions,
+      PendingOffsets pendingOffsets,
       HashStream64 hasher) {}
 
   /** A partition's place in the response. */
@@ -349,6 +352,13 @@ final class OffsetBatch {
   }
 
   private void answer() {
+    if (request == null && !term.log().isEnded()) {
+      var deletions = new HashMap<PartitionId, Token>();
+      writes.stream()
+          .filter(write -> write.isStored)
+          .forEach(write -> deletions.put(write.partition, write.commit.getToken()));
+      term.pendingOffsets().onDeleted(group, deletions);
+    }
     if (mayBeRepeated) {
       // Its client repeats the whole of it, with the offsets that have been stored.
       writes.stream()
@@ -404,6 +414,7 @@ final class OffsetBatch {
     boolean isRepeat;
     boolean isFirst;
     boolean isDeleted;
+    boolean isStored;
 
     /** Null once the write is refused. */
     @Nullable Committer last;
@@ -436,6 +447,7 @@ final class OffsetBatch {
       }
       switch (reply.getStatus()) {
         case OK -> {
+          isStored = true;
           if (!isRepeat) {
             requireNonNull(last).stored(commit, partitionEpoch);
           }

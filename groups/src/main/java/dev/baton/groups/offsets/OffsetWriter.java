@@ -46,7 +46,8 @@ public final class OffsetWriter {
       Sequencer sequencer,
       Committers committers,
       StartingPoints starts,
-      Evictions evictions) {
+      Evictions evictions,
+      PendingOffsets pendingOffsets) {
     this.broker = broker;
     this.log = log;
     this.kafka = kafka;
@@ -63,6 +64,7 @@ public final class OffsetWriter {
             committers,
             starts,
             evictions,
+            pendingOffsets,
             Hashing.xxh3_64().hashStream());
   }
 

@@ -15,6 +15,7 @@ import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Token;
 import dev.baton.core.proto.Transaction;
 import dev.baton.groups.proto.OffsetsRow;
 import dev.baton.groups.proto.OffsetsRow.Offset;
@@ -25,6 +26,7 @@ import dev.baton.groups.transactions.OwedCalls;
 import dev.baton.groups.transactions.RowTable;
 import dev.baton.groups.transactions.ServedClock;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -77,6 +79,10 @@ public final class PendingOffsets {
           OffsetsRow::getWrittenMs,
           (row, ms) -> row.toBuilder().setWrittenMs(ms).build());
 
+  private static final Comparator<Token> TOKEN_ORDER =
+      Comparator.comparingInt(Token::getShardEpoch).thenComparingLong(Token::getCounter);
+
+  private final GroupShard shard;
   private final Broker broker;
   private final PartitionId self;
   private final ShardLog log;
@@ -101,6 +107,7 @@ public final class PendingOffsets {
       ServedClock clock,
       GroupTopicIndex topicIndex,
       Committers committers) {
+    this.shard = shard;
     this.broker = shard.broker();
     this.log = log;
     this.topicIndex = topicIndex;
@@ -177,7 +184,7 @@ public final class PendingOffsets {
         committers.onTransactionalCommit(partition, offset.getCommit());
         var entry =
             Entry.newBuilder()
-                .setFeatureLevel(FeatureLevel.TRANSACTIONS)
+                .setFeatureLevel(levelOfOffsets())
                 .setCommit(offset.getCommit().toBuilder().setDecided(true));
         calls.attempt(partition, Requests.write(entry), gather.part(outcomes::add));
       }
@@ -191,6 +198,41 @@ public final class PendingOffsets {
             log.replyAfterWrites(Replies.OK, done);
           }
         });
+  }
+
+  private int levelOfOffsets() {
+    return shard.featureLevel() >= FeatureLevel.WHOLE_TRANSACTIONS
+        ? FeatureLevel.WHOLE_TRANSACTIONS
+        : FeatureLevel.TRANSACTIONS;
+  }
+
+  /**
+   * Drops the offsets that these stored deletions have superseded. No commit could bring them back,
+   * so the group need not wait for them.
+   */
+  void onDeleted(String group, Map<PartitionId, Token> deletions) {
+    rows.busyRows()
+        .forEach(
+            (id, row) -> {
+              var next = row.toBuilder();
+              for (Pending.Builder pending : next.getPendingBuilderList()) {
+                List<Offset> kept =
+                    pending.getOffsetsList().stream()
+                        .filter(offset -> !isDeleted(offset, group, deletions))
+                        .toList();
+                pending.clearOffsets().addAllOffsets(kept);
+              }
+              if (!next.build().equals(row)) {
+                rows.put(id, next.build());
+              }
+            });
+  }
+
+  private static boolean isDeleted(Offset offset, String group, Map<PartitionId, Token> deletions) {
+    Token deletion = deletions.get(PartitionId.unpack(offset.getPartition()));
+    return deletion != null
+        && offset.getCommit().getGroup().equals(group)
+        && TOKEN_ORDER.compare(offset.getCommit().getToken(), deletion) < 0;
   }
 
   private void remove(Transaction name) {

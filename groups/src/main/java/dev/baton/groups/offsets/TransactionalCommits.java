@@ -1,8 +1,11 @@
 package dev.baton.groups.offsets;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Transaction;
 import dev.baton.groups.proto.AcceptedRequest;
@@ -19,6 +22,7 @@ import dev.baton.groups.transactions.RequestOrder;
 import dev.baton.groups.transactions.RowTable;
 import dev.baton.groups.transactions.ServedClock;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -127,6 +131,36 @@ public final class TransactionalCommits {
       log.stepWithCurrentCatalog(pending, () -> commit(pending, request, true));
     } else if (job.offsets().isEmpty()) {
       pending.answer(job.response());
+    } else {
+      askPartitions(job);
+    }
+  }
+
+  /** Nothing may refuse an offset after the decision, so its partition must agree to it first. */
+  private void askPartitions(Job job) {
+    var gather = new Gather();
+    Set<Status> objections = EnumSet.noneOf(Status.class);
+    for (Asked asked : job.offsets()) {
+      broker.call(
+          asked.partition(),
+          Requests.promiseOf(commitOf(job, asked).build()),
+          gather.part(reply -> objections.add(reply.getStatus())));
+    }
+    gather.then(
+        () -> {
+          objections.remove(Status.OK);
+          log.step(job.pending(), () -> onAsked(job, objections));
+        });
+  }
+
+  private void onAsked(Job job, Set<Status> objections) {
+    PendingRequest pending = job.pending();
+    if (objections.contains(Status.REFUSED)) {
+      throw OffsetWriter.REFUSED.exception();
+    } else if (objections.contains(Status.NOT_FOUND)) {
+      log.stepWithCurrentCatalog(pending, pending::tryLater);
+    } else if (!objections.isEmpty()) {
+      pending.tryLater();
     } else if (pending.version() < ENROLS_VERSION || !isNextEpoch(job.name())) {
       enrol(job, /* isStamped= */ false);
     } else if (stamp(job, job.name())) {
@@ -275,27 +309,32 @@ public final class TransactionalCommits {
   /** One for each partition: the last that the request has for it. */
   private List<Offset> offsetsOf(Job job, AcceptedRequest accepted) {
     String group = job.request().groupId();
-    var commit =
+    var stamp =
         Commit.newBuilder()
             .setGroup(group)
             .setToken(accepted.getToken())
-            .setConnection(accepted.getConnection())
-            .setGeneration(Math.max(0, job.request().generationIdOrMemberEpoch()));
+            .setConnection(accepted.getConnection());
     List<PartitionId> partitions = job.offsets().stream().map(Asked::partition).toList();
-    partitions.forEach(partition -> committers.onTransactionalCommit(partition, commit));
-    commit.setGroupCreation(committers.enterTopics(group, partitions));
+    partitions.forEach(partition -> committers.onTransactionalCommit(partition, stamp));
+    stamp.setGroupCreation(committers.enterTopics(group, partitions));
     var offsets = new LinkedHashMap<PartitionId, Offset>();
     for (Asked asked : job.offsets()) {
-      int epoch = asked.offset().committedLeaderEpoch();
-      commit
-          .setOffset(asked.offset().committedOffset())
-          .setLeaderEpoch(OffsetWriter.meantEpoch(job.pending().origin(), asked.topic(), epoch))
-          .setMetadata(metadataOf(asked.offset()));
+      Commit.Builder commit = commitOf(job, asked).mergeFrom(stamp.build());
       offsets.put(
           asked.partition(),
           Offset.newBuilder().setPartition(asked.partition().packed()).setCommit(commit).build());
     }
     return List.copyOf(offsets.values());
+  }
+
+  private static Commit.Builder commitOf(Job job, Asked asked) {
+    int epoch = asked.offset().committedLeaderEpoch();
+    return Commit.newBuilder()
+        .setGroup(job.request().groupId())
+        .setGeneration(Math.max(0, job.request().generationIdOrMemberEpoch()))
+        .setOffset(asked.offset().committedOffset())
+        .setLeaderEpoch(OffsetWriter.meantEpoch(job.pending().origin(), asked.topic(), epoch))
+        .setMetadata(metadataOf(asked.offset()));
   }
 
   private static void replace(Pending.Builder pending, String group, List<Offset> offsets) {

@@ -58,7 +58,7 @@ public final class OwedCalls {
         request,
         reply -> {
           switch (reply.getStatus()) {
-            case OK, NOT_FOUND, SUPERSEDED -> done.accept(true);
+            case OK, SUPERSEDED -> done.accept(true);
             case REFUSED -> {
               warn(partition, reply.getReason());
               done.accept(false);

@@ -17,7 +17,6 @@ import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Layout;
-import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +41,18 @@ class RecreatedTopicStoriesTest extends Stories {
     assertThat(commit(MEMBER, oldEpoch)).isEqualTo(Status.REFUSED);
     assertThat(commit(NON_MEMBER, oldEpoch)).isEqualTo(Status.REFUSED);
     assertThat(commit(MEMBER, route().getLeaderEpoch())).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aTransactionsPositionInTheDeletedTopicIsRefusedBeforeItsDecisionAndNeverAfter() {
+    start(3, 0);
+    int oldEpoch = route().getLeaderEpoch();
+    replaceTopicBy("orders");
+    Commit.Builder position = position(MEMBER, oldEpoch);
+
+    assertThat(callLeader(Requests.promiseOf(position.build())).getStatus())
+        .isEqualTo(Status.REFUSED);
+    assertThat(store(position.setDecided(true))).isEqualTo(Status.OK);
   }
 
   @Test
@@ -82,7 +93,7 @@ class RecreatedTopicStoriesTest extends Stories {
         Request.ReadCommit.newBuilder()
             .setGroup("billing")
             .setFence(Fence.newBuilder().setShardEpoch(1));
-    Commit stored = ask(Request.newBuilder().setReadCommit(read).build()).getCommit();
+    Commit stored = callLeader(Request.newBuilder().setReadCommit(read).build()).getCommit();
     assertThat(stored.getOffset()).isEqualTo(100);
     assertThat(stored.getLeaderEpoch()).isEqualTo(-1);
   }
@@ -102,21 +113,19 @@ class RecreatedTopicStoriesTest extends Stories {
   }
 
   private Status commit(int generation, int leaderEpoch) {
-    var commit =
-        Commit.newBuilder()
-            .setGroup("billing")
-            .setToken(Token.newBuilder().setShardEpoch(1).setCounter(1))
-            .setGeneration(generation)
-            .setOffset(100)
-            .setLeaderEpoch(leaderEpoch);
-    return ask(Requests.write(Entry.newBuilder().setCommit(commit))).getStatus();
+    return store(position(generation, leaderEpoch));
   }
 
-  private Reply ask(Request request) {
-    var replies = new ArrayList<Reply>();
-    var server = leader().process();
-    server.run(() -> server.broker().call(partition, request, replies::add));
-    scenario.runUntil("the request is answered", () -> !replies.isEmpty());
-    return replies.getFirst();
+  private static Commit.Builder position(int generation, int leaderEpoch) {
+    return Commit.newBuilder()
+        .setGroup("billing")
+        .setToken(Token.newBuilder().setShardEpoch(1).setCounter(1))
+        .setGeneration(generation)
+        .setOffset(100)
+        .setLeaderEpoch(leaderEpoch);
+  }
+
+  private Status store(Commit.Builder commit) {
+    return callLeader(Requests.write(Entry.newBuilder().setCommit(commit))).getStatus();
   }
 }

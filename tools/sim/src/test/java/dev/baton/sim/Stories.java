@@ -16,6 +16,7 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.Errands;
@@ -27,6 +28,7 @@ import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Wires;
 import dev.baton.sim.world.Witness;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -207,6 +209,14 @@ abstract class Stories {
 
   long count(Event event) {
     return realm.trace().counts().getOrDefault(event.name(), 0L);
+  }
+
+  Reply callLeader(Request request) {
+    var replies = new ArrayList<Reply>();
+    var server = leader().process();
+    server.run(() -> server.broker().call(partition, request, replies::add));
+    scenario.runUntil("the request is answered", () -> !replies.isEmpty());
+    return replies.getFirst();
   }
 
   Optional<Reply> bounds(Machine through) {
