@@ -66,7 +66,11 @@ final class BatchCleaner implements AutoCloseable {
         kept.start(batch, bytes);
         Tally tally = select(batch, tombstonesBefore, kept);
         if (tally.kept() > 0) {
-          left.add(inPlaceOf(old, tally.dropped() == 0 ? bytes : kept.finish()));
+          // Kafka's cleaner leaves a batch's end where it was, which may be past its last record.
+          left.add(
+              tally.dropped() == 0
+                  ? inPlaceOf(old, bytes, batch.nextOffset())
+                  : inPlaceOf(old, kept.finish(), kept.endOffset()));
         }
         sum = sum.plus(tally);
       }
@@ -122,11 +126,11 @@ final class BatchCleaner implements AutoCloseable {
         record.offset(), record.keyBytes(), 0, record.timestamp(), (int) crc.getValue());
   }
 
-  private Batch inPlaceOf(Batch old, ByteBuffer rewritten) {
+  private Batch inPlaceOf(Batch old, ByteBuffer rewritten, long endOffset) {
     ByteString payload = ByteString.copyFrom(rewritten);
     return Batch.newBuilder()
         .setBaseOffset(old.getBaseOffset())
-        .setCount((int) (kept.endOffset() - old.getBaseOffset()))
+        .setCount((int) (endOffset - old.getBaseOffset()))
         .setLeaderEpoch(old.getLeaderEpoch())
         .setMaxTimestamp(kept.maxTimestamp())
         .setPayload(payload)

@@ -12,6 +12,7 @@ import dev.baton.core.port.Cleaner.Tally;
 import dev.baton.core.proto.Batch;
 import dev.baton.kafka.produce.BatchHeader;
 import dev.baton.kafka.wire.OutgoingRecords;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -100,6 +101,26 @@ class CleanerWorkerTest {
       byte[] frame = left.getFirst().getPayload().substring(BatchHeader.BYTES).toByteArray();
       assertThat(Zstd.getFrameContentSize(frame)).isGreaterThan(29 * 150_000 + (3 << 20));
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBatchWhoseLastRecordKafkaHasRemovedKeepsItsOffsets(CompressionType codec) {
+    Batch one = batch(codec, Stream.of(record("a", new byte[1])));
+    var header = new BatchHeader(ByteBuffer.wrap(one.getPayload().toByteArray()));
+    header.describe(1, /* lastOffsetDelta= */ 1, 0, codec);
+    header.seal();
+    List<Batch> cleaned =
+        List.of(
+            one.toBuilder().setCount(2).setPayload(ByteString.copyFrom(header.bytes())).build());
+
+    Batch left = this.<Rewritten>await(done -> map.rewrite(cleaned, 0, done)).batches().getFirst();
+
+    assertThat(OutgoingRecords.copyOf(left).records())
+        .extracting(it -> it.offset())
+        .containsExactly(one.getBaseOffset());
+    assertThat(cleaner.endOffsetOf(left.getPayload()))
+        .isEqualTo(left.getBaseOffset() + left.getCount());
   }
 
   @Test
