@@ -116,7 +116,7 @@ class AdoptionIT {
               client.call(
                   RawClient.Request.of(
                       new InitProducerIdRequestData().setTransactionalId(null), 4));
-      assertThat(id.producerId()).isGreaterThanOrEqualTo(1L << 52);
+      assertThat(id.producerId()).isBetween(1L << 51, (1L << 52) - 1);
       var resource =
           new DescribeConfigsRequestData.DescribeConfigsResource()
               .setResourceType(ConfigResource.Type.TOPIC.id())

@@ -1,5 +1,6 @@
 package dev.baton.control.controller;
 
+import dev.baton.control.lifecycle.ProducerIds;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Placer;
 import dev.baton.control.salvage.RecoveryJumps;
@@ -16,7 +17,6 @@ import dev.baton.core.proto.Assignment;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
-import dev.baton.core.proto.ProducerRange;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
@@ -36,10 +36,6 @@ public final class TopicAdmin implements Broker.Topics {
   private static final long POLL_MS = 50;
   private static final long DELETE_TIMEOUT_MS = 30_000;
   private static final PartitionId ANY_DATA = new PartitionId(PartitionId.FIRST_USER_TOPIC, 0);
-
-  /** One that Kafka has forgotten may go on at any sequence, as it may there. */
-  private static final ProducerRange KAFKAS_PRODUCERS =
-      ProducerRange.newBuilder().setLastId((1L << 52) - 1).setEpoch(Short.MAX_VALUE).build();
 
   private final Host host;
   private final CatalogCopy catalog;
@@ -70,12 +66,14 @@ public final class TopicAdmin implements Broker.Topics {
     return new TopicAdmin(host, catalog, new Placing(), /* copiesKafka= */ true);
   }
 
-  /** See {@link Adopter#createTopic}. */
+  /**
+   * See {@link Adopter#createTopic}. A producer that Kafka has forgotten may go on at any sequence.
+   */
   public void createLike(Topic model, int partitions, Consumer<Reply> done) {
     Topic.Builder topic =
         newTopic(model.getName(), model.getReplicas(), model.getConfigsMap())
             .setKafkaId(model.getKafkaId())
-            .addFormerProducers(KAFKAS_PRODUCERS);
+            .addFormerProducers(ProducerIds.OF_KAFKA);
     place(partitions, model.getReplicas(), List.of(), legs -> creation(topic, legs), done);
   }
 

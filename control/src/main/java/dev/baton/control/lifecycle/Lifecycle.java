@@ -7,6 +7,7 @@ import dev.baton.core.catalog.CatalogTeachers;
 import dev.baton.core.catalog.SharedState;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -80,7 +81,10 @@ public final class Lifecycle {
   }
 
   public OptionalLong nextProducerId() {
-    OptionalLong id = producerIds.next();
+    OptionalLong id =
+        Adoptions.isUnderWay(catalog.adoptedKafka())
+            ? producerIds.nextOfKafka()
+            : producerIds.next();
     if (id.isEmpty()) {
       register();
     }
