@@ -7,9 +7,11 @@ import dev.baton.core.model.ReadMemory;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.TransactionsState.Span;
 import dev.baton.core.state.Aborts;
+import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -91,9 +93,22 @@ public final class AbortSearch {
       this.from = from;
       this.to = to;
       this.done = done;
-      Aborts aborts = replica.state().data().transactions().aborts();
+      DataContent data = replica.state().data();
+      Aborts aborts = data.transactions().aborts();
+      long listedFrom = Aborts.listedFrom(data.imports());
       spans = new ArrayDeque<>(aborts.spansToSearch(from, to));
-      aborts.listed(from, to).forEach(it -> byMarker.put(it.getMarkerOffset(), it));
+      if (from < listedFrom) {
+        long chunkFrom =
+            data.records().chunks().stream()
+                .filter(it -> it.getEndOffset() > from)
+                .findFirst()
+                .map(Chunk::getFirstOffset)
+                .orElse(from);
+        spans.addFirst(Span.newBuilder().setFrom(chunkFrom).setTo(listedFrom).build());
+      }
+      aborts.listed(from, to).stream()
+          .filter(it -> it.getMarkerOffset() >= listedFrom)
+          .forEach(it -> byMarker.put(it.getMarkerOffset(), it));
     }
 
     void proceed() {

@@ -33,7 +33,9 @@ public final class BatchHeaders {
   /** A marker's one record up to its key: length, attributes, two deltas and the key's length. */
   private static final byte[] RECORD_START = {32, 0, 0, 0, 8};
 
-  private static final int MARKER_TYPE = 69;
+  /** The low byte of the type, in a marker that has no delete horizon. */
+  private static final int FRESH_MARKER_TYPE = 69;
+
   private static final int MARKER_BYTES = 78;
 
   private BatchHeaders() {}
@@ -51,7 +53,32 @@ public final class BatchHeaders {
     // Kafka's cleaner empties a marker once no record of its transaction is left.
     return batch.size() < MARKER_BYTES
         ? Kind.PLAIN
-        : batch.byteAt(MARKER_TYPE) == 0 ? Kind.ABORT : Kind.COMMIT;
+        : batch.byteAt(markerTypeAt(batch)) == 0 ? Kind.ABORT : Kind.COMMIT;
+  }
+
+  /** The fold of feature level 9 reads one fixed byte, and so mistakes some cleaned markers. */
+  public static ByteString asReadAtLevel9(ByteString marker) {
+    Marker.Builder read = Marker.newBuilder().setCommit(marker.byteAt(FRESH_MARKER_TYPE) != 0);
+    read.getTransactionBuilder()
+        .setProducerId(producerId(marker))
+        .setProducerEpoch(producerEpoch(marker));
+    return ByteString.copyFrom(controlBatch(read.build()));
+  }
+
+  /** Kafka's cleaner sets a delete horizon, which lengthens the record's timestamp delta. */
+  private static int markerTypeAt(ByteString marker) {
+    int attributes = skipVarint(marker, SplitBatches.HEADER_BYTES);
+    int offsetDelta = skipVarint(marker, attributes + 1);
+    int key = skipVarint(marker, skipVarint(marker, offsetDelta));
+    return key + Short.BYTES + 1;
+  }
+
+  private static int skipVarint(ByteString bytes, int from) {
+    int at = from;
+    while (bytes.byteAt(at) < 0) {
+      at++;
+    }
+    return at + 1;
   }
 
   public static long producerId(ByteString batch) {

@@ -133,7 +133,6 @@ final class UpstreamService implements Service {
 
   private void admit(UpstreamChange change, Consumer<Reply> done) {
     int bytes = change.getSerializedSize();
-    long nowMs = host.scheduler().nowMs();
     Reply tooLarge =
         refusalForSize(change.hasProve() ? change.getProve().getTail() : change.getImport());
     if (change.hasLease()) {
@@ -141,11 +140,11 @@ final class UpstreamService implements Service {
     } else if (tooLarge != null) {
       done.accept(tooLarge);
     } else if (!change.hasImport()) {
-      propose(change, nowMs, done);
+      propose(change, done);
     } else if (change.getImport().getIsHistory()) {
-      history.add(bytes, spent -> copy(change, nowMs, done.andThen(_ -> spent.accept(bytes))));
+      history.add(bytes, spent -> copy(change, done.andThen(_ -> spent.accept(bytes))));
     } else {
-      copy(change, nowMs, done);
+      copy(change, done);
     }
   }
 
@@ -174,7 +173,7 @@ final class UpstreamService implements Service {
     return null;
   }
 
-  private void copy(UpstreamChange change, long arrivedMs, Consumer<Reply> done) {
+  private void copy(UpstreamChange change, Consumer<Reply> done) {
     int bytes = change.getSerializedSize();
     int full = FullDisks.refusingMember(host.directory(), replica.route().getLeg(), host.node());
     if (full != 0 || bytes > writes.diskRoomBytes()) {
@@ -186,27 +185,27 @@ final class UpstreamService implements Service {
           bytes,
           () -> {
             writes.take(bytes);
-            propose(change, arrivedMs, done.andThen(_ -> writes.giveBack(bytes)));
+            propose(change, done.andThen(_ -> writes.giveBack(bytes)));
           },
           () -> done.accept(Replies.of(Status.NO_LEADER)));
     }
   }
 
-  private void propose(UpstreamChange change, long arrivedMs, Consumer<Reply> done) {
+  private void propose(UpstreamChange change, Consumer<Reply> done) {
     if (!Payloads.areIntact(change)) {
       done.accept(Replies.of(Status.OVERLOADED, "a batch was damaged on its way from Kafka"));
       return;
     }
     UpstreamChange.Builder stamped = change.toBuilder();
     if (change.hasImport()) {
-      stamp(stamped.getImportBuilder(), arrivedMs);
+      stamp(stamped.getImportBuilder());
     } else if (change.hasProve()) {
-      stamp(stamped.getProveBuilder().getTailBuilder(), arrivedMs);
+      stamp(stamped.getProveBuilder().getTailBuilder());
     }
     int returns = change.hasReturn() ? 1 : 0;
     returnsUnderWay += returns;
     term.propose(
-        Entry.newBuilder().setUpstream(stamped).setFeatureLevel(FeatureLevel.ADOPTION),
+        Entry.newBuilder().setUpstream(stamped).setFeatureLevel(featureLevel()),
         reply -> {
           returnsUnderWay -= returns;
           releaseIfSettled();
@@ -215,12 +214,24 @@ final class UpstreamService implements Service {
         });
   }
 
-  private void stamp(Import.Builder batches, long arrivedMs) {
+  private void stamp(Import.Builder batches) {
     batches
-        .setAgeMs(batches.getAgeMs() + host.scheduler().nowMs() - arrivedMs)
+        .setTombstoneMs(Long.MIN_VALUE)
         .setAppendTimeMs(clocks.appendMs())
         .setChunkBytes(retention.chunkBytes())
         .setChunkMs(retention.chunkMs());
+    if (featureLevel() == FeatureLevel.EXACT_IMPORTS) {
+      batches.setFeatureLevel(FeatureLevel.EXACT_IMPORTS);
+    } else {
+      batches.clearProducersAsOf();
+    }
+  }
+
+  private int featureLevel() {
+    return Math.clamp(
+        host.directory().nodeState().getFeatureLevel(),
+        FeatureLevel.ADOPTION,
+        FeatureLevel.EXACT_IMPORTS);
   }
 
   private void hold(Held call) {

@@ -1,6 +1,7 @@
 package dev.baton.core.state;
 
 import dev.baton.core.proto.AbortedTransaction;
+import dev.baton.core.proto.ImportState;
 import dev.baton.core.proto.TransactionsState;
 import dev.baton.core.proto.TransactionsState.Span;
 import java.util.ArrayDeque;
@@ -37,6 +38,11 @@ public final class Aborts {
   /** Whether the transaction has begun before one offset, and has not ended before another. */
   public static boolean overlaps(AbortedTransaction aborted, long from, long to) {
     return aborted.getMarkerOffset() >= from && aborted.getFirstOffset() < to;
+  }
+
+  /** Markers before it were imported at feature level 9, so only the records show their aborts. */
+  public static long listedFrom(ImportState imports) {
+    return imports.hasMisreadTo() ? imports.getMisreadTo() : imports.getTransactionalTo();
   }
 
   /** Those that overlap a range of offsets. Any others are in its {@link #spansToSearch}. */

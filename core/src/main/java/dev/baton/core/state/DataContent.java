@@ -67,7 +67,7 @@ public final class DataContent implements Content {
     appendTimesTo = state.getAppendTimesTo();
     if (state.hasTransactions()) {
       transactions = new TransactionTable(state.getTransactions());
-      stability = transactions.stability();
+      updateStability();
     }
   }
 
@@ -140,6 +140,9 @@ public final class DataContent implements Content {
 
   void setImports(ImportState state) {
     imports = state;
+    if (transactions != null) {
+      updateStability();
+    }
   }
 
   void setCleaned(CleanedState state) {
@@ -219,6 +222,9 @@ public final class DataContent implements Content {
 
   void updateStability() {
     stability = transactions().stability();
+    if (stability.abortedBefore() < Aborts.listedFrom(imports)) {
+      stability = new Stability(stability.openFrom(), Aborts.listedFrom(imports));
+    }
   }
 
   /** To be called when records have expired, or have been cleaned. */

@@ -1,7 +1,9 @@
 package dev.baton.core.state;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BatchHeaders;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
@@ -13,6 +15,7 @@ import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Transaction;
 import dev.baton.core.proto.Trim;
+import java.util.HashSet;
 
 /**
  * Adds batches of Apache Kafka's log to a partition, at their offsets and with their ages.
@@ -87,6 +90,11 @@ final class ImportFold {
     long logStart = batches.getLogStartOffset();
     boolean isInDoubt = mayLackTombstones(batches);
     ImportState.Builder next = data.imports().toBuilder();
+    if (isExact(batches)) {
+      next.setMisreadTo(Aborts.listedFrom(data.imports()));
+    } else {
+      next.clearMisreadTo();
+    }
     trim(expiredBefore(batches));
     for (KafkaBatch batch : batches.getBatchesList()) {
       if (batch.getLeaderEpoch() > data.epochStarts().before(Long.MAX_VALUE)) {
@@ -102,9 +110,7 @@ final class ImportFold {
         next.setTransactionalTo(copiedTo);
       }
     }
-    for (KafkaProducer known : batches.getProducersList()) {
-      data.producers().seed(known.getId(), known.getEpoch(), known.getNextSequence());
-    }
+    followProducers(batches);
     trim(Math.min(logStart, copiedTo));
     next.setCopiedTo(copiedTo);
     if (isInDoubt) {
@@ -164,6 +170,22 @@ final class ImportFold {
     return Math.max(data.imports().getCopiedTo(), records.nextOffset());
   }
 
+  private static boolean isExact(Import batches) {
+    return batches.getFeatureLevel() >= FeatureLevel.EXACT_IMPORTS;
+  }
+
+  /** One that Kafka has forgotten may have gone past its row, with batches that expired unread. */
+  private void followProducers(Import batches) {
+    var known = new HashSet<Long>();
+    for (KafkaProducer producer : batches.getProducersList()) {
+      data.producers().seed(producer.getId(), producer.getEpoch(), producer.getNextSequence());
+      known.add(producer.getId());
+    }
+    if (isExact(batches) && batches.getProducersAsOf() > 0) {
+      data.producers().dropOthers(known, batches.getProducersAsOf());
+    }
+  }
+
   private void noteProducer(KafkaBatch batch, long nowMs) {
     if (batch.hasProducerId() && batch.getFirstSequence() >= 0) {
       data.stampedAhead().note(batch.getProducerId(), batch.getMaxTimestamp(), nowMs);
@@ -207,7 +229,9 @@ final class ImportFold {
         appendMs,
         store);
     if (isMarker) {
-      new TransactionFold(data).noteStored(batch.getPayload(), offset);
+      ByteString marker =
+          isExact(limits) ? batch.getPayload() : BatchHeaders.asReadAtLevel9(batch.getPayload());
+      new TransactionFold(data).noteStored(marker, offset);
     }
   }
 

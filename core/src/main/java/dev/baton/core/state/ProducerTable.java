@@ -11,6 +11,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.SplitBatches;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.ForgetProducers;
+import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.Producer;
 import dev.baton.core.proto.ProducerRange;
 import dev.baton.core.proto.Records;
@@ -257,6 +258,28 @@ public final class ProducerTable {
             && Sequences.precedes(Sequences.of(row).next(), nextSequence))) {
       noteImported(id, epoch, nextSequence, 0, DataContent.NO_OFFSET);
     }
+  }
+
+  /** Drops all but these producers, and those with a batch from the offset on. They can resume. */
+  void dropOthers(Set<Long> kept, long offset) {
+    for (long id : ids()) {
+      if (!kept.contains(id) && !hasBatchFrom(id, offset)) {
+        rows.remove(id);
+      }
+    }
+  }
+
+  /** The header of each producer's last batch, if that had offsets in this range. */
+  List<KafkaBatch.Builder> lastBatches(long from, long to) {
+    var found = new ArrayList<KafkaBatch.Builder>();
+    rows.forEachLong(
+        (id, row) -> {
+          KafkaBatch.Builder last = Sequences.of(row).lastBatchIn(from, to);
+          if (last != null) {
+            found.add(last.setProducerId(id));
+          }
+        });
+    return found;
   }
 
   /** The fold of a refusal: REFUSED if it stands, and else what the batch's producer is told. */

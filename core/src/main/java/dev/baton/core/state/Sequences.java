@@ -1,6 +1,7 @@
 package dev.baton.core.state;
 
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.Producer;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
@@ -229,6 +230,17 @@ final class Sequences {
 
   boolean hasBatchFrom(long offset) {
     return Arrays.stream(batches, 0, size).anyMatch(batch -> batch.offset >= offset);
+  }
+
+  KafkaBatch.@Nullable Builder lastBatchIn(long from, long to) {
+    Batch last = batches[size - 1];
+    return last.offset >= 0 && last.offset < to && last.offset + last.count > from
+        ? KafkaBatch.newBuilder()
+            .setBaseOffset(last.offset)
+            .setCount(last.count)
+            .setProducerEpoch(epoch)
+            .setFirstSequence(last.first)
+        : null;
   }
 
   /** Orders producers by the week, and then the second, of their last batches. */

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Routes;
+import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Entry;
@@ -28,6 +30,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpstreamFoldTest {
   private static final int EPOCH = 4;
@@ -253,6 +257,36 @@ class UpstreamFoldTest {
     assertThat(state.data().stability().abortedBefore()).isGreaterThan(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 10})
+  void aMarkerIsReadWhateverItsDeleteHorizon(int deltaBytes) {
+    var name = SampleTransactions.name(PRODUCER, 0, 0);
+    copy(
+        from(
+            0,
+            inTransaction(0),
+            abortMarker(1).setPayload(SampleTransactions.cleanedMarker(name, true, deltaBytes)),
+            inTransaction(2),
+            abortMarker(3).setPayload(SampleTransactions.cleanedMarker(name, false, deltaBytes))));
+
+    assertThat(state.data().transactions().aborts().listed(0, 4))
+        .extracting(AbortedTransaction::getFirstOffset)
+        .containsExactly(2L);
+  }
+
+  @Test
+  void aProducerThatKafkaHasForgottenIsNotHeldToAnOldSequence() {
+    copy(from(0, sequenced(0, 1, 0), sequenced(5, 1, 0).setProducerId(PRODUCER + 1)));
+    copy(from(6).setProducersAsOf(5).clearFeatureLevel());
+    assertThat(state.data().producers().size()).isEqualTo(2);
+
+    copy(from(6).setProducersAsOf(5));
+
+    assertThat(state.data().producers().positions())
+        .extracting(it -> it.id())
+        .containsExactly(PRODUCER + 1);
+  }
+
   @Test
   void aTransactionWhoseMarkerHasExpiredUnreadIsNotOpen() {
     copy(from(0, inTransaction(0)));
@@ -387,6 +421,7 @@ class UpstreamFoldTest {
             .setEpoch(EPOCH)
             .setFromOffset(offset)
             .setAppendTimeMs(NOW_MS)
+            .setFeatureLevel(FeatureLevel.EXACT_IMPORTS)
             .setChunkBytes(1 << 20)
             .setChunkMs(1_000);
     List.of(batches).forEach(all::addBatches);

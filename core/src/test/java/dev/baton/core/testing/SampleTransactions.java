@@ -1,6 +1,7 @@
 package dev.baton.core.testing;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.SplitBatches;
 import dev.baton.core.proto.Marker;
@@ -23,6 +24,20 @@ public final class SampleTransactions {
 
   public static Marker marker(Transaction name, boolean commit) {
     return Marker.newBuilder().setTransaction(name).setCommit(commit).build();
+  }
+
+  /** As Kafka's cleaner leaves a marker: its timestamp is a delta from a delete horizon. */
+  public static ByteString cleanedMarker(Transaction name, boolean commit, int deltaBytes) {
+    byte[] fresh = BatchHeaders.controlBatch(marker(name, commit));
+    int deltaAt = SplitBatches.HEADER_BYTES + 2;
+    ByteBuffer batch = ByteBuffer.allocate(fresh.length + deltaBytes - 1).put(fresh, 0, deltaAt);
+    for (int i = 1; i < deltaBytes; i++) {
+      batch.put((byte) -1);
+    }
+    batch.put((byte) 1).put(fresh, deltaAt + 1, batch.remaining());
+    batch.putInt(8, batch.limit() - 12).put(22, (byte) (fresh[22] | 0x40));
+    batch.put(SplitBatches.HEADER_BYTES, (byte) (2 * (batch.limit() - deltaAt + 1)));
+    return ByteString.copyFrom(batch.flip());
   }
 
   public static Records.Builder batch(Transaction name, int sequence) {

@@ -1,22 +1,28 @@
 package dev.baton.sim;
 
-import static dev.baton.core.testing.SampleTransactions.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.api.Broker;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerRanges;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.ProducerRange;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.Transaction;
 import dev.baton.core.proto.Upstream.Phase;
 import dev.baton.core.proto.UpstreamChange;
+import dev.baton.core.testing.SampleTransactions;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
@@ -25,6 +31,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A realm that adopts Kafka, with the story in the place of Kafka and of the importer. */
 class AdoptionStoriesTest extends Stories {
@@ -34,12 +42,17 @@ class AdoptionStoriesTest extends Stories {
 
   @BeforeEach
   void copyOneRecordOfEachPartition() {
+    startAt(FeatureLevel.LATEST);
+  }
+
+  private void startAt(int featureLevel) {
     var kafka = AdoptedKafka.newBuilder().setClusterId("theirs").build();
     scenario =
         Scenario.start(
             1,
             Layout.of(3, 0),
             it -> {
+              it.foundAt(featureLevel);
               it.limitHeap(96 << 20);
               it.initBy(
                   (operator, done) -> operator.adopter().init(kafka, _ -> operator.init(done)));
@@ -89,6 +102,57 @@ class AdoptionStoriesTest extends Stories {
     scenario.runUntil("an answer", () -> !replies.isEmpty());
 
     assertThat(replies.getFirst().getOffset()).isEqualTo(1);
+  }
+
+  /** At level 9 the fold lists wrong aborts, as that release did. */
+  @ParameterizedTest
+  @CsvSource({"9, true, 4", "9, false, 5", "10, true, 4", "10, false, 5"})
+  void aMarkerThatKafkaHasCleanedKeepsItsMeaning(int level, boolean commit, int deltaBytes) {
+    startAt(level);
+    Transaction name = SampleTransactions.name(7, 0, 0);
+    copy(partition, 1, SampleTransactions.batch(name, 0).getPayload(), true);
+    copy(partition, 2, SampleTransactions.cleanedMarker(name, commit, deltaBytes), true);
+
+    Incarnation via = leader().process();
+    Broker.Reading got =
+        await(
+            via,
+            done -> via.broker().readCommitted(partition, 1, 1_000, ReadMemory.unlimited(), done));
+
+    assertThat(got.batches()).hasSize(2);
+    assertThat(got.aborted()).hasSize(commit ? 0 : 1);
+    assertThat(via.broker().stability(partition).abortedBefore())
+        .isEqualTo(commit && level == 10 ? 0 : 3);
+  }
+
+  @Test
+  void onlyAProducerFromBeforeKafkasEndMayResumeAtAnySequence() {
+    Broker broker = leader().process().broker();
+    List<ProducerRange> resuming = broker.catalog().topic("orders").getFormerProducersList();
+    long before = broker.nextProducerId().orElseThrow();
+    abandon(true);
+    scenario.runFor(3_000);
+    long after = broker.nextProducerId().orElseThrow();
+
+    assertThat(ProducerRanges.cover(resuming, before, 0)).isTrue();
+    assertThat(ProducerRanges.cover(resuming, after, 0)).isFalse();
+  }
+
+  @Test
+  void aGapPutsACopyInDoubtHoweverLongTombstonesLast() {
+    Reply position =
+        step(
+            partition,
+            it ->
+                it.getImportBuilder()
+                    .setEpoch(EPOCH)
+                    .setFromOffset(1)
+                    .setTombstoneMs(86_400_000)
+                    .addBatchesBuilder()
+                    .setBaseOffset(2)
+                    .setCount(1));
+
+    assertThat(position.getImports().getDoubtedTo()).isEqualTo(3);
   }
 
   @Test
@@ -169,7 +233,10 @@ class AdoptionStoriesTest extends Stories {
   }
 
   private Reply copy(PartitionId into, long offset, int bytes) {
-    ByteString payload = ByteString.copyFrom(new byte[bytes]);
+    return copy(into, offset, ByteString.copyFrom(new byte[bytes]), false);
+  }
+
+  private Reply copy(PartitionId into, long offset, ByteString payload, boolean transactional) {
     return step(
         into,
         it ->
@@ -180,6 +247,7 @@ class AdoptionStoriesTest extends Stories {
                 .setBaseOffset(offset)
                 .setCount(1)
                 .setLeaderEpoch(EPOCH)
+                .setTransactional(transactional)
                 .setPayload(payload)
                 .setChecksum(Digests.checksum(payload)));
   }
