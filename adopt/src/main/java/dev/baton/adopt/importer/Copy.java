@@ -22,9 +22,6 @@ final class Copy {
   /** Likewise for the tail, which must be one entry. A cut with a longer one is given up. */
   static final int MAX_TAIL_BYTES = 4 << 20;
 
-  /** An idle partition logs that it is level no more often than this. */
-  private static final long MIN_IDLE_ENTRY_MS = 150_000;
-
   private final Context context;
   private final int epoch;
   private final Deque<KafkaBatch> batches = new ArrayDeque<>();
@@ -41,11 +38,6 @@ final class Copy {
   private long logStart;
   private long highWatermark = -1;
   private long levelAtMs;
-  private long takenAtMs;
-
-  /** Nothing that is yet to be taken was asked for before this. */
-  private long askedAtMs;
-
   private ImportState logged;
 
   /** {@code position} is the fold's reply to the note of this epoch. */
@@ -57,8 +49,6 @@ final class Copy {
     takenStart = position.getStartOffset();
     lastEpoch = position.getEndedEpoch();
     levelAtMs = context.scheduler.nowMs();
-    takenAtMs = levelAtMs;
-    askedAtMs = levelAtMs;
     logged = position.getImports();
   }
 
@@ -69,10 +59,6 @@ final class Copy {
 
   void onLogged(Reply position) {
     logged = position.getImports();
-  }
-
-  long logStart() {
-    return logStart;
   }
 
   int epoch() {
@@ -103,12 +89,10 @@ final class Copy {
     return batches.isEmpty();
   }
 
-  void add(Batches fetched, long fetchedAfterMs) {
-    if (batches.isEmpty()) {
-      askedAtMs = fetchedAfterMs;
-    }
+  void add(Batches fetched) {
     for (KafkaBatch batch : fetched.batches()) {
       if (endOf(batch) > fetchedTo) {
+        passOver(batch.getBaseOffset());
         KafkaBatch kept = survey == null ? batch : survey.withoutForgottenProducer(batch);
         batches.add(kept);
         count(kept.getSerializedSize());
@@ -123,11 +107,12 @@ final class Copy {
     }
   }
 
-  /** Goes on at the start of Kafka's log, if all before it has expired unread. */
+  /** Notes the start of Kafka's log, and goes on there if all before it has expired unread. */
   void skipTo(long start) {
+    logStart = Math.max(logStart, start);
     if (start > fetchedTo) {
+      passOver(start);
       discard();
-      logStart = start;
       takenTo = start;
       fetchedTo = start;
       lastEpoch = -1;
@@ -150,22 +135,18 @@ final class Copy {
   }
 
   /** The next entry of what Kafka has committed, or null if there is no news. */
-  Import.@Nullable Builder takeCommitted(long tombstoneMs) {
+  Import.@Nullable Builder takeCommitted() {
     boolean hasBatch = !batches.isEmpty() && endOf(batches.getFirst()) <= highWatermark;
     // Kafka's log can start within a batch, so a new start waits for the batch that holds it.
     boolean hasStart = Math.min(logStart, takenTo) > takenStart;
-    // The fold can tell an idle partition from a copy that was away only by such entries.
-    boolean isDue = levelAtMs - takenAtMs > Math.max(tombstoneMs / 4, MIN_IDLE_ENTRY_MS);
-    if (!hasBatch && !(takenTo == highWatermark && (hasStart || isDue || hasProducersToSeed()))) {
+    if (!hasBatch && !(takenTo == highWatermark && (hasStart || hasProducersToSeed()))) {
       return null;
     }
-    takenAtMs = context.scheduler.nowMs();
-    Import.Builder entry = take(highWatermark, IMPORT_BYTES);
-    return entry.setReachesEnd(takenTo >= highWatermark).setTombstoneMs(tombstoneMs);
+    return take(highWatermark, IMPORT_BYTES);
   }
 
-  Import.Builder takeTail(long tombstoneMs) {
-    return take(Long.MAX_VALUE, Long.MAX_VALUE).setReachesEnd(true).setTombstoneMs(tombstoneMs);
+  Import.Builder takeTail() {
+    return take(Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   void discard() {
@@ -176,7 +157,6 @@ final class Copy {
   private Import.Builder take(long toOffset, long maxBytes) {
     Import.Builder entry =
         Import.newBuilder().setEpoch(epoch).setFromOffset(takenTo).setLogStartOffset(logStart);
-    entry.setAgeMs(context.scheduler.nowMs() - askedAtMs);
     long taken = 0;
     while (!batches.isEmpty()
         && endOf(batches.getFirst()) <= toOffset
@@ -189,10 +169,17 @@ final class Copy {
     count(-taken);
     takenStart = Math.max(takenStart, Math.min(logStart, takenTo));
     if (survey != null && hasProducersToSeed()) {
-      entry.addAllProducers(survey.producers());
+      entry.addAllProducers(survey.producers()).setProducersAsOf(survey.endBefore());
       survey = ProducerSurvey.NONE;
     }
     return entry;
+  }
+
+  /** Batches that go unread may have taken their producers past what the survey says. */
+  private void passOver(long toOffset) {
+    if (survey != null && toOffset > Math.max(fetchedTo, survey.endBefore())) {
+      survey = null;
+    }
   }
 
   private boolean hasProducersToSeed() {

@@ -2,15 +2,12 @@ package dev.baton.adopt.importer;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.baton.adopt.importer.KafkaSource.Batches;
-import dev.baton.adopt.importer.KafkaSource.Fetched;
-import dev.baton.adopt.importer.KafkaSource.Refusal;
-import dev.baton.adopt.importer.KafkaSource.Role;
-import dev.baton.adopt.importer.KafkaSource.Wanted;
 import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.core.api.Adopter.KafkaSide.Compared;
+import dev.baton.core.api.Inspection.Verdict;
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.ImportState;
-import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.KafkaProducer;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
@@ -28,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>If it has transactions, none of the partition's producers may still have a transactional
  *       id. Kafka's coordinator would send its markers to Baton, and the producer would hang.
- *   <li>If it met a cleaned batch after it had been behind for {@code delete.retention.ms}, it may
- *       have missed a tombstone. Kafka removes a key's values before its tombstone. So all is well
- *       if a second reading finds every batch as it was, and otherwise the copy is discarded.
+ *   <li>If it met a gap or a cleaned batch, it may have missed the tombstone or the marker of what
+ *       it had read before. No time rules that out, as each broker cleans by itself, under configs
+ *       that change. So it is compared with Kafka's log, and discarded if it means something else.
  * </ul>
  */
 final class CutReadiness {
@@ -40,11 +37,12 @@ final class CutReadiness {
   /** What waits for an operator is tried again so often. */
   private static final long OBSTACLE_RETRY_MS = 5_000;
 
-  private static final String MAY_LACK_TOMBSTONES =
-      "Kafka compacted the log while the copy was behind for longer than delete.retention.ms, so"
-          + " the copy may keep deleted keys. If this recurs, raise that config until the release";
+  private static final String OVERTAKEN =
+      ". Kafka's cleaner overtook the copy. If this recurs, raise the topic's"
+          + " delete.retention.ms and min.compaction.lag.ms until its cut";
 
   private final Context context;
+  private final PartitionId id;
   private final Runnable onNews;
   private boolean asking;
   private long askAtMs = Long.MIN_VALUE;
@@ -52,36 +50,43 @@ final class CutReadiness {
   private Optional<String> refusedImport = Optional.empty();
   private Optional<String> liveTransactions = Optional.empty();
   private long noTransactionsTo;
+  private long comparedTo;
 
-  // The second reading.
-  private long rereadTo;
-  private long rereadChecksums;
+  /** The latest comparison, unless that passed. */
+  private Optional<Compared> unequal = Optional.empty();
 
-  CutReadiness(Context context, Runnable onNews) {
+  private boolean stopped;
+
+  CutReadiness(Context context, PartitionId id, Runnable onNews) {
     this.context = context;
+    this.id = id;
     this.onNews = onNews;
   }
 
   /** Goes on with the checks, and gives the step by which the route must change, if any. */
   UpstreamChange.@Nullable Builder review(Upstream upstream, Copy copy, KafkaPartition seen) {
     ImportState logged = copy.logged();
-    boolean isInDoubt = logged.getDoubtedTo() > logged.getCheckedTo();
-    boolean mustReread = isInDoubt && rereadTo < logged.getDoubtedTo();
-    if (isInDoubt && !mustReread && rereadChecksums != logged.getDoubtedChecksums()) {
-      return UpstreamChange.newBuilder().setDiscard(MAY_LACK_TOMBSTONES);
-    }
     boolean mustAsk =
         logged.getTransactionalTo() > Math.max(logged.getCheckedTo(), noTransactionsTo);
-    if ((mustReread || mustAsk) && copy.isNearEnd() && takeTurn()) {
-      if (mustReread) {
-        reread(seen, copy.logStart(), logged.getDoubtedTo());
-      } else {
+    boolean mustCompare = logged.getDoubtedTo() > Math.max(logged.getCheckedTo(), comparedTo);
+    // A transaction that has only just begun looks like one whose marker was missed.
+    unequal = unequal.filter(_ -> mustCompare && !mustAsk);
+    if (unequal.isPresent() && unequal.get().verdict() == Verdict.DAMAGED) {
+      return UpstreamChange.newBuilder().setDiscard(unequal.get().flaw() + OVERTAKEN);
+    }
+    if (copy.isNearEnd() && !asking && context.scheduler.nowMs() >= askAtMs) {
+      if (mustAsk) {
         askForTransactions(seen, logged.getTransactionalTo());
+      } else if (mustCompare) {
+        compare(logged.getDoubtedTo());
       }
     }
-    Optional<String> obstacle = whyUnreadable(seen).or(() -> liveTransactions.filter(_ -> mustAsk));
+    Optional<String> obstacle =
+        whyUnreadable(seen)
+            .or(() -> liveTransactions.filter(_ -> mustAsk))
+            .or(() -> unequal.map(Compared::flaw));
     boolean isNear = upstream.getCaughtUp() ? copy.behindForMs() < MAX_BEHIND_MS : copy.isNearEnd();
-    boolean isReady = isNear && !mustReread && !mustAsk && obstacle.isEmpty();
+    boolean isReady = isNear && !mustCompare && !mustAsk && obstacle.isEmpty();
     if (isReady == upstream.getCaughtUp() && obstacle.orElse("").equals(upstream.getFault())) {
       return null;
     }
@@ -92,6 +97,10 @@ final class CutReadiness {
                 .setCaughtUp(isReady)
                 .setObstacle(obstacle.orElse(""))
                 .setCheckedTo(isReady ? Adoptions.needsCheckTo(logged) : 0));
+  }
+
+  void stop() {
+    stopped = true;
   }
 
   void onImported(Reply reply) {
@@ -114,39 +123,32 @@ final class CutReadiness {
     return context.kafka.complaint(seen).or(() -> refusedImport);
   }
 
-  private void reread(KafkaPartition seen, long logStart, long toOffset) {
-    var wanted = new Wanted(seen, Math.max(rereadTo, logStart), -1, 0);
-    context.kafka.fetch(
-        seen.leader(),
-        Role.CONSUMER,
-        List.of(wanted),
-        0,
-        answers -> {
-          long before = rereadTo;
-          takeReread(answers.getFirst(), wanted.offset(), toOffset);
-          endTurn(rereadTo > before ? 0 : RETRY_MS);
+  private void compare(long toOffset) {
+    asking = true;
+    context.logs.check(
+        id,
+        () -> !stopped,
+        outcome -> {
+          unequal = Optional.of(outcome).filter(it -> !it.equals(Compared.EQUAL));
+          comparedTo = unequal.isEmpty() ? toOffset : comparedTo;
+          endTurn(unequal.isEmpty() ? 0 : OBSTACLE_RETRY_MS);
         });
   }
 
-  private void takeReread(Fetched fetched, long fromOffset, long toOffset) {
-    if (fetched == Refusal.OUT_OF_RANGE || fromOffset >= toOffset) {
-      rereadTo = toOffset;
-    } else if (fetched instanceof Batches got) {
-      for (KafkaBatch batch : got.batches()) {
-        long end = batch.getBaseOffset() + batch.getCount();
-        rereadChecksums += (rereadTo < end && end <= toOffset) ? batch.getChecksum() : 0;
-        rereadTo = Math.clamp(end, rereadTo, toOffset);
-      }
-    }
-  }
-
   private void askForTransactions(KafkaPartition seen, long toOffset) {
+    if (context.surveys >= Importer.MAX_SURVEYS) {
+      return;
+    }
+    asking = true;
+    context.surveys++;
     Consumer<Optional<List<String>>> done =
         answer -> {
+          context.surveys--;
           answer.ifPresent(ids -> noteTransactions(ids, toOffset));
           endTurn(liveTransactions.isPresent() ? OBSTACLE_RETRY_MS : RETRY_MS);
         };
     context.kafka.producers(
+        seen.leader(),
         seen,
         listed -> {
           List<KafkaProducer> producers = listed.orElse(List.of());
@@ -172,18 +174,8 @@ final class CutReadiness {
     }
   }
 
-  private boolean takeTurn() {
-    if (asking || context.scheduler.nowMs() < askAtMs || context.surveys >= Importer.MAX_SURVEYS) {
-      return false;
-    }
-    asking = true;
-    context.surveys++;
-    return true;
-  }
-
   private void endTurn(long pauseMs) {
     asking = false;
-    context.surveys--;
     askAtMs = context.scheduler.nowMs() + pauseMs;
     onNews.run();
   }

@@ -1,22 +1,23 @@
 package dev.baton.adopt.importer;
 
 import dev.baton.adopt.link.KafkaCluster;
+import dev.baton.adopt.report.LogComparisons;
 import dev.baton.adopt.standby.Standbys;
+import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Broker;
-import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.UpstreamChange;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,11 @@ public final class Importer implements AutoCloseable {
     var kafka = new LinkedSource(broker, cluster, loop);
     var context =
         new Context(
-            broker.self().getId(), broker.scheduler(), new BrokerLogs(broker), kafka, standbys);
+            broker.self().getId(),
+            broker.scheduler(),
+            new BrokerLogs(broker, new LogComparisons(broker, cluster, loop)),
+            kafka,
+            standbys);
     var importer =
         new Importer(
             context, Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16 << 20, 256 << 20));
@@ -123,7 +128,7 @@ public final class Importer implements AutoCloseable {
     }
   }
 
-  private record BrokerLogs(Broker broker) implements LocalLogs {
+  private record BrokerLogs(Broker broker, LogComparisons comparisons) implements LocalLogs {
     @Override
     public @Nullable Route route(PartitionId id) {
       return broker.route(id);
@@ -135,11 +140,13 @@ public final class Importer implements AutoCloseable {
     }
 
     @Override
-    public long tombstoneMs(PartitionId id) {
-      Topic topic = broker.catalog().topic(id.topic());
-      return topic != null && CleanupPolicy.compacts(topic)
-          ? CleanupPolicy.of(topic).tombstoneMs()
-          : Long.MAX_VALUE;
+    public long startOffset(PartitionId id) {
+      return broker.startOffset(id);
+    }
+
+    @Override
+    public void check(PartitionId id, BooleanSupplier isWanted, Consumer<Compared> done) {
+      comparisons.check(id, isWanted, done);
     }
 
     /** The core replies in the middle of its fold, before it has published the route. */

@@ -89,10 +89,18 @@ final class IsrRules {
     return standbys(seen, this::isNear).size() >= needed(seen);
   }
 
-  /** The ISR that lets Kafka elect brokers that have every write, or none while too few do. */
-  List<Integer> unlockedIsr(KafkaPartition seen, long closedForMs) {
-    long end = context.logs.endOffset(id);
-    List<Integer> level = standbys(seen, at -> end >= 0 && at.position().offset() >= end);
+  /**
+   * The ISR that lets Kafka elect brokers that have every write and deletion, or none while too few
+   * do.
+   */
+  List<Integer> unlockedIsr(KafkaPartition seen, Upstream upstream, long closedForMs) {
+    long start = context.logs.startOffset(id);
+    long end = Standbys.logEnd(upstream, context.logs.endOffset(id));
+    List<Integer> level =
+        standbys(
+            seen,
+            at ->
+                end >= 0 && at.position().offset() >= end && at.position().startOffset() >= start);
     boolean awaitsMore =
         closedForMs < STRAGGLER_MS && !level.containsAll(standbys(seen, this::isNear));
     return level.size() < needed(seen) || awaitsMore

@@ -84,8 +84,9 @@ interface KafkaSource {
   /** Whether the broker has ceased to coordinate the groups of that part of its offsets topic. */
   void hasResigned(int broker, KafkaPartition partition, Consumer<Boolean> done);
 
-  /** Those that the partition's leader remembers. */
-  void producers(KafkaPartition partition, Consumer<Optional<List<KafkaProducer>>> done);
+  /** Those that any replica remembers. */
+  void producers(
+      int broker, KafkaPartition partition, Consumer<Optional<List<KafkaProducer>>> done);
 
   /** The transactional ids that Kafka's coordinators know for these producers. */
   void transactionalIds(Set<Long> producers, Consumer<Optional<List<String>>> done);

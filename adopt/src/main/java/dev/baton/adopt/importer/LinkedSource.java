@@ -256,7 +256,8 @@ final class LinkedSource implements KafkaSource {
   }
 
   @Override
-  public void producers(KafkaPartition partition, Consumer<Optional<List<KafkaProducer>>> done) {
+  public void producers(
+      int broker, KafkaPartition partition, Consumer<Optional<List<KafkaProducer>>> done) {
     var topic =
         new DescribeProducersRequestData.TopicRequest()
             .setName(partition.topic())
@@ -265,7 +266,7 @@ final class LinkedSource implements KafkaSource {
     request.topics().add(topic);
     ask(
         consumer,
-        partition.leader(),
+        broker,
         new DescribeProducersRequest.Builder(request),
         answer -> {
           var found =

@@ -1,9 +1,11 @@
 package dev.baton.adopt.importer;
 
+import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.UpstreamChange;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 interface LocalLogs {
   @Nullable Route route(PartitionId id);
 
+  long startOffset(PartitionId id);
+
   long endOffset(PartitionId id);
 
-  /** The topic's {@code delete.retention.ms}, or the largest number if it is not compacted. */
-  long tombstoneMs(PartitionId id);
+  /** Compares the copy with Kafka's log by what they mean, while the answer is wanted. */
+  void check(PartitionId id, BooleanSupplier isWanted, Consumer<Compared> done);
 
   /** The reply comes later, and after an {@code OK} the route shows the change. */
   void write(PartitionId id, UpstreamChange.Builder change, Consumer<Reply> done);

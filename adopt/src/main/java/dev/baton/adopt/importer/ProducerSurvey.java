@@ -11,9 +11,9 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * The producers that Kafka's leader remembered at a moment when its log ended between two offsets.
- * The log alone would give others: it keeps the batches of producers that Kafka has long forgotten,
- * and may have lost those of producers that are still running.
+ * The producers that Kafka's last leader remembered at a moment when its log ended between two
+ * offsets. The log alone would give others: it keeps the batches of producers that Kafka has long
+ * forgotten, and may have lost those of producers that are still running.
  *
  * @param endAfter the producers' sequences are facts only once all before this offset has committed
  */
@@ -21,20 +21,23 @@ record ProducerSurvey(long endBefore, List<KafkaProducer> producers, Set<Long> i
   static final ProducerSurvey NONE = new ProducerSurvey(0, List.of(), Set.of(), 0);
 
   static void take(
-      KafkaSource kafka, KafkaPartition seen, Consumer<Optional<ProducerSurvey>> done) {
+      KafkaSource kafka, int broker, KafkaPartition seen, Consumer<Optional<ProducerSurvey>> done) {
     Runnable failed = () -> done.accept(Optional.empty());
     askEnd(
         kafka,
+        broker,
         seen,
         failed,
         before ->
             kafka.producers(
+                broker,
                 seen,
                 listed ->
                     listed.ifPresentOrElse(
                         producers ->
                             askEnd(
                                 kafka,
+                                broker,
                                 seen,
                                 failed,
                                 after -> done.accept(Optional.of(of(before, producers, after)))),
@@ -56,7 +59,7 @@ record ProducerSurvey(long endBefore, List<KafkaProducer> producers, Set<Long> i
   }
 
   private static void askEnd(
-      KafkaSource kafka, KafkaPartition seen, Runnable failed, Consumer<Long> done) {
-    kafka.offset(seen.leader(), seen, Bound.END, end -> end.ifPresentOrElse(done, failed));
+      KafkaSource kafka, int broker, KafkaPartition seen, Runnable failed, Consumer<Long> done) {
+    kafka.offset(broker, seen, Bound.END, end -> end.ifPresentOrElse(done, failed));
   }
 }

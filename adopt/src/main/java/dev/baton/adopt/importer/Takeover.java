@@ -79,7 +79,7 @@ final class Takeover {
     this.rules = new IsrRules(context, id);
     this.id = id;
     this.onAdvanced = onAdvanced;
-    readiness = new CutReadiness(context, this::advance);
+    readiness = new CutReadiness(context, id, this::advance);
     lease = new WriteLease(context, rules, id);
   }
 
@@ -97,6 +97,7 @@ final class Takeover {
 
   void stop() {
     stopped = true;
+    readiness.stop();
     dropCopy();
   }
 
@@ -116,12 +117,11 @@ final class Takeover {
         || !readiness.admitsRead(seen)) {
       return null;
     }
-    long askedAtMs = context.scheduler.nowMs();
     Wanted wanted = into.next(seen);
     return new Read(
         wanted,
         fetched -> {
-          take(into, wanted, askedAtMs, fetched);
+          take(into, wanted, fetched);
           advance();
         });
   }
@@ -187,7 +187,7 @@ final class Takeover {
     if (news != null) {
       write(news);
     } else if (!from.isSurveyed()) {
-      survey(from, seen);
+      survey(from, seen, seen.leader());
     } else if (refusal != null) {
       meetRefusal(from, seen, seen.leader());
     } else {
@@ -210,12 +210,13 @@ final class Takeover {
         at -> copy = stopped ? null : new Copy(context, epoch.getEpoch(), at));
   }
 
-  private void survey(Copy from, KafkaPartition seen) {
+  private void survey(Copy from, KafkaPartition seen, int broker) {
     if (context.surveys < Importer.MAX_SURVEYS) {
       context.surveys++;
       busy = true;
       ProducerSurvey.take(
           kafka,
+          broker,
           seen,
           taken -> {
             context.surveys--;
@@ -225,10 +226,10 @@ final class Takeover {
     }
   }
 
-  private void take(Copy into, Wanted wanted, long askedAtMs, Fetched fetched) {
+  private void take(Copy into, Wanted wanted, Fetched fetched) {
     if (into.equals(copy) && wanted.offset() == into.fetchedTo()) {
       switch (fetched) {
-        case Batches batches -> into.add(batches, askedAtMs);
+        case Batches batches -> into.add(batches);
         case Refusal cause -> refusal = cause == Refusal.TRY_AGAIN ? null : cause;
       }
     }
@@ -265,7 +266,7 @@ final class Takeover {
   }
 
   private void logCommitted(Copy from, boolean isHistory) {
-    Import.Builder entry = from.takeCommitted(context.logs.tombstoneMs(id));
+    Import.Builder entry = from.takeCommitted();
     if (entry != null) {
       write(change().setImport(entry.setIsHistory(isHistory)), from::onLogged);
     }
@@ -291,31 +292,48 @@ final class Takeover {
               .setEpoch(route.getLeaderEpoch())
               .setKafkaLeader(oldLeader));
     } else if (provedEnd < 0) {
-      busy = true;
-      kafka.offset(
-          oldLeader,
-          seen,
-          Bound.END,
-          end -> {
-            provedEnd = end.orElse(-1L);
-            endStep(end.isPresent());
-          });
+      askForBounds(from, seen, oldLeader);
     } else if (refusal != null) {
       meetRefusal(from, seen, oldLeader);
     } else if (!from.hasRoom()) {
       logCommitted(from, false);
     } else if (from.fetchedTo() < provedEnd) {
       readTail(from, seen, oldLeader);
+    } else if (!from.isSurveyed()) {
+      survey(from, seen, oldLeader);
     } else {
       var proof = UpstreamChange.Prove.newBuilder().setEpoch(seen.leaderEpoch());
-      proof.setTail(from.takeTail(context.logs.tombstoneMs(id)));
+      proof.setTail(from.takeTail());
       write(change().setProve(proof), _ -> dropCopy());
     }
   }
 
+  /** It may have deleted records since the last fetch. */
+  private void askForBounds(Copy from, KafkaPartition seen, int oldLeader) {
+    busy = true;
+    kafka.offset(
+        oldLeader,
+        seen,
+        Bound.START,
+        start -> {
+          if (start.isEmpty()) {
+            endStep(false);
+            return;
+          }
+          from.skipTo(start.get());
+          kafka.offset(
+              oldLeader,
+              seen,
+              Bound.END,
+              end -> {
+                provedEnd = end.orElse(-1L);
+                endStep(end.isPresent());
+              });
+        });
+  }
+
   private void readTail(Copy into, KafkaPartition seen, int oldLeader) {
     Wanted wanted = into.next(seen);
-    long askedAtMs = context.scheduler.nowMs();
     busy = true;
     kafka.fetch(
         oldLeader,
@@ -323,7 +341,7 @@ final class Takeover {
         List.of(wanted),
         0,
         fetched -> {
-          take(into, wanted, askedAtMs, fetched.getFirst());
+          take(into, wanted, fetched.getFirst());
           endStep(into.fetchedTo() > wanted.offset());
         });
   }
@@ -415,7 +433,7 @@ final class Takeover {
       }
     } else if (seen.isr().stream().noneMatch(rules::isKafkas)) {
       returnedAtMs = returnedAtMs < 0 ? nowMs : returnedAtMs;
-      List<Integer> isr = rules.unlockedIsr(seen, nowMs - returnedAtMs);
+      List<Integer> isr = rules.unlockedIsr(seen, upstream, nowMs - returnedAtMs);
       if (!isr.isEmpty()) {
         busy = true;
         // Even a success waits, as this node's view of Kafka does not show it yet.

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.adopt.report.LogComparison.Mode;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Broker;
@@ -15,7 +16,9 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.kafka.wire.OutgoingRecords;
@@ -30,7 +33,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
@@ -46,7 +48,7 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
-/** Reads held partitions back from both sides, one at a time, on a thread of its own. */
+/** Reads partitions back from both sides, one at a time, on a thread of its own. */
 public final class LogComparisons {
   private static final int PAGE_BYTES = 1 << 20;
 
@@ -55,12 +57,15 @@ public final class LogComparisons {
 
   private static final long RETRY_MS = 100;
 
+  /** They take a sixteenth of the heap at most. */
+  private static final long MAX_KEYS = Runtime.getRuntime().maxMemory() >> 11;
+
   private final Broker broker;
   private final KafkaCluster kafka;
   private final KafkaLink link;
   private final Executor loop;
 
-  /** An inspection asks for a page of partitions at a time, which bounds the queue. */
+  /** Nobody asks twice for a partition, which bounds the queue. */
   private final Executor worker =
       new ThreadPoolExecutor(
           0,
@@ -84,15 +89,34 @@ public final class LogComparisons {
       BooleanSupplier isWanted,
       Consumer<Compared> done) {
     Topic topic = broker.catalog().topic(partition.topic());
+    Mode mode = topic != null && CleanupPolicy.compacts(topic) ? Mode.COMPACTED : Mode.PLAIN;
+    start(partition, mode, bytesPerSecond, isWanted, done);
+  }
+
+  /** The same before a cut, for a copy that Kafka's cleaner may have overtaken. */
+  public void check(PartitionId partition, BooleanSupplier isWanted, Consumer<Compared> done) {
+    start(partition, Mode.DOUBTED, Long.MAX_VALUE, isWanted, done);
+  }
+
+  private void start(
+      PartitionId partition,
+      Mode mode,
+      long bytesPerSecond,
+      BooleanSupplier isWanted,
+      Consumer<Compared> done) {
+    Topic topic = broker.catalog().topic(partition.topic());
+    Route route = broker.route(partition);
     KafkaPartition theirs =
         topic == null
             ? null
             : kafka.view().partition(TopicIds.of(broker.catalog(), topic), partition.index());
-    if (topic == null || theirs == null) {
+    if (route == null || theirs == null) {
       done.accept(new Compared(Verdict.UNANSWERED, "this node has not found it in Kafka"));
       return;
     }
-    var job = new Job(partition, theirs, CleanupPolicy.compacts(topic), bytesPerSecond, isWanted);
+    long copiedTo =
+        Routes.isOnKafka(route) ? Long.MAX_VALUE : route.getUpstream().getAdoptedOffset();
+    var job = new Job(partition, theirs, mode, copiedTo, bytesPerSecond, isWanted);
     worker.execute(
         () -> {
           Compared outcome = job.run();
@@ -103,19 +127,25 @@ public final class LogComparisons {
   private final class Job {
     private final PartitionId partition;
     private final KafkaPartition theirs;
-    private final boolean compacted;
+    private final Mode mode;
+
+    /** Baton got what lies before it from a broker that may have cleaned more than the one read. */
+    private final long copiedTo;
+
     private final long bytesPerSecond;
     private final BooleanSupplier isWanted;
 
     Job(
         PartitionId partition,
         KafkaPartition theirs,
-        boolean compacted,
+        Mode mode,
+        long copiedTo,
         long bytesPerSecond,
         BooleanSupplier isWanted) {
       this.partition = partition;
       this.theirs = theirs;
-      this.compacted = compacted;
+      this.mode = mode;
+      this.copiedTo = copiedTo;
       this.bytesPerSecond = bytesPerSecond;
       this.isWanted = isWanted;
     }
@@ -126,21 +156,25 @@ public final class LogComparisons {
         Optional<Node> replica =
             kafka.view().liveBrokers().stream()
                 .filter(it -> theirs.replicas().contains(it.id()))
-                .min(Comparator.comparingInt(it -> theirs.replicas().indexOf(it.id())));
+                .min(
+                    Comparator.comparingInt(
+                        it ->
+                            it.id() == theirs.leader() ? -1 : theirs.replicas().indexOf(it.id())));
         if (!Replies.isOk(bounds) || replica.isEmpty()) {
           return new Compared(
               Verdict.UNANSWERED, "it has no leader on Baton, or no live replica on Kafka");
         }
-        Function<Attempt, LogCursor> cursor =
-            side ->
-                new LogCursor(
-                    offset -> read(side, offset),
-                    bounds.getStartOffset(),
-                    bounds.getOffset(),
-                    compacted);
-        return LogCursor.firstDifference(
-                cursor.apply(offset -> readKafka(replica.get(), offset)),
-                cursor.apply(this::readBaton))
+        long end = stableOffset(bounds);
+        if (mode == Mode.DOUBTED && end < bounds.getOffset()) {
+          return new Compared(
+              Verdict.DAMAGED, "the transaction at offset " + end + " has no marker");
+        }
+        return new LogComparison(
+                offset -> read(at -> readKafka(replica.get(), at, end), offset, end),
+                offset -> read(at -> readBaton(at, end), offset, end),
+                mode,
+                MAX_KEYS)
+            .firstDifference(bounds.getStartOffset(), end)
             .map(it -> new Compared(Verdict.DAMAGED, it + ", by broker " + replica.get().id()))
             .orElse(Compared.EQUAL);
       } catch (RuntimeException | InterruptedException e) {
@@ -150,12 +184,13 @@ public final class LogComparisons {
       }
     }
 
-    private LogCursor.Page read(Attempt side, long offset) throws InterruptedException {
+    /** Past the end it must catch up with the writes, so it keeps no pace. */
+    private LogCursor.Page read(Attempt side, long offset, long end) throws InterruptedException {
       for (int triesLeft = TRIES; ; triesLeft--) {
         try {
           LogCursor.Page page = side.read(offset);
           long bytes = page.batches().stream().mapToLong(RecordBatch::sizeInBytes).sum();
-          NANOSECONDS.sleep(bytes * 1_000_000_000 / bytesPerSecond);
+          NANOSECONDS.sleep(offset < end ? bytes * 1_000_000_000 / bytesPerSecond : 0);
           return page;
         } catch (RetriableException e) {
           if (triesLeft == 1) {
@@ -167,7 +202,7 @@ public final class LogComparisons {
     }
 
     /** Only this replica id lets a follower answer, and beyond its high watermark. */
-    private LogCursor.Page readKafka(Node replica, long offset) {
+    private LogCursor.Page readKafka(Node replica, long offset, long end) {
       var wanted =
           new FetchRequestData.FetchPartition()
               .setPartition(theirs.index())
@@ -192,11 +227,12 @@ public final class LogComparisons {
         Errors.forCode(got.errorCode()).maybeThrow();
         FetchResponse.recordsOrFail(got).batches().forEach(batches::add);
       }
-      if (batches.isEmpty() && start <= offset) {
+      if (batches.isEmpty() && start <= offset && offset < end) {
         throw new TimeoutException(
             "its broker %d has not reached offset %d".formatted(replica.id(), offset));
       }
-      return new LogCursor.Page(batches, start, Long.MAX_VALUE);
+      return new LogCursor.Page(
+          batches, start, Math.max(end, got.highWatermark()), Long.MAX_VALUE, List.of());
     }
 
     private long startInKafka(Node replica) {
@@ -217,28 +253,38 @@ public final class LogComparisons {
       return answer.topics().getFirst().partitions().getFirst().offset();
     }
 
-    private LogCursor.Page readBaton(long offset) {
+    private LogCursor.Page readBaton(long offset, long comparedTo) {
       Broker.Reading got =
           onLoop(
               done -> {
                 if (broker.endOffset(partition) > offset) {
-                  broker.read(partition, offset, PAGE_BYTES, done);
+                  broker.readCommitted(partition, offset, PAGE_BYTES, ReadMemory.unlimited(), done);
                 } else {
-                  broker.readAtLeader(partition, offset, PAGE_BYTES, ReadMemory.unlimited(), done);
+                  broker.readCommittedAtLeader(
+                      partition, offset, PAGE_BYTES, ReadMemory.unlimited(), done);
                 }
               });
       var batches = new ArrayList<RecordBatch>();
       got.batches().forEach(it -> OutgoingRecords.copyOf(it).batches().forEach(batches::add));
-      long start = got.startOffset();
-      if (batches.isEmpty()) {
-        start =
-            this.<Reply>onLoop(done -> broker.call(partition, Requests.BARRIER, done))
-                .getStartOffset();
-        if (start <= offset) {
-          throw new TimeoutException("Baton does not give offset " + offset);
-        }
+      long cleanedTo = Math.max(got.cleanedTo(), copiedTo);
+      if (!batches.isEmpty()) {
+        return new LogCursor.Page(
+            batches,
+            got.startOffset(),
+            Math.max(comparedTo, got.stableOffset()),
+            cleanedTo,
+            got.aborted());
       }
-      return new LogCursor.Page(batches, start, got.cleanedTo());
+      Reply bounds = onLoop(done -> broker.call(partition, Requests.BARRIER, done));
+      long end = stableOffset(bounds);
+      if (!Replies.isOk(bounds) || (bounds.getStartOffset() <= offset && offset < end)) {
+        throw new TimeoutException("Baton does not give offset " + offset);
+      }
+      return new LogCursor.Page(batches, bounds.getStartOffset(), end, cleanedTo, List.of());
+    }
+
+    private static long stableOffset(Reply bounds) {
+      return bounds.hasStableOffset() ? bounds.getStableOffset() : bounds.getOffset();
     }
 
     private <T> T onLoop(Consumer<Consumer<T>> question) {

@@ -1,14 +1,19 @@
 package dev.baton.adopt.report;
 
+import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.kafka.wire.StoredRecords;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.zip.CRC32C;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +21,36 @@ import org.jspecify.annotations.Nullable;
  * may have rewritten the batches differently on each side.
  */
 final class LogCursor {
-  /** A batch or a record, by its last offset. The bytes are the same on both sides. */
-  record Item(long offset, ByteBuffer bytes) {}
+  /** What an item is to a consumer of committed records. */
+  enum Kind {
+    VALUE,
+    TOMBSTONE,
+    /** A whole batch, or a record with no key. */
+    KEYLESS,
+    /** The side has said that its transaction was aborted. */
+    HIDDEN,
+    COMMIT,
+    ABORT
+  }
+
+  /**
+   * A batch or a record, by its last offset.
+   *
+   * @param bytes the same on both sides
+   * @param key a hash
+   * @param transaction its producer's id, or -1 outside of one
+   * @param followsGap whether the batch before it has gone, or has no record left
+   */
+  record Item(
+      long offset, ByteBuffer bytes, Kind kind, long key, long transaction, boolean followsGap) {
+    boolean isMarker() {
+      return kind == Kind.COMMIT || kind == Kind.ABORT;
+    }
+  }
 
   /** It may block. */
   interface Source {
-    /** Some batches from the one that holds the offset, or none if the log starts after it. */
+    /** Some batches from the one that holds the offset, or none if that lies outside the log. */
     Page read(long offset) throws InterruptedException;
   }
 
@@ -29,56 +58,43 @@ final class LogCursor {
    * Retention has removed all before {@code startOffset}, and compaction nothing from {@code
    * cleanedTo}.
    */
-  record Page(List<RecordBatch> batches, long startOffset, long cleanedTo) {}
+  record Page(
+      List<RecordBatch> batches,
+      long startOffset,
+      long endOffset,
+      long cleanedTo,
+      List<AbortedTransaction> aborted) {}
 
   private final Source source;
-  private final long endOffset;
   private final boolean byRecords;
   private final Queue<RecordBatch> batches = new ArrayDeque<>();
   private final Queue<Item> items = new ArrayDeque<>();
+  private final Queue<AbortedTransaction> aborted =
+      new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::getFirstOffset));
+  private final Set<Long> hiddenProducers = new HashSet<>();
+  private long endOffset;
   private long nextOffset;
+  private long recordsEnd;
   private long startOffset;
   private long cleanedTo;
 
-  LogCursor(Source source, long startOffset, long endOffset, boolean byRecords) {
+  LogCursor(Source source, long fromOffset, long endOffset, boolean byRecords) {
     this.source = source;
-    this.startOffset = startOffset;
-    this.nextOffset = startOffset;
+    this.nextOffset = fromOffset;
     this.endOffset = endOffset;
     this.byRecords = byRecords;
   }
 
-  /** The first place where the logs differ by more than retention and compaction explain. */
-  static Optional<String> firstDifference(LogCursor kafka, LogCursor baton)
-      throws InterruptedException {
-    Item theirs = kafka.next();
-    Item ours = baton.next();
-    while (theirs != null || ours != null) {
-      long offset = Math.min(offsetOf(theirs), offsetOf(ours));
-      if (offsetOf(ours) > offset && !baton.mayHaveRemoved(offset)) {
-        return Optional.of("Kafka has offset " + offset + ", and Baton does not");
-      }
-      if (offsetOf(theirs) > offset && !kafka.mayHaveRemoved(offset)) {
-        return Optional.of("Baton has offset " + offset + ", and Kafka does not");
-      }
-      if (offsetOf(theirs) == offsetOf(ours) && !Objects.equals(theirs, ours)) {
-        return Optional.of("Kafka and Baton differ at offset " + offset);
-      }
-      theirs = offsetOf(theirs) == offset ? kafka.next() : theirs;
-      ours = offsetOf(ours) == offset ? baton.next() : ours;
-    }
-    return Optional.empty();
+  /** As of the latest page. */
+  long startOffset() {
+    return startOffset;
   }
 
-  private static long offsetOf(@Nullable Item item) {
-    return item == null ? Long.MAX_VALUE : item.offset();
+  boolean mayHaveCleaned(long offset) {
+    return byRecords && offset < cleanedTo;
   }
 
-  private boolean mayHaveRemoved(long offset) {
-    return offset < startOffset || (byRecords && offset < cleanedTo);
-  }
-
-  private @Nullable Item next() throws InterruptedException {
+  @Nullable Item next() throws InterruptedException {
     while (items.isEmpty() && (nextOffset < endOffset || !batches.isEmpty())) {
       if (batches.isEmpty()) {
         readPage();
@@ -90,32 +106,70 @@ final class LogCursor {
     return item == null || item.offset() >= endOffset ? null : item;
   }
 
+  /** Baton keeps no batch that compaction has emptied. */
   private void readPage() throws InterruptedException {
-    Page page = source.read(nextOffset);
+    long from = nextOffset;
+    Page page = source.read(from);
     startOffset = Math.max(startOffset, page.startOffset());
     cleanedTo = Math.max(cleanedTo, page.cleanedTo());
     nextOffset = Math.max(nextOffset, startOffset);
+    hiddenProducers.clear();
+    aborted.clear();
+    aborted.addAll(page.aborted());
     for (RecordBatch batch : page.batches()) {
-      if (batch.nextOffset() > nextOffset) {
+      if (batch.nextOffset() > nextOffset && batch.countOrNull() > 0) {
         batches.add(batch);
-        nextOffset = batch.nextOffset();
+      }
+      nextOffset = Math.max(nextOffset, batch.nextOffset());
+    }
+    if (nextOffset == from || nextOffset >= page.endOffset()) {
+      endOffset = Math.min(endOffset, nextOffset);
+    }
+  }
+
+  private void split(RecordBatch batch) {
+    Kind whole = kindOf(batch);
+    long transaction = batch.isTransactional() ? batch.producerId() : -1;
+    boolean followsGap = batch.baseOffset() > recordsEnd;
+    recordsEnd = batch.nextOffset();
+    if (!byRecords) {
+      var bytes = ByteBuffer.allocate(batch.sizeInBytes());
+      batch.writeTo(bytes);
+      items.add(new Item(batch.lastOffset(), bytes.flip(), whole, 0, transaction, followsGap));
+      return;
+    }
+    try (var record = new StoredRecords(batch)) {
+      while (record.next()) {
+        ByteBuffer key = whole == Kind.KEYLESS ? record.key() : null;
+        Kind kind = key == null ? whole : record.hasValue() ? Kind.VALUE : Kind.TOMBSTONE;
+        long hash = key == null ? 0 : hash(Utils.toArray(key));
+        items.add(
+            new Item(record.offset(), fingerprint(record), kind, hash, transaction, followsGap));
+        followsGap = false;
       }
     }
   }
 
-  /** Baton keeps no batch that compaction has emptied. */
-  private void split(RecordBatch batch) {
-    if (byRecords) {
-      try (var records = new StoredRecords(batch)) {
-        while (records.next()) {
-          items.add(new Item(records.offset(), fingerprint(records)));
-        }
-      }
-    } else if (!Objects.equals(batch.countOrNull(), 0)) {
-      var bytes = ByteBuffer.allocate(batch.sizeInBytes());
-      batch.writeTo(bytes);
-      items.add(new Item(batch.lastOffset(), bytes.flip()));
+  /** A consumer drops a producer's batches from a listed transaction's start to an abort marker. */
+  private Kind kindOf(RecordBatch batch) {
+    while (!aborted.isEmpty() && aborted.element().getFirstOffset() <= batch.lastOffset()) {
+      hiddenProducers.add(aborted.remove().getProducerId());
     }
+    if (!batch.isControlBatch()) {
+      boolean isHidden = batch.isTransactional() && hiddenProducers.contains(batch.producerId());
+      return isHidden ? Kind.HIDDEN : Kind.KEYLESS;
+    }
+    if (ControlRecordType.parse(batch.iterator().next().key()) != ControlRecordType.ABORT) {
+      return Kind.COMMIT;
+    }
+    hiddenProducers.remove(batch.producerId());
+    return Kind.ABORT;
+  }
+
+  private static long hash(byte[] key) {
+    var crc = new CRC32C();
+    crc.update(key);
+    return (long) Utils.murmur2(key) << Integer.SIZE | crc.getValue();
   }
 
   /**

@@ -71,7 +71,9 @@ final class StandbyRead {
 
   /** Whether the answer should not wait for more records to share it. */
   boolean isUrgent() {
-    return state == State.REFUSED || (isBehind() && (isCatchingUp || writesAreClosed));
+    return state == State.REFUSED
+        || (isBehind() && (isCatchingUp || writesAreClosed))
+        || (writesAreClosed && wanted.logStartOffset() < answer.logStartOffset());
   }
 
   boolean isBehind() {
@@ -179,6 +181,9 @@ final class StandbyRead {
 
   private Standbys.Position position() {
     return new Standbys.Position(
-        wanted.currentLeaderEpoch(), follower.replicaEpoch(), wanted.fetchOffset());
+        wanted.currentLeaderEpoch(),
+        follower.replicaEpoch(),
+        wanted.logStartOffset(),
+        wanted.fetchOffset());
   }
 }

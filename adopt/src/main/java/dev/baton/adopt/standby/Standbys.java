@@ -2,6 +2,7 @@ package dev.baton.adopt.standby;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Upstream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How far Kafka's brokers have fetched from this node. It belongs to the protocol loop. */
 public final class Standbys {
-  /** Under these epochs, a broker's log was the same as Baton's up to the offset. */
-  public record Position(int leaderEpoch, long brokerEpoch, long offset) {}
+  /** Under these epochs, a broker's log was the same as Baton's from its start up to the offset. */
+  public record Position(int leaderEpoch, long brokerEpoch, long startOffset, long offset) {}
 
   /**
    * A broker's latest position.
@@ -26,6 +27,11 @@ public final class Standbys {
 
   public Standbys(Scheduler scheduler) {
     this.scheduler = scheduler;
+  }
+
+  /** Where a broker's log must end. Kafka's may have ended in empty batches, which Baton drops. */
+  public static long logEnd(Upstream upstream, long recordsEnd) {
+    return recordsEnd < 0 ? recordsEnd : Math.max(recordsEnd, upstream.getAdoptedOffset());
   }
 
   public @Nullable Progress of(PartitionId partition, int broker) {

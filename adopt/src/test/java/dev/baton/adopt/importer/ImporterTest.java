@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.baton.adopt.importer.KafkaSource.Role;
 import dev.baton.adopt.standby.Standbys;
+import dev.baton.core.api.Adopter.KafkaSide.Compared;
+import dev.baton.core.api.Inspection.Verdict;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.Replies;
@@ -16,6 +18,7 @@ import dev.baton.core.proto.KafkaProducer;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Trim;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.Upstream.Phase;
 import dev.baton.core.proto.UpstreamChange;
@@ -26,10 +29,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real importer and the real fold, against a model of Kafka. */
@@ -51,7 +56,7 @@ class ImporterTest implements LocalLogs {
   private Context context = new Context(1, scheduler, this, kafka, standbys);
   private Importer importer = new Importer(context, 64 << 20);
   private int repliesToLose;
-  private long tombstoneMs = Long.MAX_VALUE;
+  private Compared comparison = Compared.EQUAL;
   private long leaseEndMs;
 
   @BeforeEach
@@ -208,7 +213,7 @@ class ImporterTest implements LocalLogs {
 
     fetched(100, 1);
     apply(Entry.newBuilder().setRecords(Samples.records("on Baton", 1)));
-    standbys.note(PARTITION, 101, new Standbys.Position(kafka.leaderEpoch, 1, 1), 1);
+    standbys.note(PARTITION, 101, new Standbys.Position(kafka.leaderEpoch, 1, 0, 1), 1);
     assertThat(settle()).isEqualTo(Phase.RETURNED);
     assertThat(kafka.isr).isEqualTo(NODES);
 
@@ -394,20 +399,60 @@ class ImporterTest implements LocalLogs {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSlowCopyOfACleanedLogIsKeptOnlyIfKafkaStillHasAllOfIt(boolean valueIsDeleted) {
-    tombstoneMs = 0;
-    kafka.maxBatchesInAFetch = 1;
+  @EnumSource(names = {"INTACT", "DAMAGED", "UNANSWERED"})
+  void aCopyThatMeetsACleanedBatchIsCutOnlyIfItComparesEqual(Verdict verdict) {
+    comparison = new Compared(verdict, "");
     List.of("tombstone", "b").forEach(kafka::append);
     kafka.commit();
     kafka.empty(1);
-    if (valueIsDeleted) {
-      kafka.empty(0);
-    }
     settle();
 
-    assertThat(state.route().getUpstream().getDiscarded()).isEqualTo(valueIsDeleted);
-    assertThat(state.route().getUpstream().getCaughtUp()).isEqualTo(!valueIsDeleted);
+    assertThat(state.route().getUpstream().getDiscarded()).isEqualTo(verdict == Verdict.DAMAGED);
+    assertThat(state.route().getUpstream().getCaughtUp()).isEqualTo(verdict == Verdict.INTACT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProducerWhoseLastBatchesExpireUnreadKeepsItsSequence(boolean inTheCut) {
+    join();
+    kafka.append(KafkaBatch.newBuilder().setProducerId(8));
+    kafka.commit();
+    settle();
+    kafka.append(KafkaBatch.newBuilder().setProducerId(8).setFirstSequence(1));
+    kafka.producers.add(KafkaProducer.newBuilder().setId(8).setNextSequence(2).build());
+    kafka.commit();
+    kafka.logStart = 3;
+    if (!inTheCut) {
+      settle();
+    }
+    kafka.elect(1);
+
+    assertThat(settle()).isEqualTo(Phase.ADOPTED);
+    assertThat(state.data().producers().nextSequence(8, 0)).isEqualTo(2);
+  }
+
+  @Test
+  void aDeletionJustBeforeTheCutHolds() {
+    join();
+    kafka.logStart = 1;
+    kafka.elect(1);
+
+    assertThat(settle()).isEqualTo(Phase.ADOPTED);
+    assertThat(state.data().startOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void brokersGoIntoTheIsrOnlyWithEveryDeletion() {
+    adopt();
+    apply(Entry.newBuilder().setTrim(Trim.newBuilder().setBeforeOffset(1)));
+    wish(false);
+    ModelKafka.BROKERS.forEach(broker -> fetched(broker, 0, 1));
+    assertThat(settle()).isEqualTo(Phase.RETURNED);
+    assertThat(kafka.isr).isEqualTo(NODES);
+
+    ModelKafka.BROKERS.forEach(broker -> fetched(broker, 1, 1));
+    settle();
+    assertThat(kafka.isr).contains(100, 101);
   }
 
   @Test
@@ -435,8 +480,13 @@ class ImporterTest implements LocalLogs {
   }
 
   @Override
-  public long tombstoneMs(PartitionId id) {
-    return tombstoneMs;
+  public long startOffset(PartitionId id) {
+    return state.data().startOffset();
+  }
+
+  @Override
+  public void check(PartitionId id, BooleanSupplier isWanted, Consumer<Compared> done) {
+    scheduler.after(1, () -> done.accept(comparison));
   }
 
   @Override
@@ -447,7 +497,10 @@ class ImporterTest implements LocalLogs {
       return;
     }
     if (change.hasImport()) {
-      change.getImportBuilder().setAppendTimeMs(1_000_000 + scheduler.nowMs());
+      change
+          .getImportBuilder()
+          .setAppendTimeMs(1_000_000 + scheduler.nowMs())
+          .setTombstoneMs(Long.MIN_VALUE);
     }
     Reply reply = apply(Entry.newBuilder().setUpstream(change));
     boolean isLost = repliesToLose-- > 0;
@@ -490,10 +543,14 @@ class ImporterTest implements LocalLogs {
   }
 
   private void fetched(int broker, long offset) {
+    fetched(broker, 0, offset);
+  }
+
+  private void fetched(int broker, long startOffset, long offset) {
     standbys.note(
         PARTITION,
         broker,
-        new Standbys.Position(kafka.leaderEpoch, 1, offset),
+        new Standbys.Position(kafka.leaderEpoch, 1, startOffset, offset),
         endOffset(PARTITION));
   }
 

@@ -36,7 +36,6 @@ final class ModelKafka implements KafkaSource {
 
   Optional<String> complaint = Optional.empty();
   OptionalLong lastHeardMs = OptionalLong.empty();
-  int maxBatchesInAFetch = Integer.MAX_VALUE;
   int fetches;
   int minInSync = 2;
   long logStart;
@@ -175,7 +174,8 @@ final class ModelKafka implements KafkaSource {
   }
 
   @Override
-  public void producers(KafkaPartition partition, Consumer<Optional<List<KafkaProducer>>> done) {
+  public void producers(
+      int broker, KafkaPartition partition, Consumer<Optional<List<KafkaProducer>>> done) {
     scheduler.after(1, () -> done.accept(Optional.of(List.copyOf(producers))));
   }
 
@@ -200,7 +200,6 @@ final class ModelKafka implements KafkaSource {
       return Refusal.DIVERGED;
     }
     int to = role == Role.CONSUMER ? (int) Math.max(highWatermark, from) : log.size();
-    return new Batches(
-        log.subList(from, to).stream().limit(maxBatchesInAFetch).toList(), logStart, highWatermark);
+    return new Batches(List.copyOf(log.subList(from, to)), logStart, highWatermark);
   }
 }

@@ -49,7 +49,7 @@ class StandbyPortTest {
     assertThat(batch.partitionLeaderEpoch()).isEqualTo(EPOCH);
     assertThat(standbys.of(PARTITION, FOLLOWER))
         .extracting(Standbys.Progress::position)
-        .isEqualTo(new Standbys.Position(EPOCH, 77, CUT));
+        .isEqualTo(new Standbys.Position(EPOCH, 77, 0, CUT));
   }
 
   @Test
@@ -90,6 +90,7 @@ class StandbyPortTest {
         new FetchRequestData.FetchPartition()
             .setCurrentLeaderEpoch(leaderEpoch)
             .setLastFetchedEpoch(EPOCH - 1)
+            .setLogStartOffset(0)
             .setFetchOffset(offset);
     var request = new FetchRequestData().setMaxWaitMs(500);
     request.replicaState().setReplicaId(FOLLOWER).setReplicaEpoch(77);
