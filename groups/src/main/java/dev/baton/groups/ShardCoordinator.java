@@ -117,8 +117,8 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     membership = new Membership(shard, log, kafka, sequencer, starts, evictions);
     clock = new ServedClock(shard, log);
     var order = new RequestOrder(sequencer);
-    transactions = new TransactionCoordinator(shard, log, kafka.budget(), clock, order);
-    pendingOffsets = new PendingOffsets(shard, log, kafka.budget(), clock, topicIndex, committers);
+    transactions = new TransactionCoordinator(shard, log, clock, order);
+    pendingOffsets = new PendingOffsets(shard, log, clock, topicIndex, committers);
     transactionalCommits =
         new TransactionalCommits(
             broker, log, kafka, topicIndex, committers, pendingOffsets, order, clock);

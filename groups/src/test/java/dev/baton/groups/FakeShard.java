@@ -3,11 +3,14 @@ package dev.baton.groups;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.TransactionRows;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.SequencedMap;
@@ -24,6 +27,7 @@ final class FakeShard {
   int appends;
   int featureLevel;
   long heapLimitBytes = Long.MAX_VALUE;
+  long rowLimitBytes = Long.MAX_VALUE;
 
   FakeShard(int index, FakeNode leader, int featureLevel) {
     this.index = index;
@@ -53,6 +57,7 @@ final class FakeShard {
     private final FakeNode node;
     private final int termEpoch;
     private final Random random;
+    private final Map<TransactionRows, Long> rowBytes = new EnumMap<>(TransactionRows.class);
     private final Queue<Consumer<Reply>> unanswered = new ArrayDeque<>();
     Coordinator coordinator;
     boolean closed;
@@ -108,6 +113,16 @@ final class FakeShard {
     @Override
     public long heapLimitBytes() {
       return heapLimitBytes;
+    }
+
+    @Override
+    public void addRowBytes(TransactionRows kind, long bytes) {
+      rowBytes.merge(kind, bytes, Long::sum);
+    }
+
+    @Override
+    public boolean hasRoomFor(TransactionRows kind) {
+      return rowBytes.getOrDefault(kind, 0L) < rowLimitBytes;
     }
 
     @Override

@@ -3,8 +3,8 @@ package dev.baton.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.TransactionRows;
 import dev.baton.groups.request.TransactionCalls;
-import dev.baton.groups.shard.ShardLog;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -136,7 +136,7 @@ class TransactionAdminTest extends TransactionFixture {
     realm.clock.advance(Duration.ofHours(25).toMillis());
 
     assertThat(producer.add(orders, 0)).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
-    assertThat(shard.state.keySet()).noneMatch(key -> key.startsWith(ShardLog.TRANSACTIONS_PREFIX));
+    assertThat(shard.state.keySet()).noneMatch(key -> key.startsWith(TransactionRows.IDS_PREFIX));
     succeeds(producer.init());
     succeeds(producer.add(orders, 0));
   }
@@ -147,7 +147,7 @@ class TransactionAdminTest extends TransactionFixture {
     succeeds(owing.add(orders, 0));
     realm.downIndex = 0;
     succeeds(owing.commit());
-    shard.heapLimitBytes = 20_000;
+    shard.rowLimitBytes = 10_000;
     Iterator<String> ids =
         IntStream.iterate(0, i -> i + 1)
             .mapToObj(i -> "checkpoint-" + i)

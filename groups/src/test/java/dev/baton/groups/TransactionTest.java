@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.TransactionRows;
 import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Transaction;
 import dev.baton.groups.proto.TransactionRow;
@@ -327,7 +328,7 @@ class TransactionTest extends TransactionFixture {
   private TransactionalProducer inLastEpoch() {
     var producer = start(true);
     producer.epoch = Short.MAX_VALUE - 1;
-    ByteString key = ShardLog.TRANSACTIONS_PREFIX.concat(ByteString.copyFromUtf8(producer.id));
+    ByteString key = TransactionRows.IDS_PREFIX.concat(ByteString.copyFromUtf8(producer.id));
     var row = ShardLog.parse(TransactionRow.parser(), shard.state.get(key)).toBuilder();
     row.getProducerBuilder().setEpoch(producer.epoch);
     shard.state.put(key, row.build().toByteString());

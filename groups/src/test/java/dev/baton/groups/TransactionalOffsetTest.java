@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.TransactionRows;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.proto.OffsetsRow;
 import dev.baton.groups.shard.ShardLog;
@@ -192,7 +193,7 @@ class TransactionalOffsetTest extends TransactionFixture {
 
   private int pendingTransactions() {
     ByteString key =
-        ShardLog.PENDING_OFFSETS_PREFIX.concat(ByteString.copyFromUtf8(TransactionalProducer.ID));
+        TransactionRows.COMMITTERS_PREFIX.concat(ByteString.copyFromUtf8(TransactionalProducer.ID));
     return ShardLog.parse(OffsetsRow.parser(), groups.state.get(key)).getPendingCount();
   }
 

@@ -2,6 +2,7 @@ package dev.baton.core.api;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.TransactionRows;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Reply;
@@ -45,7 +46,7 @@ public interface GroupShard {
       done.accept(Replies.OK);
     }
 
-    /** About how much heap it takes beside the shard's state. */
+    /** About how much heap its groups take beside the shard's state. */
     long heapBytes();
 
     /** Until then {@link #heapBytes} may have far to grow. */
@@ -74,11 +75,16 @@ public interface GroupShard {
   /** The committed state: the last value of each key, in order of last write. */
   SequencedMap<ByteString, ByteString> state();
 
-  /** About how much heap the committed state takes. */
+  /** About how much heap the groups take in the committed state. */
   long heapBytes();
 
   /** How much its nodes have room for. */
   long heapLimitBytes();
+
+  /** Takes a change in what such rows need in the coordinator's memory. */
+  void addRowBytes(TransactionRows kind, long bytes);
+
+  boolean hasRoomFor(TransactionRows kind);
 
   /** Appends in order. After any reply but {@code OK}, the term is about to end. */
   void append(KeyedWrite write, Consumer<Reply> done);

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that groups take in all of a node's replicas together: committed offsets get an
- * eighth of it, group shards a sixteenth, and the coordinators of those that it leads an eighth.
+ * eighth of it, groups in shards a sixteenth, transactional ids there another, and the coordinators
+ * of those that it leads an eighth.
  *
  * <p>Past a limit, each replica is held to an equal {@linkplain Shares share}, so one crowded topic
  * shuts no other out. Past one and a half times the limit, nothing grows. Shares take a second or
@@ -42,6 +43,7 @@ public final class GroupBudget {
   private final long shardLimit;
   private final long coordinatorLimit;
   private final long loadLimit;
+  private final TransactionRowBudget rows;
   private final Map<GroupShard.Coordinator, GroupShard> coordinators = new LinkedHashMap<>();
 
   /** Only of the partitions that have any. */
@@ -56,6 +58,7 @@ public final class GroupBudget {
     shardLimit = heapBytes / 16;
     coordinatorLimit = heapBytes / 8;
     loadLimit = heapBytes / 3;
+    rows = new TransactionRowBudget(heapBytes);
     host.scheduler().after(RECOUNT_MS, this::recount);
   }
 
@@ -124,7 +127,7 @@ public final class GroupBudget {
    * run at once. They stay in the log until others have gone. A small shard never waits.
    */
   boolean hasRoomToLoad(GroupShard shard) {
-    long bytes = 0;
+    long bytes = rows.bytes();
     for (var running : coordinators.entrySet()) {
       GroupShard.Coordinator coordinator = running.getKey();
       bytes += coordinator.isLoaded() ? coordinator.heapBytes() : worstBytes(running.getValue());
@@ -151,10 +154,20 @@ public final class GroupBudget {
     return own == 0 ? share : Math.min(share, own);
   }
 
+  TransactionRowBudget rows() {
+    return rows;
+  }
+
+  boolean haveMembersRoomForId(Replica shard) {
+    return ((KeyedContent) shard.state().content()).transactionalIdBytes()
+        < Shares.least(host, shard.route(), NodeState::getTransactionRowShare);
+  }
+
   private void recount() {
     grownBytes = 0;
     long commitBytes = 0;
     long shardBytes = 0;
+    long idBytes = 0;
     int tables = 0;
     int shards = 0;
     for (Replica replica : replicas.all()) {
@@ -162,7 +175,8 @@ public final class GroupBudget {
         commitBytes += data.commits().heapBytes();
         tables++;
       } else if (replica.state().content() instanceof KeyedContent shard) {
-        shardBytes += shard.heapBytes();
+        shardBytes += shard.groupBytes();
+        idBytes += shard.transactionalIdBytes();
         shards++;
       }
     }
@@ -173,13 +187,19 @@ public final class GroupBudget {
     promises.values().removeIf(promised -> promised.bytes() == 0);
     long commitShare = share(commitBytes, commitLimit, tables);
     long shardShare = share(shardBytes, shardLimit, shards);
+    long idShare = share(idBytes, shardLimit, shards);
     NodeState nodeState = host.directory().nodeState();
-    if (commitShare != nodeState.getCommitShare() || shardShare != nodeState.getShardShare()) {
+    if (commitShare != nodeState.getCommitShare()
+        || shardShare != nodeState.getShardShare()
+        || idShare != nodeState.getTransactionRowShare()) {
       warnIfNew(nodeState.getCommitShare(), commitShare, "committed offsets", commitLimit);
       warnIfNew(nodeState.getShardShare(), shardShare, "groups and members", shardLimit);
       host.directory()
           .setNodeState(
-              nodeState.toBuilder().setCommitShare(commitShare).setShardShare(shardShare));
+              nodeState.toBuilder()
+                  .setCommitShare(commitShare)
+                  .setShardShare(shardShare)
+                  .setTransactionRowShare(idShare));
     }
     host.scheduler().after(RECOUNT_MS, this::recount);
   }

@@ -8,6 +8,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.TransactionRows;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Entry;
@@ -36,6 +37,7 @@ public final class ShardService implements Service, GroupShard {
   private final Leadership term;
   private final Broker broker;
   private final GroupBudget budget;
+  private final TransactionRowBudget.Account rows;
   private final LogService log;
   private final LoadMeter loadMeter;
   private @Nullable Coordinator coordinator;
@@ -48,6 +50,8 @@ public final class ShardService implements Service, GroupShard {
     this.replica = replica;
     this.term = term;
     this.broker = broker;
+    this.rows = budget.rows().open();
+    term.whenEnded(rows::close);
     this.log = new LogService(term);
     this.loadMeter = new LoadMeter(host, replica, term);
   }
@@ -131,12 +135,23 @@ public final class ShardService implements Service, GroupShard {
 
   @Override
   public long heapBytes() {
-    return ((KeyedContent) replica.state().content()).heapBytes();
+    return ((KeyedContent) replica.state().content()).groupBytes();
   }
 
   @Override
   public long heapLimitBytes() {
     return budget.shareOf(replica);
+  }
+
+  @Override
+  public void addRowBytes(TransactionRows kind, long bytes) {
+    rows.add(kind, bytes);
+  }
+
+  @Override
+  public boolean hasRoomFor(TransactionRows kind) {
+    return rows.hasRoomFor(kind)
+        && (kind != TransactionRows.IDS || budget.haveMembersRoomForId(replica));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.baton.core.state;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.TransactionRows;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Snapshot;
@@ -16,6 +17,8 @@ public final class KeyedContent implements Content {
 
   private final SequencedMap<ByteString, ByteString> values = new LinkedHashMap<>();
   private long heapBytes;
+  private long idBytes;
+  private long committerBytes;
 
   KeyedContent(KeyedWrite state) {
     write(state);
@@ -29,19 +32,37 @@ public final class KeyedContent implements Content {
     return heapBytes;
   }
 
+  /** The part of that which is not in {@link TransactionRows}. */
+  public long groupBytes() {
+    return heapBytes - idBytes - committerBytes;
+  }
+
+  public long transactionalIdBytes() {
+    return idBytes;
+  }
+
   Reply write(KeyedWrite write) {
     for (KeyedWrite.Pair pair : write.getPairsList()) {
       ByteString key = pair.getKey();
       ByteString replaced = values.remove(key);
       if (replaced != null) {
-        heapBytes -= OVERHEAD_BYTES + key.size() + replaced.size();
+        count(key, -(OVERHEAD_BYTES + key.size() + replaced.size()));
       }
       if (pair.hasValue()) {
         values.put(key, pair.getValue());
-        heapBytes += OVERHEAD_BYTES + key.size() + pair.getValue().size();
+        count(key, OVERHEAD_BYTES + key.size() + pair.getValue().size());
       }
     }
     return Replies.OK;
+  }
+
+  private void count(ByteString key, int bytes) {
+    heapBytes += bytes;
+    if (key.startsWith(TransactionRows.IDS_PREFIX)) {
+      idBytes += bytes;
+    } else if (key.startsWith(TransactionRows.COMMITTERS_PREFIX)) {
+      committerBytes += bytes;
+    }
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.TransactionRows;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Marker;
@@ -20,7 +21,6 @@ import dev.baton.core.proto.Transaction;
 import dev.baton.groups.proto.OffsetsRow;
 import dev.baton.groups.proto.OffsetsRow.Offset;
 import dev.baton.groups.proto.OffsetsRow.Pending;
-import dev.baton.groups.shard.ShardBudget;
 import dev.baton.groups.shard.ShardLog;
 import dev.baton.groups.transactions.OwedCalls;
 import dev.baton.groups.transactions.RowTable;
@@ -73,7 +73,8 @@ public final class PendingOffsets {
 
   private static final RowTable.Kind<OffsetsRow> ROWS =
       new RowTable.Kind<>(
-          ShardLog.PENDING_OFFSETS_PREFIX,
+          TransactionRows.COMMITTERS,
+          TransactionRows.COMMITTERS_PREFIX,
           OffsetsRow.parser(),
           row -> row.getPendingCount() > 0,
           OffsetsRow::getWrittenMs,
@@ -103,7 +104,6 @@ public final class PendingOffsets {
   public PendingOffsets(
       GroupShard shard,
       ShardLog log,
-      ShardBudget budget,
       ServedClock clock,
       GroupTopicIndex topicIndex,
       Committers committers) {
@@ -114,7 +114,7 @@ public final class PendingOffsets {
     this.committers = committers;
     this.clock = clock;
     self = new PartitionId(PartitionId.GROUPS_TOPIC, shard.index());
-    rows = new RowTable<>(ROWS, shard, log, budget, clock);
+    rows = new RowTable<>(ROWS, shard, log, clock);
     calls = new OwedCalls(broker, log);
     isRebuilt = shard.state().containsKey(GroupShard.REBUILT_KEY);
     clock.onTick(this::askAboutOld);

@@ -275,7 +275,7 @@ public final class TransactionalCommits {
 
   /** Puts the request off and returns false if room will come, and throws if it is past a limit. */
   private boolean findsRoom(Job job, @Nullable OffsetsRow row) {
-    if (!kafka.budget().hasRoomToGrow()) {
+    if (!rows.hasRoomToGrow()) {
       job.pending().tryLater();
       return false;
     }

@@ -57,7 +57,6 @@ public final class ShardBudget {
   private long joinBytes;
   private long objectBytes;
   private long copiedBytes;
-  private long transactionBytes;
 
   ShardBudget(GroupShard shard, LoopTasks tasks) {
     this.shard = shard;
@@ -80,7 +79,6 @@ public final class ShardBudget {
   private long ownBytes() {
     return joinBytes
         + objectBytes
-        + transactionBytes
         + (long) tasks.size() * BYTES_PER_TIMER
         + tasks.keyChars() * BYTES_PER_KEY_CHAR;
   }
@@ -94,18 +92,7 @@ public final class ShardBudget {
     return shard.state().size() < MAX_KEYS && usedBytes() < shard.heapLimitBytes();
   }
 
-  /** Takes a change in what the rows of transactional ids need in memory. */
-  public void addTransactionBytes(long bytes) {
-    transactionBytes += bytes;
-  }
-
-  /** Transactional ids must leave room for groups. */
-  public boolean hasRoomForTransactionalId() {
-    return hasRoomForNewcomer() && transactionBytes < shard.heapLimitBytes() / 2;
-  }
-
-  /** For a transaction of a known id, which waits only as a last resort. */
-  public boolean hasRoomToGrow() {
+  private boolean hasRoomToGrow() {
     return usedBytes() / 2 < shard.heapLimitBytes();
   }
 

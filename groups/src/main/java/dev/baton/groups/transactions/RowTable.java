@@ -6,8 +6,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.TransactionRows;
 import dev.baton.core.proto.KeyedWrite;
-import dev.baton.groups.shard.ShardBudget;
 import dev.baton.groups.shard.ShardLog;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -31,6 +31,7 @@ public final class RowTable<R extends MessageLite> {
    * @param isBusy whether a transaction depends on the row, which then never expires
    */
   public record Kind<R>(
+      TransactionRows room,
       ByteString prefix,
       Parser<R> parser,
       Predicate<R> isBusy,
@@ -49,7 +50,7 @@ public final class RowTable<R extends MessageLite> {
 
   private final Kind<R> kind;
   private final ShardLog log;
-  private final ShardBudget budget;
+  private final GroupShard shard;
   private final ServedClock clock;
 
   /** In order of last write. */
@@ -58,11 +59,10 @@ public final class RowTable<R extends MessageLite> {
   private final Set<String> busy = new LinkedHashSet<>();
   private final Set<String> unlogged = new LinkedHashSet<>();
 
-  public RowTable(
-      Kind<R> kind, GroupShard shard, ShardLog log, ShardBudget budget, ServedClock clock) {
+  public RowTable(Kind<R> kind, GroupShard shard, ShardLog log, ServedClock clock) {
     this.kind = kind;
     this.log = log;
-    this.budget = budget;
+    this.shard = shard;
     this.clock = clock;
     ShardLog.forEachUnder(
         shard,
@@ -116,13 +116,18 @@ public final class RowTable<R extends MessageLite> {
     return !isFull();
   }
 
+  /** Whether a transaction may begin or grow. If not, room comes as others complete. */
+  public boolean hasRoomToGrow() {
+    return shard.hasRoomFor(TransactionRows.BUSY);
+  }
+
   private boolean isFull() {
-    return rows.size() >= MAX_ROWS || !budget.hasRoomForTransactionalId();
+    return rows.size() >= MAX_ROWS || !shard.hasRoomFor(kind.room());
   }
 
   private void tick() {
     List.copyOf(unlogged).forEach(id -> put(id, requireNonNull(rows.get(id))));
-    boolean hasMore = expire(budget.hasRoomToSpare() ? IDLE_MS : IDLE_IF_CROWDED_MS);
+    boolean hasMore = expire(isFull() ? IDLE_IF_CROWDED_MS : IDLE_MS);
     if (hasMore || !busy.isEmpty()) {
       clock.tickWithin(ServedClock.BUSY_TICK_MS);
     } else if (!rows.isEmpty()) {
@@ -153,10 +158,11 @@ public final class RowTable<R extends MessageLite> {
 
   private void keep(String id, R row) {
     rows.put(id, row);
-    budget.addTransactionBytes(bytesOf(id, row));
+    shard.addRowBytes(kind.room(), bytesOf(id, row));
     boolean isBusy = kind.isBusy().test(row);
     if (isBusy) {
       busy.add(id);
+      shard.addRowBytes(TransactionRows.BUSY, bytesOf(id, row));
     }
     clock.tickWithin(isBusy ? ServedClock.BUSY_TICK_MS : ServedClock.IDLE_TICK_MS);
   }
@@ -164,8 +170,10 @@ public final class RowTable<R extends MessageLite> {
   private void forget(String id) {
     R row = rows.remove(id);
     if (row != null) {
-      budget.addTransactionBytes(-bytesOf(id, row));
-      busy.remove(id);
+      shard.addRowBytes(kind.room(), -bytesOf(id, row));
+      if (busy.remove(id)) {
+        shard.addRowBytes(TransactionRows.BUSY, -bytesOf(id, row));
+      }
       unlogged.remove(id);
     }
   }

@@ -6,7 +6,6 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.groups.proto.TransactionCall;
 import dev.baton.groups.request.PendingRequest;
-import dev.baton.groups.shard.ShardBudget;
 import dev.baton.groups.shard.ShardLog;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -25,8 +24,8 @@ public final class TransactionCoordinator {
   private final TransactionAdmin admin;
 
   public TransactionCoordinator(
-      GroupShard shard, ShardLog log, ShardBudget budget, ServedClock clock, RequestOrder order) {
-    transactions = new Transactions(shard, log, budget, clock);
+      GroupShard shard, ShardLog log, ServedClock clock, RequestOrder order) {
+    transactions = new Transactions(shard, log, clock);
     producers = new ProducerRequests(shard.broker(), log, transactions, order);
     nodes = new NodeRequests(shard, log, transactions);
     admin = new TransactionAdmin(shard.broker(), log, transactions);

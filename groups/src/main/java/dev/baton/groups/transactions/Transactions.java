@@ -8,6 +8,7 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.TransactionRows;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Request;
@@ -18,7 +19,6 @@ import dev.baton.groups.proto.TransactionRow.Owed;
 import dev.baton.groups.proto.TransactionRow.Producer;
 import dev.baton.groups.proto.TransactionRowOrBuilder;
 import dev.baton.groups.request.TransactionCalls;
-import dev.baton.groups.shard.ShardBudget;
 import dev.baton.groups.shard.ShardLog;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,7 +51,8 @@ final class Transactions {
 
   private static final RowTable.Kind<TransactionRow> ROWS =
       new RowTable.Kind<>(
-          ShardLog.TRANSACTIONS_PREFIX,
+          TransactionRows.IDS,
+          TransactionRows.IDS_PREFIX,
           TransactionRow.parser(),
           row -> isOpen(row) || row.getOwedCount() > 0,
           TransactionRow::getWrittenMs,
@@ -59,17 +60,15 @@ final class Transactions {
 
   private final GroupShard shard;
   private final ShardLog log;
-  private final ShardBudget budget;
   private final ServedClock clock;
   private final RowTable<TransactionRow> rows;
   private final OwedCalls calls;
 
-  Transactions(GroupShard shard, ShardLog log, ShardBudget budget, ServedClock clock) {
+  Transactions(GroupShard shard, ShardLog log, ServedClock clock) {
     this.shard = shard;
     this.log = log;
-    this.budget = budget;
     this.clock = clock;
-    rows = new RowTable<>(ROWS, shard, log, budget, clock);
+    rows = new RowTable<>(ROWS, shard, log, clock);
     calls = new OwedCalls(shard.broker(), log);
   }
 
@@ -146,7 +145,7 @@ final class Transactions {
 
   /** Whether new participants must wait for markers to commit, or for the shard to have room. */
   boolean mustWait(TransactionRow row) {
-    return row.getOwedCount() >= MAX_OWED || !budget.hasRoomToGrow();
+    return row.getOwedCount() >= MAX_OWED || !rows.hasRoomToGrow();
   }
 
   /**

@@ -5,37 +5,24 @@ import static dev.baton.sim.check.transaction.SentTransaction.Outcome.COMMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
-import dev.baton.sim.check.transaction.SentRecord;
 import dev.baton.sim.check.transaction.SentTransaction.Input;
 import dev.baton.sim.kafka.GroupMember;
 import dev.baton.sim.kafka.Library;
 import dev.baton.sim.kafka.TransactionalId;
 import dev.baton.sim.kafka.TransactionalProducer;
-import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
-import dev.baton.sim.world.Realm;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Transactional clients at the Kafka ports, with coordinators and partitions behind them. */
-class TransactionStoriesTest extends Stories {
-  private static final TopicPartition LEDGER = new TopicPartition("ledger", 0);
-  private static final List<Integer> ONE_RECORD = List.of(0);
-  private static final int TIMEOUT_MS = 30_000;
-
-  private KafkaScenario kafka;
-  private TransactionalId id = new TransactionalId("billing");
-
+class TransactionStoriesTest extends TransactionStories {
   @ParameterizedTest
   @EnumSource(names = {"JAVA_4", "JAVA_2"})
   void anOpenTransactionCommitsWholeAfterItsClusterHasGone(Library library) {
@@ -125,30 +112,5 @@ class TransactionStoriesTest extends Stories {
     assertThat(kafka.<Errors>await("its commit", done -> producer.end(COMMIT, done)))
         .isNotEqualTo(Errors.NONE);
     succeeds(done -> busy.end(COMMIT, done));
-  }
-
-  private void startWithPorts(int newNodes) {
-    scenario = Scenario.start(1, Layout.of(3, newNodes), Realm::speakKafka);
-    realm = scenario.realm();
-    wires = realm.wires();
-    kafka = new KafkaScenario(scenario, new Dice(1));
-    partition = kafka.createTopic(LEDGER.topic(), 1, Map.of());
-  }
-
-  private TransactionalProducer begin(Library library) {
-    var producer = new TransactionalProducer(kafka.clients(), library, id, TIMEOUT_MS);
-    succeeds(producer::init);
-    producer.begin();
-    return producer;
-  }
-
-  private void succeeds(Consumer<Consumer<Errors>> call) {
-    assertThat(kafka.await("a producer's call ends", call)).isEqualTo(Errors.NONE);
-  }
-
-  /** By their numbers, which count from zero in the order of sending. */
-  private List<Integer> committedRecords() {
-    kafka.demandThatAllSettles();
-    return kafka.readAll(LEDGER, leader().id()).stream().map(SentRecord::number).toList();
   }
 }

@@ -1,0 +1,62 @@
+package dev.baton.core.service;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.TransactionRows;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * Bounds the heap that transactions' rows take in the coordinators of a node, apart from that of
+ * groups. So idle ids keep out only new ids, and neither a group nor a known id's transaction.
+ */
+final class TransactionRowBudget {
+  private final long heapBytes;
+  private final Map<TransactionRows, Long> nodeBytes = new EnumMap<>(TransactionRows.class);
+
+  TransactionRowBudget(long heapBytes) {
+    this.heapBytes = heapBytes;
+  }
+
+  /** Of all rows. The busy ones are among the others. */
+  long bytes() {
+    return nodeBytes.getOrDefault(TransactionRows.IDS, 0L)
+        + nodeBytes.getOrDefault(TransactionRows.COMMITTERS, 0L);
+  }
+
+  Account open() {
+    return new Account();
+  }
+
+  /** One coordinator's part. */
+  final class Account {
+    private final Map<TransactionRows, Long> ownBytes = new EnumMap<>(TransactionRows.class);
+    private boolean isClosed;
+
+    void add(TransactionRows kind, long bytes) {
+      if (!isClosed) {
+        ownBytes.merge(kind, bytes, Long::sum);
+        nodeBytes.merge(kind, bytes, Long::sum);
+      }
+    }
+
+    boolean hasRoomFor(TransactionRows kind) {
+      return switch (kind) {
+        case IDS -> isWithin(kind, heapBytes / 128, heapBytes / 8);
+        case COMMITTERS -> isWithin(kind, heapBytes / 128, heapBytes / 32);
+        case BUSY -> isWithin(kind, heapBytes / 32, heapBytes / 16);
+      };
+    }
+
+    /** At the node's limit, a shard that has less than an equal share still grows. */
+    private boolean isWithin(TransactionRows kind, long shardLimit, long nodeLimit) {
+      boolean isNodeFull = nodeBytes.getOrDefault(kind, 0L) >= nodeLimit;
+      return ownBytes.getOrDefault(kind, 0L)
+          < (isNodeFull ? nodeLimit / PartitionId.GROUP_SHARDS : shardLimit);
+    }
+
+    void close() {
+      ownBytes.forEach((kind, bytes) -> nodeBytes.merge(kind, -bytes, Long::sum));
+      isClosed = true;
+    }
+  }
+}
