@@ -5,6 +5,7 @@ import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Compact;
 import dev.baton.core.state.DataContent;
+import dev.baton.core.state.KafkaSegments;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +88,7 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages, boolean feedsKa
 
   /** The chunks that may be cleaned for the first time. Every bound on a window belongs here. */
   private List<Chunk> cleanable() {
-    return data.records().chunks().stream()
+    return KafkaSegments.dated(data.records().chunks(), data, policy)
         // Every pass removes markers.
         .takeWhile(_ -> !keepsMarkers())
         // A record that may yet be aborted must not supersede a committed one.

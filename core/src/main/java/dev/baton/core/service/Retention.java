@@ -3,6 +3,7 @@ package dev.baton.core.service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.RetentionLimits;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Peers;
@@ -16,7 +17,9 @@ import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Trim;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
+import dev.baton.core.state.KafkaSegments;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,10 @@ final class Retention {
   private long keepBytes = Long.MAX_VALUE;
   private long chunkMs = RetentionLimits.NONE.chunkMs();
   private long chunkBytes = RetentionLimits.NONE.chunkBytes();
+
+  /** Only of a topic that was adopted from Kafka. */
+  private @Nullable CleanupPolicy policy;
+
   private Scheduler.@Nullable Timer expiry;
   private long waitInDoubtMs = Peers.HEARTBEAT_MS;
   private @Nullable Sighting misdated;
@@ -90,6 +97,7 @@ final class Retention {
   /** Until this is called, everything is kept. */
   void configure(Topic topic) {
     RetentionLimits limits = RetentionLimits.of(topic);
+    policy = topic.getKafkaId().isEmpty() ? null : CleanupPolicy.of(topic);
     if (limits.ms() != keepMs || limits.bytes() != keepBytes) {
       keepMs = limits.ms();
       keepBytes = limits.bytes();
@@ -163,7 +171,7 @@ final class Retention {
       isOldestHeldBack = true;
       expiry = host.scheduler().after(LOOK_MS, this::enforce);
     } else if (oldest != null && keepMs != Long.MAX_VALUE) {
-      awaitExpiry(oldest, now);
+      awaitExpiry(datedChunks().next(), now);
     }
   }
 
@@ -237,7 +245,8 @@ final class Retention {
             : 0;
     long bytes = data().bytes();
     var expired = new ArrayList<Chunk>();
-    for (Chunk chunk : data().chunks()) {
+    for (Iterator<Chunk> chunks = datedChunks(); chunks.hasNext(); ) {
+      Chunk chunk = chunks.next();
       if (ageMs(chunk, moment) < keepMs
           && chunk.getEndOffset() > outlived
           && !isSurplus(chunk, bytes)) {
@@ -265,6 +274,12 @@ final class Retention {
     expiry =
         host.scheduler()
             .after(Math.min(waitMs, agree ? MAX_WAIT_MS : waitInDoubtMs), this::enforce);
+  }
+
+  private Iterator<Chunk> datedChunks() {
+    return policy == null
+        ? data().chunks().iterator()
+        : KafkaSegments.dated(data().chunks(), data(), policy).iterator();
   }
 
   private static long ageMs(Chunk chunk, Moment moment) {

@@ -200,7 +200,7 @@ final class ImportFold {
   }
 
   private void store(KafkaBatch batch, Import limits) {
-    // Kafka counts retention from a record's timestamp, and from the append if it has none.
+    // Kafka has only timestamps to go by. KafkaSegments allows for those that mislead.
     long appendMs =
         batch.getMaxTimestamp() > 0
             ? Math.min(batch.getMaxTimestamp(), limits.getAppendTimeMs())

@@ -33,11 +33,30 @@ class AdoptedWindowTest {
     assertThat(window(false).end()).isEqualTo(10);
   }
 
+  @Test
+  void aBackfillKeepsItsLagWhileKafkasSegmentMayBeYoung() {
+    state.getImportsBuilder().setCopiedTo(10);
+    state.addChunksBuilder().setEndOffset(3).setBytes(100).setClosed(true);
+    state.addChunksBuilder().setFirstOffset(3).setEndOffset(6).setBytes(100).setClosed(true);
+    state.addChunksBuilder().setFirstOffset(6).setEndOffset(10).setLastAppendMs(999_000);
+
+    assertThat(window(lagging(100), false).end()).isEqualTo(3);
+    assertThat(window(lagging(101), false).end()).isZero();
+  }
+
+  private static CleanupPolicy lagging(long segmentBytes) {
+    return new CleanupPolicy(true, false, 0, 5_000, 5_000, 0, 0, segmentBytes);
+  }
+
   private Window window(boolean feedsKafka) {
+    return window(AT_ONCE, feedsKafka);
+  }
+
+  private Window window(CleanupPolicy policy, boolean feedsKafka) {
     DataContent data =
         new PartitionState(Samples.emptyPartition().toBuilder().setData(state).build()).data();
     var ages = new Ages();
     ages.advance(data, 1_000_000, 0);
-    return new Window(data, AT_ONCE, ages, feedsKafka);
+    return new Window(data, policy, ages, feedsKafka);
   }
 }

@@ -14,6 +14,7 @@ import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.ProducerRange;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
@@ -28,6 +29,7 @@ import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,10 +44,10 @@ class AdoptionStoriesTest extends Stories {
 
   @BeforeEach
   void copyOneRecordOfEachPartition() {
-    startAt(FeatureLevel.LATEST);
+    startAt(FeatureLevel.LATEST, Map.of());
   }
 
-  private void startAt(int featureLevel) {
+  private void startAt(int featureLevel, Map<String, String> configs) {
     var kafka = AdoptedKafka.newBuilder().setClusterId("theirs").build();
     scenario =
         Scenario.start(
@@ -64,6 +66,7 @@ class AdoptionStoriesTest extends Stories {
             .setName("orders")
             .setKafkaId(ByteString.copyFrom(new byte[16]))
             .setReplicas(3)
+            .putAllConfigs(configs)
             .build();
     Incarnation via = realm.machine(1).process();
     this.<Reply>await(via, done -> via.operator().adopter().createTopic(topic, 2, done));
@@ -108,7 +111,7 @@ class AdoptionStoriesTest extends Stories {
   @ParameterizedTest
   @CsvSource({"9, true, 4", "9, false, 5", "10, true, 4", "10, false, 5"})
   void aMarkerThatKafkaHasCleanedKeepsItsMeaning(int level, boolean commit, int deltaBytes) {
-    startAt(level);
+    startAt(level, Map.of());
     Transaction name = SampleTransactions.name(7, 0, 0);
     copy(partition, 1, SampleTransactions.batch(name, 0).getPayload(), true);
     copy(partition, 2, SampleTransactions.cleanedMarker(name, commit, deltaBytes), true);
@@ -153,6 +156,34 @@ class AdoptionStoriesTest extends Stories {
                     .setCount(1));
 
     assertThat(position.getImports().getDoubtedTo()).isEqualTo(3);
+  }
+
+  /** The backfill is two days old by its timestamp, and a present batch follows it. */
+  @ParameterizedTest
+  @CsvSource({"604800000, 1", "3600000, 2"})
+  void aBackfillLastsAsLongAsItsSegmentMayOnKafka(String segmentMs, long start) {
+    startAt(FeatureLevel.LATEST, Map.of("retention.ms", "86400000", "segment.ms", segmentMs));
+    long nowMs = leader().process().broker().scheduler().wallClockMs();
+    ByteString payload = ByteString.copyFromUtf8("row");
+    var batch =
+        KafkaBatch.newBuilder()
+            .setCount(1)
+            .setPayload(payload)
+            .setChecksum(Digests.checksum(payload));
+    step(
+        partition,
+        it ->
+            it.getImportBuilder()
+                .setEpoch(EPOCH)
+                .setFromOffset(1)
+                .setLogStartOffset(1)
+                .addBatches(batch.setBaseOffset(1).setMaxTimestamp(nowMs - 2 * 86_400_000))
+                .addBatches(batch.setBaseOffset(2).setMaxTimestamp(nowMs)));
+    adopt();
+    scenario.runFor(5_000);
+
+    assertThat(route().getUpstream().getPhase()).isEqualTo(Phase.ADOPTED);
+    assertThat(leader().process().broker().startOffset(partition)).isEqualTo(start);
   }
 
   @Test
@@ -221,9 +252,10 @@ class AdoptionStoriesTest extends Stories {
   }
 
   private void adopt() {
+    long end = leader().process().broker().endOffset(partition);
     step(
         partition,
-        it -> it.getProveBuilder().setEpoch(EPOCH + 1).getTailBuilder().setFromOffset(1));
+        it -> it.getProveBuilder().setEpoch(EPOCH + 1).getTailBuilder().setFromOffset(end));
     step(partition, it -> it.getAdoptBuilder().setProvedEpoch(EPOCH + 1).setEpoch(EPOCH + 1));
   }
 
