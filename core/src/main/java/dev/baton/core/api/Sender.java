@@ -11,6 +11,9 @@ public interface Sender {
   /** Why a change was not made, if its sender {@link #isWaiting may not be waiting}. */
   String GAVE_UP = "nothing was done, as the request may have lain through a stall; send it again";
 
+  /** A proxy answers a probe by itself, and its client's close may be a round trip behind. */
+  long CLOSE_LAG_MS = 200;
+
   /** False if it may have given up by this instant. Any thread may ask. */
   boolean isWaiting();
 

@@ -187,7 +187,9 @@ final class DataService implements Service {
             ? sent.toBuilder().clearPredecessor().build()
             : sent;
     loadMeter.onRequest(records.getPayload().size());
-    if (acknowledgeRetry(records, done)) {
+    if (records.hasTransactional()
+        ? acknowledgeRetryIfLeading(records, done)
+        : acknowledgeRetry(records, done)) {
       return;
     }
     // Only one of its two forms is appended.
@@ -260,6 +262,21 @@ final class DataService implements Service {
       done.accept(stored);
     }
     return stored != null;
+  }
+
+  /** The same. A deposed leader has not heard that the first copy's transaction was aborted. */
+  private boolean acknowledgeRetryIfLeading(Records records, Consumer<Reply> done) {
+    if (replica.state().data().acknowledgeRetry(records) == null) {
+      return false;
+    }
+    Consumer<Reply> look =
+        _ -> {
+          if (!acknowledgeRetry(records, done)) {
+            done.accept(Replies.of(Status.NOT_YET, "the batch's transaction has just ended"));
+          }
+        };
+    term.barrier(Replies.then(look, done));
+    return true;
   }
 
   private boolean needsMoreCopies(Records records) {

@@ -19,6 +19,7 @@ import java.util.List;
  */
 public final class Aborts {
   static final int MAX_RECENT = 128;
+  private static final int BYTES_EACH = 64;
 
   // Each is in the order of markers.
   private final Deque<AbortedTransaction> recent;
@@ -63,6 +64,14 @@ public final class Aborts {
    */
   long endOffset() {
     return recent.isEmpty() ? recentFrom : recent.getLast().getMarkerOffset() + 1;
+  }
+
+  long recentBytes() {
+    return (long) recent.size() * BYTES_EACH;
+  }
+
+  long acrossChunksBytes() {
+    return (long) acrossChunks.size() * BYTES_EACH;
   }
 
   int countAcrossChunks() {

@@ -211,6 +211,11 @@ public final class DataContent implements Content {
     return transactions != null && transactions.hasOpen();
   }
 
+  /** About how much heap the table of transactions takes. */
+  public long transactionBytes() {
+    return transactions == null ? 0 : transactions.heapBytes();
+  }
+
   public Stability stability() {
     return stability;
   }
@@ -245,7 +250,8 @@ public final class DataContent implements Content {
 
   /**
    * The answer to a retry whose original has been folded in, or null. That a batch is stored stays
-   * true, so even a deposed leader may say so. Every other verdict can change, and needs the log.
+   * true, so even a deposed leader may say so, outside a transaction. Every other verdict can
+   * change, and needs the log.
    */
   public @Nullable Reply acknowledgeRetry(Records sent) {
     Reply stored =
@@ -257,7 +263,12 @@ public final class DataContent implements Content {
                 sent.getCount(),
                 sent.getFingerprint())
             : null;
-    return stored == null ? null : toRetry(stored);
+    return stored == null
+            || new LateBatches(this)
+                .reusesSequence(
+                    sent.getProducerId(), sent.getProducerEpoch(), sent.getFirstSequence())
+        ? null
+        : toRetry(stored);
   }
 
   /**
@@ -281,7 +292,7 @@ public final class DataContent implements Content {
             ? null
             : new TransactionFold(this).answerIfOutside(sent, transactional);
     if (outside != null) {
-      return outside;
+      return review(sent, outside);
     }
     if (sent.hasProducerId) {
       if (featureLevel >= FeatureLevel.FENCES) {
@@ -318,7 +329,7 @@ public final class DataContent implements Content {
                   offset,
                   nowMs);
       if (verdict != null) {
-        return Replies.isOk(verdict) ? toRetry(verdict) : verdict;
+        return review(sent, Replies.isOk(verdict) ? toRetry(verdict) : verdict);
       }
       if (sent.hasSentTimestamp) {
         appendTimesTo = records.nextOffset() + 1;
@@ -358,9 +369,21 @@ public final class DataContent implements Content {
     return (sent.hasSentTimestamp ? reply.setLogAppendTimeMs(sent.maxTimestamp) : reply).build();
   }
 
+  private Reply review(RecordsView sent, Reply verdict) {
+    return new LateBatches(this)
+        .review(sent.producerId, sent.producerEpoch, sent.firstSequence, verdict);
+  }
+
   Reply refuse(Refuse batch, long index) {
     Reply reply = producers.refuse(batch, index);
-    return Replies.isOk(reply) ? toRetry(reply) : reply;
+    return Replies.isOk(reply)
+        ? new LateBatches(this)
+            .review(
+                batch.getProducerId(),
+                batch.getProducerEpoch(),
+                batch.getFirstSequence(),
+                toRetry(reply))
+        : reply;
   }
 
   /** If so, none of its batches can be missing, and it has no reason to skip a sequence. */

@@ -110,7 +110,7 @@ public final class PartitionState {
       case FORGET_PRODUCERS -> data().producers().forget(entry.getForgetProducers());
       case REFUSE -> data().refuse(entry.getRefuse(), index);
       case DELIVER -> data().deliver(entry.getDeliver(), route.getLeaderEpoch(), store);
-      case BEGIN -> data().transactions().begin(entry.getBegin().getTransaction());
+      case BEGIN -> data().transactions().begin(entry.getBegin());
       case MARKER ->
           new TransactionFold(data()).mark(entry.getMarker(), route.getLeaderEpoch(), store);
       case FENCE -> data().commits().raise(entry.getFence());

@@ -179,7 +179,13 @@ public final class ProducerTable {
     return verdict;
   }
 
-  private boolean hasForgotten(long id, int epoch) {
+  /** Whether the producer's next sequence in that epoch lies beyond this one. */
+  boolean hasPassed(long id, int epoch, int sequence) {
+    byte[] row = rows.get(id);
+    return row != null && Sequences.isBehind(row, epoch, sequence);
+  }
+
+  boolean hasForgotten(long id, int epoch) {
     return !forgotten.isEmpty()
         && !rows.containsKey(id)
         && ProducerRanges.cover(forgotten, id, epoch);
@@ -318,11 +324,10 @@ public final class ProducerTable {
 
   /** The acknowledgement of a batch that is stored already, or null. It changes nothing. */
   @Nullable Reply acknowledgement(long id, int epoch, int first, int count, int fingerprint) {
-    byte[] row = rows.get(id);
-    if (row == null || !Sequences.isBehind(row, epoch, first)) {
+    if (!hasPassed(id, epoch, first)) {
       return null;
     }
-    Reply verdict = requireNonNull(Sequences.of(row).judge(first, count, fingerprint));
+    Reply verdict = requireNonNull(Sequences.of(row(id)).judge(first, count, fingerprint));
     return Replies.isOk(verdict) ? verdict : null;
   }
 

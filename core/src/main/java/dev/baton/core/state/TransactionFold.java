@@ -53,6 +53,9 @@ public record TransactionFold(DataContent data) {
     Reply refusal =
         data.transactions().refusalOfBatch(nameOf(sent, transactional), transactional.getOpens());
     if (refusal == null) {
+      refusal = new LateBatches(data).doubt(sent, transactional);
+    }
+    if (refusal == null) {
       return null;
     }
     data.producers().advance(sent.elapsedMs, sent.appendTimeMs);
@@ -70,13 +73,15 @@ public record TransactionFold(DataContent data) {
   /** Comes before the batch is appended, so that no watcher takes it for stable. */
   void add(RecordsView sent, Records.Transactional transactional, BatchSink store) {
     data.transactions().join(nameOf(sent, transactional));
+    Ongoing.Builder open = data.transactions().ongoing(sent.producerId);
+    if (open.hasBeganMs() && !open.hasFirstSequence()) {
+      open.setFirstSequence(sent.firstSequence);
+    }
     if (sent.count > sent.scheduled.size()) {
       addBatch(sent.producerId, data.records().nextOffset());
     }
     for (Scheduled message : sent.scheduled) {
-      data.schedule()
-          .withhold(
-              message, data.transactions().ongoing(sent.producerId), sent.appendTimeMs, store);
+      data.schedule().withhold(message, open, sent.appendTimeMs, store);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Stability;
 import dev.baton.core.proto.AbortedTransaction;
+import dev.baton.core.proto.Begin;
 import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
@@ -34,6 +35,9 @@ public final class TransactionTable {
   static final int MAX_ENDED = 256;
   static final int MAX_ABORTS_ACROSS_CHUNKS = 100_000;
 
+  private static final int BYTES_PER_OPEN = 450;
+  private static final int BYTES_PER_ENDED = 130;
+
   public static final Reply AWAITS_MARKER =
       Replies.of(Status.AWAITS_MARKER, "the producer's previous transaction has yet to end here");
 
@@ -45,10 +49,12 @@ public final class TransactionTable {
   private final NavigableSet<Long> firstOffsets = new TreeSet<>();
 
   private final Aborts aborts;
+  private long openBytes;
 
   TransactionTable(TransactionsState state) {
     for (Ongoing stored : state.getOpenList()) {
       open.put(stored.getTransaction().getProducerId(), stored.toBuilder());
+      openBytes += bytesOf(stored.getTransaction());
       if (stored.hasFirstOffset()) {
         firstOffsets.add(stored.getFirstOffset());
       }
@@ -82,6 +88,15 @@ public final class TransactionTable {
   /** Whether any transaction has touched the partition. */
   public boolean isUsed() {
     return hasOpen() || !ended.isEmpty();
+  }
+
+  long heapBytes() {
+    return firmBytes() + (long) ended.size() * BYTES_PER_ENDED + aborts.recentBytes();
+  }
+
+  /** The part of its heap that only markers and expiry give back. */
+  public long firmBytes() {
+    return openBytes + aborts.acrossChunksBytes();
   }
 
   boolean hasOpen() {
@@ -132,12 +147,21 @@ public final class TransactionTable {
     return stability.equals(Stability.PLAIN) ? Stability.PLAIN : stability;
   }
 
-  Reply begin(Transaction name) {
-    Reply refusal = name.equals(openOf(name.getProducerId())) ? null : refusalToOpen(name, true);
+  Reply begin(Begin begin) {
+    Transaction name = begin.getTransaction();
+    if (name.equals(openOf(name.getProducerId()))) {
+      return Replies.OK;
+    }
+    Reply refusal = refusalToOpen(name, true);
     if (refusal != null) {
       return refusal;
     }
     join(name);
+    if (begin.hasAppendTimeMs()) {
+      ongoing(name.getProducerId())
+          .setBeganMs(begin.getAppendTimeMs())
+          .setAbortedSerial(begin.getAbortedSerial());
+    }
     return Replies.OK;
   }
 
@@ -185,7 +209,15 @@ public final class TransactionTable {
 
   /** Opens the transaction, unless its producer has one open. */
   void join(Transaction name) {
-    open.computeIfAbsent(name.getProducerId(), _ -> Ongoing.newBuilder().setTransaction(name));
+    if (!open.containsKey(name.getProducerId())) {
+      open.put(name.getProducerId(), Ongoing.newBuilder().setTransaction(name));
+      openBytes += bytesOf(name);
+    }
+  }
+
+  /** What an open transaction takes of the heap, without its scheduled messages. */
+  public static long bytesOf(Transaction name) {
+    return BYTES_PER_OPEN + 2L * name.getId().length();
   }
 
   /** Notes a batch of an open transaction, and returns whether it is the first. */
@@ -215,6 +247,7 @@ public final class TransactionTable {
       return null;
     }
     Ongoing ongoing = requireNonNull(open.remove(name.getProducerId())).build();
+    openBytes -= bytesOf(current);
     if (ongoing.hasFirstOffset()) {
       firstOffsets.remove(ongoing.getFirstOffset());
     }

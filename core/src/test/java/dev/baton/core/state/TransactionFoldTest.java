@@ -145,6 +145,45 @@ class TransactionFoldTest {
   }
 
   @Test
+  void onlyABatchOfTheOpenTransactionVouchesForARetry() {
+    begin(name(1, 0, 1));
+    write(batch(name(1, 0, 1), 0));
+    end(name(1, 0, 1), false);
+    beginAfterAbort(name(1, 0, 2), 1);
+    assertThat(write(batch(name(1, 0, 2), 0))).isEqualTo(Status.OUT_OF_SEQUENCE);
+
+    assertThat(write(awaitedIn(2, batch(name(1, 0, 2), 1)))).isEqualTo(Status.OK);
+    assertThat(write(batch(name(1, 0, 2), 1))).isEqualTo(Status.OK);
+    assertThat(write(batch(name(1, 0, 2), 0))).isEqualTo(Status.OUT_OF_SEQUENCE);
+    assertThat(state.data().acknowledgeRetry(batch(name(1, 0, 2), 0).build())).isNull();
+    var refusal = Refuse.newBuilder().setProducerId(1).setCount(1).setTransactional(true);
+    assertThat(apply(Entry.newBuilder().setRefuse(refusal))).isEqualTo(Status.OUT_OF_SEQUENCE);
+  }
+
+  @Test
+  void afterAnAbortEveryBatchMustHaveBeenAwaitedSince() {
+    Transaction name = name(1, 0, 5);
+    beginAfterAbort(name, 3);
+
+    assertThat(write(awaitedIn(3, batch(name, 0)))).isEqualTo(Status.NOT_YET);
+    assertThat(write(awaitedIn(4, batch(name, 0)))).isEqualTo(Status.OK);
+    assertThat(write(batch(name, 1))).as("one that was behind it").isEqualTo(Status.NOT_YET);
+    assertThat(state.data().endOffset()).isOne();
+  }
+
+  @Test
+  void aForgottenProducersOldCopyIsNotStoredAgain() {
+    begin(name(1, 0, 1));
+    write(batch(name(1, 0, 1), 0));
+    end(name(1, 0, 1), true);
+    forgetAll();
+    beginAfterAbort(name(1, 0, 2), 0);
+
+    assertThat(write(awaitedIn(1, batch(name(1, 0, 1), 0)))).isEqualTo(Status.NOT_YET);
+    assertThat(write(awaitedIn(2, batch(name(1, 0, 2), 1)))).isEqualTo(Status.OK);
+  }
+
+  @Test
   void aBatchOfAnotherTransactionalIdDoesNotJoin() {
     write(batch(name(1, 0, 0), 0));
 
@@ -301,6 +340,16 @@ class TransactionFoldTest {
 
   private Status begin(Transaction name) {
     return apply(Entry.newBuilder().setBegin(Begin.newBuilder().setTransaction(name)));
+  }
+
+  private void beginAfterAbort(Transaction name, long abortedSerial) {
+    var begin = Begin.newBuilder().setTransaction(name).setAbortedSerial(abortedSerial);
+    apply(Entry.newBuilder().setBegin(begin.setAppendTimeMs(0)));
+  }
+
+  private static Records.Builder awaitedIn(long serial, Records.Builder batch) {
+    batch.getTransactionalBuilder().setAwaitedInSerial(serial);
+    return batch;
   }
 
   private void end(Transaction name, boolean commit) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
@@ -54,9 +55,6 @@ public final class RequestQueue implements PendingRequest.Caller {
   private static final long REPEAT_PAUSE_MS = 10;
 
   private static final long HOLD_CHECK_MS = 50;
-
-  /** A proxy answers a probe by itself, and its client's close may be a round trip behind. */
-  private static final long CONFIRM_PAUSE_MS = 200;
 
   private record Job(ClientCall call, Asker asker, Consumer<ApiMessage> done) {
     Job with(ClientCall other) {
@@ -221,7 +219,7 @@ public final class RequestQueue implements PendingRequest.Caller {
   public void doubted(Token now) {
     Job job = requireNonNull(current);
     job.asker().sender().probe();
-    broker.scheduler().after(CONFIRM_PAUSE_MS, () -> confirm(job, now));
+    broker.scheduler().after(Sender.CLOSE_LAG_MS, () -> confirm(job, now));
   }
 
   private void confirm(Job job, Token now) {
