@@ -16,6 +16,7 @@ import dev.baton.adopt.survey.KafkaSurvey;
 import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
@@ -43,6 +44,9 @@ import org.slf4j.LoggerFactory;
 public final class Adoption implements KafkaSide, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Adoption.class);
   private static final long REVIEW_MS = 1_000;
+
+  /** Longer than the metadata log's long poll and most elections, and far from a fence at 9 s. */
+  private static final long LOST_AFTER_MS = 3_000;
 
   /** A retired Kafka that has been silent for so long is taken to be switched off. */
   private static final long GONE_AFTER_MS = 600_000;
@@ -108,10 +112,15 @@ public final class Adoption implements KafkaSide, AutoCloseable {
 
   private void report() {
     Parts running = parts;
-    KafkaNotes.Builder notes = KafkaNotes.newBuilder().setConnection(lastFailure);
+    KafkaNotes.Builder notes =
+        KafkaNotes.newBuilder()
+            .setConnection(lastFailure)
+            .setLostController(!lastFailure.isEmpty());
     if (running != null) {
       notes
           .setConnection(running.kafka.problem().orElse(lastFailure))
+          .setLostController(running.kafka.viewAgeMs() > LOST_AFTER_MS)
+          .addAllSilentBrokers(running.relay.silentBrokers())
           .setCatalog(running.envoy.refusal());
       running.groups.obstacle().ifPresent(notes::setGroups);
       Optional<String> late = running.outlook.lateChange();
@@ -157,9 +166,9 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<ApiMessage> relay(ApiMessage request, short version) {
+  public CompletableFuture<ApiMessage> relay(ApiMessage request, short version, Sender sender) {
     Parts running = parts;
-    return running == null ? notConnected() : running.relay.send(request, version);
+    return running == null ? notConnected() : running.relay.send(request, version, sender);
   }
 
   @Override

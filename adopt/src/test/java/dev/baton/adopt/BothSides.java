@@ -22,6 +22,7 @@ import org.apache.kafka.common.metadata.FeatureLevelRecord;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RegisterBrokerRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.common.metadata.UnfenceBrokerRecord;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.image.MetadataDelta;
@@ -38,6 +39,7 @@ public final class BothSides implements Catalog {
   public final Map<String, String> realmConfigs = new HashMap<>();
   public final AccessTable access = new AccessTable(AccessState.getDefaultInstance());
   public final AdoptedKafka.Builder adopted = AdoptedKafka.newBuilder().setClusterId("theirs");
+  public long version;
   private MetadataImage image = MetadataImage.EMPTY;
 
   public BothSides() {
@@ -59,7 +61,11 @@ public final class BothSides implements Catalog {
   }
 
   public void register(int id, Uuid incarnation, SecurityProtocol protocol) {
-    var broker = new RegisterBrokerRecord().setBrokerId(id).setIncarnationId(incarnation);
+    var broker =
+        new RegisterBrokerRecord()
+            .setBrokerId(id)
+            .setIncarnationId(incarnation)
+            .setBrokerEpoch(image.offset() + 1);
     broker
         .endPoints()
         .add(
@@ -68,6 +74,16 @@ public final class BothSides implements Catalog {
                 .setHost("localhost")
                 .setSecurityProtocol(protocol.id));
     log(broker);
+  }
+
+  /** Starts one of Kafka's own brokers, or starts it again. */
+  public void start(int id) {
+    register(id, new Uuid(1, image.offset()), SecurityProtocol.PLAINTEXT);
+    unfence(id);
+  }
+
+  public void unfence(int id) {
+    log(new UnfenceBrokerRecord().setId(id).setEpoch(image.cluster().broker(id).epoch()));
   }
 
   public Uuid createInKafka(String name) {
@@ -114,7 +130,7 @@ public final class BothSides implements Catalog {
 
   @Override
   public long version() {
-    return 0;
+    return version;
   }
 
   @Override

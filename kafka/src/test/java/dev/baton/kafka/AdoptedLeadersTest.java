@@ -8,6 +8,7 @@ import static dev.baton.kafka.Samples.partitions;
 import static dev.baton.kafka.Samples.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Sender;
 import dev.baton.core.proto.Upstream;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.kafka.adopted.KafkaSide;
@@ -56,7 +57,7 @@ class AdoptedLeadersTest extends OnFakeRealm {
     }
   }
 
-  private static final class AnyBroker implements KafkaSide {
+  static class AnyBroker implements KafkaSide {
     @Override
     public Endpoint broker(int id, String listener) {
       return new Endpoint(id, "kafka", 9092, null);
@@ -73,7 +74,7 @@ class AdoptedLeadersTest extends OnFakeRealm {
     }
 
     @Override
-    public CompletableFuture<ApiMessage> relay(ApiMessage request, short version) {
+    public CompletableFuture<ApiMessage> relay(ApiMessage request, short version, Sender sender) {
       throw new UnsupportedOperationException();
     }
   }

@@ -12,6 +12,7 @@ import dev.baton.core.model.Stability;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.AccessState;
+import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
@@ -89,6 +90,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   private final Map<String, String> realmConfigs = new HashMap<>();
   Route shardRoute;
   long catalogVersion;
+  private AdoptedKafka adoptedKafka = AdoptedKafka.getDefaultInstance();
   int featureLevel = FeatureLevel.LATEST;
 
   /** How far the leaders' own routes are ahead of those that the nodes know. */
@@ -385,6 +387,20 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   @Override
   public long version() {
     return catalogVersion;
+  }
+
+  void beginAdoption() {
+    run(
+        () -> {
+          adoptedKafka = AdoptedKafka.newBuilder().setClusterId("theirs").build();
+          catalogVersion++;
+          tellOfChange();
+        });
+  }
+
+  @Override
+  public AdoptedKafka adoptedKafka() {
+    return adoptedKafka;
   }
 
   void lowerLevelTo(int level) {

@@ -241,4 +241,17 @@ class RevocationTest extends OnSecuredRealm {
       assertThat(client.isClosedByBroker()).isTrue();
     }
   }
+
+  @Test
+  void untilKafkaIsRetiredTheCatalogAloneRenewsNoLease() throws Exception {
+    realm.beginAdoption();
+    realm.skipMs(PortSettings.DEFAULT_LEASE_MS);
+    try (var client = new RawClient(realm.old)) {
+      client.send(new SaslHandshakeRequestData().setMechanism("PLAIN"), 1);
+      assertThat(client.isClosedByBroker()).isTrue();
+    }
+
+    realm.run(() -> realm.old.clusterConfirmsRevocations = true);
+    logIn("ann").close();
+  }
 }

@@ -40,26 +40,29 @@ final class CatalogCopier {
 
   /** The offset goes first, so whoever sees one of the changes also sees how new it may be. */
   void make(List<Change> changes, long metadataOffset) {
+    // An envoy that has been paused must not undo what its successor has copied since.
+    Adopter.Copier sender =
+        () -> {
+          AdoptedKafka now = broker.catalog().adoptedKafka();
+          return now.getMetadataOffset() == metadataOffset && !now.getRetired();
+        };
     inFlight++;
     adopter.change(
         AdoptionChange.newBuilder().setRaiseMetadataOffset(metadataOffset).build(),
         reply -> {
-          AdoptedKafka now = broker.catalog().adoptedKafka();
-          if (Replies.isOk(reply)
-              && now.getMetadataOffset() == metadataOffset
-              && !now.getRetired()) {
-            changes.stream().limit(MAX_IN_FLIGHT).forEach(this::make);
+          if (Replies.isOk(reply) && sender.isWaiting()) {
+            changes.stream().limit(MAX_IN_FLIGHT).forEach(it -> make(it, sender));
           }
           finish(reply);
         });
   }
 
-  private void make(Change change) {
+  private void make(Change change, Adopter.Copier sender) {
     inFlight++;
-    Broker.Topics topics = adopter.topics();
+    Broker.Topics topics = adopter.topics().onBehalfOf(sender);
     switch (change) {
       case Change.Defaults it -> topics.configureRealm(it.set(), it.unset(), this::finish);
-      case Change.Access it -> broker.changeAccess(it.change(), this::finish);
+      case Change.Access it -> broker.changeAccess(it.change(), sender, this::finish);
       case Change.Create it -> adopter.createTopic(it.topic(), it.partitions(), this::finish);
       case Change.Grow it -> topics.grow(it.topic(), it.partitions(), this::finish);
       case Change.Configure it -> topics.configure(it.topic(), it.set(), it.unset(), this::finish);

@@ -29,6 +29,8 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.TopicImage;
 
 /**
@@ -40,10 +42,19 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
   /** Keeps one entry of the catalog small. */
   private static final int MAX_ITEMS_IN_A_CHANGE = 1_000;
 
+  private static final List<String> DELETING_CONFIGS =
+      List.of(
+          TopicConfig.CLEANUP_POLICY_CONFIG,
+          TopicConfig.RETENTION_MS_CONFIG,
+          TopicConfig.RETENTION_BYTES_CONFIG,
+          TopicConfig.DELETE_RETENTION_MS_CONFIG,
+          TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG);
+
   sealed interface Change {
     record Defaults(Map<String, String> set, List<String> unset) implements Change {}
 
-    record Access(AccessChange change) implements Change {}
+    /** {@code revokes} if the catalog grants anything that Kafka does not. */
+    record Access(AccessChange change, boolean revokes) implements Change {}
 
     record Create(Topic topic, int partitions) implements Change {}
 
@@ -54,25 +65,40 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
     record Delete(Topic topic) implements Change {}
   }
 
+  CatalogDifferences {
+    configs = configs.withDefaultsOf(view);
+  }
+
+  /** Why the catalog's defaults may delete what Kafka's would keep, though nothing differs. */
+  Optional<String> doubt() {
+    if (!configs.isKnown()) {
+      return Optional.of("Kafka's brokers or controllers have not given their configs");
+    }
+    return configs.topicDefaults().entrySet().stream()
+        .filter(it -> DELETING_CONFIGS.contains(it.getKey()) && it.getValue().size() > 1)
+        .map(it -> "Kafka's brokers differ in their defaults for " + it.getKey())
+        .findFirst();
+  }
+
   /** From older metadata than the catalog has had, a new topic would look deleted. */
-  boolean areKnown() {
-    return configs.isKnown() && view.offset() >= catalog.adoptedKafka().getMetadataOffset();
+  static boolean areKnown(KafkaView view, Catalog catalog) {
+    return view.offset() >= catalog.adoptedKafka().getMetadataOffset();
   }
 
   /**
    * Those that can be made side by side. Topics wait for the defaults, which set their retention.
    */
   List<Change> next() {
-    if (!areKnown() || catalog.adoptedKafka().getRetired()) {
+    if (!areKnown(view, catalog) || catalog.adoptedKafka().getRetired()) {
       return List.of();
     }
-    List<Change> first =
-        Stream.of(ofDefaults(), ofGroups(), ofQuotas(), ofAccess())
-            .flatMap(Optional::stream)
-            .toList();
-    if (!first.isEmpty()) {
-      return first;
-    }
+    Stream<Change> others = Stream.of(ofAccess(), ofGroups(), ofQuotas()).flatMap(Optional::stream);
+    Stream<Change> ofTopics =
+        configs.isKnown() ? ofDefaults().map(Stream::of).orElseGet(this::ofTopics) : Stream.empty();
+    return Stream.concat(others, ofTopics).toList();
+  }
+
+  private Stream<Change> ofTopics() {
     Stream<Change> deletions =
         catalog.topics().stream()
             .filter(
@@ -84,7 +110,7 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
         view.image().topics().topicsById().values().stream()
             .filter(it -> !isInternal(it.name()))
             .flatMap(it -> ofTopic(it).stream());
-    return Stream.concat(deletions, others).toList();
+    return Stream.concat(deletions, others);
   }
 
   private Optional<Change> ofDefaults() {
@@ -194,13 +220,18 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
    */
   private Optional<Change> ofAccess() {
     var wanted = new LinkedHashSet<Acl>();
-    view.image()
-        .acls()
-        .acls()
-        .values()
-        .forEach(it -> ForeignSettings.ofAcl(it.toBinding()).ifPresent(wanted::add));
+    Set<Boolean> ranges = view.matchesRanges();
+    for (var acl : view.image().acls().acls().values()) {
+      // Where the brokers differ, Baton grants only what all of them do.
+      boolean matchesRanges =
+          acl.permissionType() == AclPermissionType.DENY
+              ? ranges.contains(true)
+              : !ranges.contains(false);
+      ForeignSettings.ofAcl(acl.toBinding(), matchesRanges).ifPresent(wanted::add);
+    }
     var present = new LinkedHashSet<>(catalog.access().acls());
     var steps = new ArrayList<Consumer<AccessChange.Builder>>();
+    boolean revokes = false;
     for (boolean restricts : List.of(true, false)) {
       wanted.stream()
           .filter(it -> it.getDeny() == restricts && !present.contains(it))
@@ -208,11 +239,17 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
       present.stream()
           .filter(it -> it.getDeny() != restricts && !wanted.contains(it))
           .forEach(it -> steps.add(change -> change.addRemoveAcls(it)));
+      revokes |= restricts && !steps.isEmpty();
     }
-    ofUsers().forEach(it -> steps.add(change -> change.addUsers(it)));
+    for (AccessChange.UserChange user : ofUsers().toList()) {
+      steps.add(change -> change.addUsers(user));
+      revokes |= catalog.access().user(user.getName()) != null;
+    }
     AccessChange.Builder change = AccessChange.newBuilder();
     steps.stream().limit(MAX_ITEMS_IN_A_CHANGE).forEach(step -> step.accept(change));
-    return steps.isEmpty() ? Optional.empty() : Optional.of(new Change.Access(change.build()));
+    return steps.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Change.Access(change.build(), revokes));
   }
 
   private Stream<AccessChange.UserChange> ofUsers() {

@@ -78,6 +78,10 @@ final class ControllerCalls {
             new AlterPartitionReassignmentsRequestData()
                 .setTimeoutMs(TIMEOUT_MS)
                 .setTopics(List.copyOf(topics.values())));
+    sendAfter(lane, first, request);
+  }
+
+  void sendAfter(String lane, CompletableFuture<?> first, AbstractRequest.Builder<?> request) {
     var _ = watch(lane, request.apiKey(), first.thenCompose(_ -> errorsOf(lane, request)));
   }
 

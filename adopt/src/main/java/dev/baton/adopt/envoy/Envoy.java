@@ -8,12 +8,12 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Move;
-import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,8 +21,8 @@ import org.apache.kafka.common.TopicIdPartition;
 
 /**
  * Brings Kafka's metadata into line with Baton's routes, and the catalog into line with Kafka's
- * metadata. It runs on the protocol loop of the node that leads the catalog, and keeps no state
- * that its successor would miss. {@link Comparison} has its rules.
+ * metadata. It runs on the protocol loop of the node that {@link Adopter#isEnvoy} names, and keeps
+ * no state that its successor would miss. {@link Comparison} has its rules.
  */
 public final class Envoy {
 
@@ -40,6 +40,7 @@ public final class Envoy {
   private final ControllerCalls calls;
   private final Registrations registrations;
   private final CatalogCopier copier;
+  private final TopicAnnouncer announcer;
   private final AtomicBoolean woken = new AtomicBoolean();
   private final Set<TopicIdPartition> changed = new LinkedHashSet<>();
   private Iterator<TopicIdPartition> sweep = Collections.emptyIterator();
@@ -47,6 +48,7 @@ public final class Envoy {
   private long heartbeatDueMs;
   private boolean isCopied;
   private boolean isUpToDate;
+  private KafkaView lastCopied;
   private boolean stopped;
 
   public Envoy(
@@ -65,6 +67,8 @@ public final class Envoy {
     registrations =
         new Registrations(kafka, calls, listeners, broker.catalog().realmId(), broker.scheduler());
     copier = new CatalogCopier(broker, adopter);
+    announcer = new TopicAnnouncer(broker, calls);
+    lastCopied = kafka.view();
     heartbeatDueMs = broker.scheduler().nowMs();
     cuts = new Cuts(heartbeatDueMs);
   }
@@ -79,18 +83,19 @@ public final class Envoy {
     stopped = true;
   }
 
-  /** Why the catalog refuses some of Kafka's metadata, or nothing. */
+  /** Why the catalog does not follow some of Kafka's metadata, or nothing. */
   public String refusal() {
-    return isInCharge() && !isUpToDate ? copier.lastRefusal() : "";
+    if (!isInCharge()) {
+      return "";
+    }
+    if (isRetired()) {
+      return announcer.obstacle();
+    }
+    return isUpToDate ? outlook.lag().doubt().orElse("") : copier.lastRefusal();
   }
 
   private boolean isInCharge() {
-    Route catalog = broker.route(PartitionId.CATALOG);
-    return !stopped
-        && catalog != null
-        && catalog.getLeader() == broker.self().getId()
-        && !broker.isCutOff()
-        && kafka.problem().isEmpty();
+    return !stopped && adopter.isEnvoy() && !broker.isCutOff() && kafka.problem().isEmpty();
   }
 
   private void onRouteChanged(PartitionId partition) {
@@ -125,7 +130,12 @@ public final class Envoy {
       isCopied = false;
       return;
     }
-    copyCatalog();
+    if (isRetired()) {
+      KafkaView view = kafka.view();
+      announcer.advance(view, nodes -> registrations.liftCordons(nodes, this::isUp, view));
+    } else {
+      copyCatalog();
+    }
     speakForNodes();
     if (!sweep.hasNext()) {
       sweep =
@@ -143,18 +153,18 @@ public final class Envoy {
   }
 
   private void copyCatalog() {
-    if (!copier.isBusy() && !broker.catalog().adoptedKafka().getRetired()) {
+    if (!copier.isBusy()) {
+      CatalogLag lag = outlook.lag();
+      // Under steady changes the catalog never agrees with the latest view, only with this one.
+      var _ = lag.differences(lastCopied);
       KafkaView view = kafka.view();
-      outlook
-          .differences(view)
-          .ifPresent(
-              changes -> {
-                isUpToDate = changes.isEmpty();
-                isCopied |= isUpToDate;
-                if (!changes.isEmpty()) {
-                  copier.make(changes, view.offset());
-                }
-              });
+      lastCopied = view;
+      List<CatalogDifferences.Change> changes = lag.differences(view).orElse(List.of());
+      isUpToDate = changes.isEmpty();
+      isCopied = isCopied || lag.hasAllOf(view);
+      if (!changes.isEmpty()) {
+        copier.make(changes, view.offset());
+      }
     }
   }
 
@@ -199,9 +209,13 @@ public final class Envoy {
    * unregistered, it tells the clients that start there only of Baton's nodes.
    */
   private void dismissBrokers(KafkaView view) {
-    if (broker.catalog().adoptedKafka().getRetired() && outlook.listsOwnBrokers()) {
+    if (isRetired() && outlook.listsOwnBrokers()) {
       view.liveBrokers().forEach(it -> registrations.remove(it.id()));
     }
+  }
+
+  private boolean isRetired() {
+    return broker.catalog().adoptedKafka().getRetired();
   }
 
   private boolean hasRival(KafkaView view) {
@@ -210,7 +224,8 @@ public final class Envoy {
 
   private boolean isUp(int node) {
     return broker.broker(node) != null
-        || broker.sheddingBrokers().stream().anyMatch(it -> it.getId() == node);
+        || broker.sheddingBrokers().stream().anyMatch(it -> it.getId() == node)
+        || adopter.leadsOutOfReach(node);
   }
 
   private void steer() {

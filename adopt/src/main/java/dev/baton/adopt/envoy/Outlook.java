@@ -1,9 +1,9 @@
 package dev.baton.adopt.envoy;
 
-import dev.baton.adopt.envoy.CatalogDifferences.Change;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaView;
+import dev.baton.adopt.link.TopicSearch;
 import dev.baton.adopt.report.LogComparisons;
 import dev.baton.adopt.survey.KafkaSurvey;
 import dev.baton.adopt.survey.Objections;
@@ -16,6 +16,8 @@ import dev.baton.core.api.MovePlan;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.AdoptedKafka;
+import dev.baton.core.proto.KafkaAnswer;
+import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
@@ -26,6 +28,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -34,17 +38,12 @@ import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.image.MetadataImage;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one node knows of both sides. The envoy acts on it, and any node answers operators from it.
  */
 public final class Outlook implements Adopter.KafkaSide {
-  /** A node's own file changes only with a restart. */
-  private static final long CONFIGS_INTERVAL_MS = 5_000;
-
-  private static final long CONFIGS_RETRY_MS = 250;
   private static final long CHECKS_INTERVAL_MS = 250;
   private static final long SIZES_INTERVAL_MS = 10_000;
 
@@ -56,14 +55,13 @@ public final class Outlook implements Adopter.KafkaSide {
   private final OwnListeners listeners;
   private final Executor loop;
   private final LateChanges lateChanges = new LateChanges();
-  private ServerConfigs configs = ServerConfigs.UNKNOWN;
-  private long configsDueMs;
+  private final PolledConfigs configs;
+  private final CatalogLag lag;
+  private final TopicSearch topicSearch;
   private Map<TopicPartition, Long> sizes = Map.of();
   private long sizesDueMs = Long.MIN_VALUE;
   private List<MovePlan.Check> ofCluster = List.of();
   private long checksDueMs = Long.MIN_VALUE;
-  private List<Object> copiedFrom = List.of();
-  private long copiedVersion;
 
   public Outlook(
       Broker broker,
@@ -79,7 +77,53 @@ public final class Outlook implements Adopter.KafkaSide {
     this.logs = new LogComparisons(broker, kafka, loop);
     this.listeners = listeners;
     this.loop = loop;
-    configsDueMs = broker.scheduler().nowMs();
+    configs = new PolledConfigs(broker.scheduler(), survey::configs, loop);
+    lag =
+        new CatalogLag(
+            broker.scheduler(),
+            broker.catalog(),
+            configs,
+            kafka::view,
+            broker.topics()::nodesForNewTopics);
+    topicSearch = new TopicSearch(kafka);
+  }
+
+  @Override
+  public void ask(KafkaQuestion question, Consumer<Optional<KafkaAnswer>> done) {
+    if (question.getKind() == KafkaQuestion.Kind.TOPICS_EXIST) {
+      onLoop(findTopics(question.getTopicsList()), done);
+      return;
+    }
+    Consumer<Boolean> answer =
+        yes -> done.accept(Optional.of(KafkaAnswer.getDefaultInstance()).filter(_ -> yes));
+    onLoop(
+        kafka.freshView(),
+        fresh ->
+            fresh.ifPresentOrElse(
+                view -> lag.await(question.getKind(), view, answer), () -> answer.accept(false)));
+  }
+
+  private CompletableFuture<KafkaAnswer> findTopics(List<Integer> numbers) {
+    var byId = new HashMap<Uuid, Integer>();
+    for (int number : numbers) {
+      Topic topic = broker.catalog().topic(number);
+      if (topic != null) {
+        byId.put(TopicIds.of(broker.catalog(), topic), number);
+      }
+    }
+    return topicSearch
+        .find(byId.keySet())
+        .thenApply(
+            found -> {
+              var missing = new TreeSet<>(numbers);
+              found.forEach(id -> missing.remove(byId.get(id)));
+              return KafkaAnswer.newBuilder().addAllMissingTopics(missing).build();
+            });
+  }
+
+  private <T> void onLoop(CompletableFuture<T> answer, Consumer<Optional<T>> done) {
+    var _ =
+        answer.whenComplete((it, _) -> loop.execute(() -> done.accept(Optional.ofNullable(it))));
   }
 
   @Override
@@ -87,12 +131,21 @@ public final class Outlook implements Adopter.KafkaSide {
     if (kafka.problem().isPresent()) {
       return kafka.problem();
     }
-    return differences(kafka.view()).filter(List::isEmpty).isPresent()
+    KafkaView view = kafka.view();
+    return lag.hasAllOf(view)
         ? Optional.empty()
         : Optional.of(
-            configs.isKnown()
+            configs.current(view).isKnown()
                 ? "Kafka's topics, users and ACLs are still being copied"
                 : "Kafka's brokers or controllers have not given their configs");
+  }
+
+  @Override
+  public List<Integer> fencedNodes() {
+    Brokers brokers = Brokers.of(kafka.view());
+    return brokers.baton().stream()
+        .filter(it -> answers() && !brokers.unfenced().contains(it))
+        .toList();
   }
 
   @Override
@@ -106,9 +159,8 @@ public final class Outlook implements Adopter.KafkaSide {
                 (fresh, outcome) ->
                     loop.execute(
                         () -> {
-                          configs = fresh;
                           sizes = outcome.bytes();
-                          done.accept(findings(taken, theirs, outcome));
+                          done.accept(findings(taken, theirs, fresh, outcome));
                         }));
   }
 
@@ -156,7 +208,7 @@ public final class Outlook implements Adopter.KafkaSide {
     return adopted.getRetired()
             && adopted.getPropertiesCount() > 0
             && view.offset() >= adopted.getMetadataOffset()
-        ? lateChanges.since(adopted.getLastDigestsMap(), view)
+        ? lateChanges.since(broker.catalog(), view)
         : Optional.empty();
   }
 
@@ -189,62 +241,21 @@ public final class Outlook implements Adopter.KafkaSide {
             .map(it -> it.next() instanceof Step.Wait(String cause) ? cause : null);
   }
 
-  /** Nothing while it cannot be known what the catalog lacks. */
-  Optional<List<Change>> differences(KafkaView view) {
-    MetadataImage image = view.image();
-    var differences =
-        new CatalogDifferences(
-            view, configs(), broker.catalog(), broker.topics().nodesForNewTopics());
-    if (!differences.areKnown()) {
-      return Optional.empty();
-    }
-    // Kafka keeps the parts of its image that a record leaves alone, so most compare at once.
-    var partitions = new HashMap<Uuid, Integer>();
-    image
-        .topics()
-        .topicsById()
-        .forEach((id, topic) -> partitions.put(id, topic.partitions().size()));
-    List<Object> source =
-        List.of(configs, image.configs(), image.acls(), image.scram(), partitions);
-    if (broker.catalog().version() == copiedVersion && source.equals(copiedFrom)) {
-      return Optional.of(List.of());
-    }
-    List<Change> changes = differences.next();
-    if (changes.isEmpty()) {
-      copiedFrom = source;
-      copiedVersion = broker.catalog().version();
-    }
-    return Optional.of(changes);
+  CatalogLag lag() {
+    return lag;
   }
 
-  /** The last that were heard. Asking keeps them fresh. */
-  private ServerConfigs configs() {
-    if (broker.scheduler().nowMs() >= configsDueMs) {
-      configsDueMs = Long.MAX_VALUE;
-      var _ =
-          survey
-              .configs()
-              .thenAccept(
-                  fresh ->
-                      loop.execute(
-                          () -> {
-                            configs = fresh.equals(configs) ? configs : fresh;
-                            configsDueMs =
-                                broker.scheduler().nowMs()
-                                    + (fresh.isKnown() ? CONFIGS_INTERVAL_MS : CONFIGS_RETRY_MS);
-                          }));
-    }
-    return configs;
-  }
-
-  private Objections objections(KafkaView view) {
+  private Objections objections(KafkaView view, ServerConfigs given) {
     List<Integer> nodes = broker.nodes().stream().map(NodeInfo::getId).toList();
-    return new Objections(view, configs(), listeners, broker.catalog(), nodes);
+    return new Objections(view, given, listeners, broker.catalog(), nodes);
   }
 
   private Findings findings(
-      List<PartitionId> taken, List<KafkaPartition> theirs, KafkaSurvey.Outcome outcome) {
-    Objections objections = objections(kafka.view());
+      List<PartitionId> taken,
+      List<KafkaPartition> theirs,
+      ServerConfigs fresh,
+      KafkaSurvey.Outcome outcome) {
+    Objections objections = objections(kafka.view(), fresh);
     List<Topic> topics =
         taken.stream()
             .map(PartitionId::topic)
@@ -278,7 +289,7 @@ public final class Outlook implements Adopter.KafkaSide {
   final class Look {
     final KafkaView view = kafka.view();
     final Brokers brokers = Brokers.of(view);
-    private final Objections objections = objections(view);
+    private final Objections objections = objections(view, configs.last(view));
     private final Cuts cuts;
 
     Look(Cuts cuts) {
@@ -302,7 +313,8 @@ public final class Outlook implements Adopter.KafkaSide {
       if (theirs == null) {
         return null;
       }
-      Topic topic = TopicIds.find(broker.catalog(), id.topicId());
+      Topic topic =
+          new RetiredTopics(view, broker.catalog()).counterpartOf(id.topicId(), id.topic());
       Route route =
           topic == null ? null : broker.route(new PartitionId(topic.getNumber(), id.partition()));
       if (topic == null || route == null) {

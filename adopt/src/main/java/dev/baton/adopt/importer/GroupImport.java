@@ -8,6 +8,7 @@ import dev.baton.adopt.link.KafkaRelay;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Selection;
@@ -31,9 +32,9 @@ import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes Kafka's consumer groups, once no partition can go back. It runs beside the envoy, on the
- * node that leads the catalog. The catalog records the release, and each partition of {@code
- * __consumer_offsets} whose {@link GroupCut} has ended.
+ * Takes Kafka's consumer groups, once no partition can go back. It runs beside the envoy. The
+ * catalog records the release, and each partition of {@code __consumer_offsets} whose {@link
+ * GroupCut} has ended.
  */
 public final class GroupImport implements AutoCloseable {
   /** Each holds up to {@link OffsetsLog#MAX_BYTES}. */
@@ -89,7 +90,7 @@ public final class GroupImport implements AutoCloseable {
         seats.toBuilder().setLeaderEpoch(partition.leaderEpoch()).setUpstream(upstream).build());
   }
 
-  /** What keeps some groups on Kafka. Only the node that leads the catalog knows. */
+  /** What keeps some groups on Kafka. Only the envoy's node knows. */
   public Optional<String> obstacle() {
     return cuts.values().stream().flatMap(cut -> cut.obstacle().stream()).findFirst();
   }
@@ -108,8 +109,7 @@ public final class GroupImport implements AutoCloseable {
     }
     boolean released = adopted.getGroupPartitions() > 0;
     broker.scheduler().after(released ? TICK_MS : IDLE_TICK_MS, this::tick);
-    Route catalog = broker.route(PartitionId.CATALOG);
-    if (catalog == null || catalog.getLeader() != context.self) {
+    if (!adopter.isEnvoy()) {
       stopCuts();
     } else if (released) {
       runCuts(adopted);
@@ -144,7 +144,9 @@ public final class GroupImport implements AutoCloseable {
   private void release() {
     TopicImage topic = kafka.view().image().topics().getTopic(GROUP_METADATA_TOPIC_NAME);
     if (topic == null) {
-      var _ = relay.send(new FindCoordinatorRequestData().setKey("baton"), SINGLE_FIND_VERSION);
+      var _ =
+          relay.send(
+              new FindCoordinatorRequestData().setKey("baton"), SINGLE_FIND_VERSION, Sender.SELF);
     } else {
       int count = topic.partitions().size();
       adopter.change(AdoptionChange.newBuilder().setReleaseGroupPartitions(count).build(), _ -> {});

@@ -54,6 +54,11 @@ public final class KafkaCluster implements AutoCloseable {
     return view;
   }
 
+  /** A view with all that had committed at the time of the call. It fails within 2 s. */
+  public CompletableFuture<KafkaView> freshView() {
+    return feed.catchUp().thenApply(_ -> view);
+  }
+
   /** Why the view has ceased to follow Kafka, if it has. */
   public Optional<String> problem() {
     return Optional.of(feed.problem()).filter(it -> !it.isEmpty());

@@ -1,7 +1,9 @@
 package dev.baton.adopt.link;
 
+import dev.baton.core.api.Sender;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -32,27 +34,34 @@ public final class KafkaRelay {
     return !lookUps.anyAnswers(cluster.view().liveBrokers());
   }
 
+  /** The live brokers that have not answered this node. Asking keeps it fresh. */
+  public List<Integer> silentBrokers() {
+    return lookUps.silentAmong(cluster.view().liveBrokers());
+  }
+
   /**
    * Any thread may call it. The client's version is used, or the latest that an older Kafka has.
+   * Kafka makes a change however late it comes. So one leaves only while its sender waits, and for
+   * a broker that has just answered.
    */
-  public CompletableFuture<ApiMessage> send(ApiMessage request, short version) {
+  public CompletableFuture<ApiMessage> send(ApiMessage request, short version, Sender sender) {
     List<Node> live = cluster.view().liveBrokers();
-    if (live.isEmpty()) {
-      return LookUps.noBroker();
-    }
     ApiKeys key = ApiKeys.forId(request.apiKey());
     Message copy = request.duplicate();
     var builder =
         new AbstractRequest.Builder<AbstractRequest>(key, key.oldestVersion(), version) {
           @Override
           public AbstractRequest build(short agreed) {
+            if (key.forwardable && !sender.isWaiting()) {
+              throw new KafkaException(Sender.GAVE_UP);
+            }
             return AbstractRequest.parseRequest(
                     key, agreed, MessageUtil.toByteBufferAccessor(copy, agreed))
                 .request;
           }
         };
     return (key.forwardable
-            ? changes.send(LookUps.anyOf(live), builder)
+            ? lookUps.findRunning(live).thenCompose(it -> changes.send(it, builder))
             : lookUps.ask(live, builder))
         .thenApply(AbstractResponse::data);
   }

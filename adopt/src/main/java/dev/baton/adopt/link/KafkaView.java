@@ -3,6 +3,7 @@ package dev.baton.adopt.link;
 import static org.apache.kafka.common.internals.Topic.GROUP_METADATA_TOPIC_NAME;
 import static org.apache.kafka.common.internals.Topic.isInternal;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,7 +11,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -20,6 +23,7 @@ import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.metadata.Replicas;
+import org.apache.kafka.server.common.MetadataVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +107,38 @@ public record KafkaView(MetadataImage image, String listener) {
         .filter(it -> !it.fenced() && !isBaton(it.id()))
         .flatMap(it -> it.node(listener).stream())
         .toList();
+  }
+
+  /** Of the {@link #liveBrokers}. Each start of a broker gets a new one. */
+  public Set<Long> liveEpochs() {
+    return liveBrokers().stream()
+        .map(it -> image.cluster().broker(it.id()).epoch())
+        .collect(Collectors.toSet());
+  }
+
+  /** For each release that Kafka's brokers run, whether it takes an ACL's host for a CIDR range. */
+  public Set<Boolean> matchesRanges() {
+    MetadataVersion least = image.features().metadataVersionOrThrow();
+    Set<Boolean> found =
+        image.cluster().brokers().values().stream()
+            .filter(it -> !isBaton(it.id()))
+            .flatMap(
+                it -> Stream.ofNullable(it.supportedFeatures().get(MetadataVersion.FEATURE_NAME)))
+            .map(
+                levels ->
+                    Stream.of(MetadataVersion.VERSIONS)
+                        .anyMatch(
+                            it -> it.isCidrAclSupported() && it.featureLevel() <= levels.max()))
+            .collect(Collectors.toSet());
+    return found.isEmpty() ? Set.of(least.isCidrAclSupported()) : found;
+  }
+
+  /** The configs that are set for that broker or for all, without those of its file. */
+  public Map<String, String> brokerConfigs(int id) {
+    var configs = new HashMap<>(image.configs().configMapForResource(ALL_BROKERS));
+    var own = new ConfigResource(ConfigResource.Type.BROKER, Integer.toString(id));
+    configs.putAll(image.configs().configMapForResource(own));
+    return configs;
   }
 
   /** It looks at every partition. */

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.BrokerNotAvailableException;
@@ -38,40 +39,60 @@ final class LookUps {
 
   /** It also probes the silent ones, so that a later call finds them back. */
   boolean anyAnswers(List<Node> brokers) {
-    for (Node broker : brokers) {
-      if (silent.contains(broker.id()) && probed.add(broker.id())) {
-        var _ =
-            send(broker, new MetadataRequest.Builder(List.of(), false))
-                .whenComplete((_, _) -> probed.remove(broker.id()));
-      }
-    }
+    brokers.stream().filter(it -> silent.contains(it.id())).forEach(this::probe);
     return brokers.stream().anyMatch(it -> !silent.contains(it.id()));
+  }
+
+  /** It also probes them all, for a later call. */
+  List<Integer> silentAmong(List<Node> brokers) {
+    brokers.forEach(this::probe);
+    return brokers.stream().map(Node::id).filter(silent::contains).sorted().toList();
+  }
+
+  /** One that has answered since the call. */
+  CompletableFuture<Node> findRunning(List<Node> brokers) {
+    return askInTurn(brokers, it -> ping(it).thenApply(_ -> it));
   }
 
   /** Gives the first answer, and fails only if all the brokers are silent. */
   CompletableFuture<AbstractResponse> ask(List<Node> brokers, AbstractRequest.Builder<?> request) {
+    return askInTurn(brokers, it -> send(it, request));
+  }
+
+  private void probe(Node broker) {
+    if (probed.add(broker.id())) {
+      var _ = ping(broker).whenComplete((_, _) -> probed.remove(broker.id()));
+    }
+  }
+
+  private CompletableFuture<AbstractResponse> ping(Node broker) {
+    return send(broker, new MetadataRequest.Builder(List.of(), false));
+  }
+
+  private <T> CompletableFuture<T> askInTurn(
+      List<Node> brokers, Function<Node, CompletableFuture<T>> question) {
     List<Node> left = brokers.stream().filter(it -> !silent.contains(it.id())).toList();
     if (left.isEmpty()) {
       return noBroker();
     }
     Node chosen = anyOf(left);
     List<Node> others = left.stream().filter(it -> !it.equals(chosen)).toList();
-    CompletableFuture<AbstractResponse> first = send(chosen, request);
-    CompletableFuture<AbstractResponse> answer =
+    CompletableFuture<T> first = question.apply(chosen);
+    CompletableFuture<T> answer =
         first
             .copy()
             .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
-            .exceptionallyCompose(_ -> ask(others, request))
+            .exceptionallyCompose(_ -> askInTurn(others, question))
             .exceptionallyCompose(_ -> first);
     var _ = first.thenAccept(answer::complete);
     return answer;
   }
 
-  static Node anyOf(List<Node> brokers) {
+  private static Node anyOf(List<Node> brokers) {
     return brokers.get(ThreadLocalRandom.current().nextInt(brokers.size()));
   }
 
-  static <T> CompletableFuture<T> noBroker() {
+  private static <T> CompletableFuture<T> noBroker() {
     return CompletableFuture.failedFuture(
         new BrokerNotAvailableException("no broker of Kafka is known to be up"));
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -40,14 +41,21 @@ final class MetadataFeed implements AutoCloseable {
   private static final long COMMIT_PAUSE_MS = 2;
   private static final long RETRY_PAUSE_MS = 50;
 
+  private record Position(long offset, int lastEpoch) {}
+
   private final KafkaLink link;
+
+  /** A connection answers in order, so a question must not share the long poll's. */
+  private final KafkaLink probes;
+
   private final List<Node> bootstrap;
   private final String clusterId;
   private final Consumer<MetadataImage> listener;
   private MetadataLog log = new MetadataLog();
-  private long publishedEnd;
-  private int quorumEpoch;
   private int failures;
+  private volatile Position published = new Position(0, 0);
+  private volatile CompletableFuture<Void> nextImage = new CompletableFuture<>();
+  private volatile int quorumEpoch;
   private volatile Node controller;
   private volatile String problem = "Kafka's controller has not answered yet";
   private volatile long currentAtNanos = System.nanoTime();
@@ -60,6 +68,7 @@ final class MetadataFeed implements AutoCloseable {
     bootstrap = settings.controllers();
     controller = bootstrap.getFirst();
     link = new KafkaLink("metadata", settings.forControllers(), TIMEOUT_MS);
+    probes = new KafkaLink("metadata-end", settings.forControllers(), TIMEOUT_MS);
   }
 
   void start() {
@@ -81,10 +90,38 @@ final class MetadataFeed implements AutoCloseable {
     return NANOSECONDS.toMillis(System.nanoTime() - currentAtNanos);
   }
 
+  /** Completes once the listener has heard of all that had committed at the time of the call. */
+  CompletableFuture<Void> catchUp() {
+    if (!problem.isEmpty()) {
+      return CompletableFuture.failedFuture(new KafkaException(problem));
+    }
+    return probes
+        .send(controller, fetchFrom(published, 0))
+        .thenCompose(
+            response -> {
+              FetchResponseData.PartitionData got =
+                  partitionOf((FetchResponseData) response.data());
+              Errors.forCode(got.errorCode()).maybeThrow();
+              if (got.highWatermark() <= 0) {
+                throw new KafkaException("a new controller does not know yet what has committed");
+              }
+              return whenPublished(got.highWatermark());
+            })
+        .orTimeout(TIMEOUT_MS, MILLISECONDS);
+  }
+
+  private CompletableFuture<Void> whenPublished(long endOffset) {
+    CompletableFuture<Void> next = nextImage;
+    return published.offset() >= endOffset
+        ? CompletableFuture.completedFuture(null)
+        : next.thenCompose(_ -> whenPublished(endOffset));
+  }
+
   @Override
   public void close() {
     closed = true;
     link.close();
+    probes.close();
   }
 
   private void run() {
@@ -104,13 +141,12 @@ final class MetadataFeed implements AutoCloseable {
     }
   }
 
-  private void fetch() {
-    long askedAtNanos = System.nanoTime();
+  private FetchRequest.SimpleBuilder fetchFrom(Position from, int maxWaitMs) {
     var wanted =
         new FetchRequestData.FetchPartition()
             .setCurrentLeaderEpoch(quorumEpoch)
-            .setFetchOffset(log.endOffset())
-            .setLastFetchedEpoch(log.lastEpoch());
+            .setFetchOffset(from.offset())
+            .setLastFetchedEpoch(from.lastEpoch());
     var topic =
         new FetchRequestData.FetchTopic()
             .setTopicId(Uuid.METADATA_TOPIC_ID)
@@ -118,14 +154,24 @@ final class MetadataFeed implements AutoCloseable {
     var request =
         new FetchRequestData()
             .setClusterId(clusterId)
-            .setMaxWaitMs(problem.isEmpty() ? MAX_WAIT_MS : 0)
+            .setMaxWaitMs(maxWaitMs)
             .setMaxBytes(MAX_BYTES)
             .setTopics(List.of(topic));
-    var answer =
-        (FetchResponseData)
-            link.send(controller, new FetchRequest.SimpleBuilder(request)).join().data();
+    return new FetchRequest.SimpleBuilder(request);
+  }
+
+  private static FetchResponseData.PartitionData partitionOf(FetchResponseData answer) {
     Errors.forCode(answer.errorCode()).maybeThrow();
-    FetchResponseData.PartitionData got = answer.responses().getFirst().partitions().getFirst();
+    return answer.responses().getFirst().partitions().getFirst();
+  }
+
+  private void fetch() {
+    long askedAtNanos = System.nanoTime();
+    var request =
+        fetchFrom(
+            new Position(log.endOffset(), log.lastEpoch()), problem.isEmpty() ? MAX_WAIT_MS : 0);
+    var answer = (FetchResponseData) link.send(controller, request).join().data();
+    FetchResponseData.PartitionData got = partitionOf(answer);
     if (got.errorCode() != Errors.NONE.code()) {
       if (!turnToLeader(answer, got.currentLeader())) {
         throw Errors.forCode(got.errorCode()).exception();
@@ -162,9 +208,12 @@ final class MetadataFeed implements AutoCloseable {
       throw e;
     }
     if (highWatermark > 0 && log.endOffset() >= highWatermark) {
-      if (log.endOffset() > publishedEnd) {
-        publishedEnd = log.endOffset();
+      if (log.endOffset() > published.offset()) {
         listener.accept(log.image());
+        published = new Position(log.endOffset(), log.lastEpoch());
+        CompletableFuture<Void> awaited = nextImage;
+        nextImage = new CompletableFuture<>();
+        awaited.complete(null);
       }
       problem = "";
       currentAtNanos = askedAtNanos;

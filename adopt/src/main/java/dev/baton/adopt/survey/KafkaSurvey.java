@@ -21,15 +21,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
@@ -41,7 +43,7 @@ import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
-import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.common.requests.DescribeLogDirsRequest;
 import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.ListGroupsRequest;
@@ -75,13 +77,14 @@ public final class KafkaSurvey implements AutoCloseable {
     toControllers = new KafkaLink("survey-controllers", kafka.settings().forControllers());
   }
 
+  /** They lack what {@link ServerConfigs#withDefaultsOf} adds. */
   public CompletableFuture<ServerConfigs> configs() {
     KafkaView view = kafka.view();
     List<Node> controllers =
         view.image().cluster().controllers().values().stream().map(this::addressOf).toList();
-    return configsOf(toBrokers, view.liveBrokers())
+    return configsOf(toBrokers, view.liveBrokers(), ServerConfigs::isDynamicDefault)
         .thenCombine(
-            configsOf(toControllers, controllers),
+            configsOf(toControllers, controllers, _ -> false),
             (ofBrokers, ofControllers) ->
                 new ServerConfigs(ofBrokers.given(), ofControllers.given()));
   }
@@ -197,7 +200,7 @@ public final class KafkaSurvey implements AutoCloseable {
   }
 
   private static CompletableFuture<Answers<Map<String, String>>> configsOf(
-      KafkaLink link, List<Node> nodes) {
+      KafkaLink link, List<Node> nodes, Predicate<String> asInFile) {
     return Answers.of(
         link,
         nodes,
@@ -208,22 +211,38 @@ public final class KafkaSurvey implements AutoCloseable {
                   .setResourceName(node.idString())
                   .setConfigurationKeys(null);
           return new DescribeConfigsRequest.Builder(
-              new DescribeConfigsRequestData().setResources(List.of(resource)));
+              new DescribeConfigsRequestData()
+                  .setResources(List.of(resource))
+                  .setIncludeSynonyms(true));
         },
         response -> {
           var result = ((DescribeConfigsResponseData) response.data()).results().getFirst();
           Errors.forCode(result.errorCode()).maybeThrow();
           var configs = new HashMap<String, String>();
-          result.configs().stream()
-              .filter(
-                  it ->
-                      it.value() != null
-                          || (it.isSensitive()
-                              && it.configSource()
-                                  != DescribeConfigsResponse.ConfigSource.DEFAULT_CONFIG.id()))
-              .forEach(it -> configs.put(it.name(), Objects.requireNonNullElse(it.value(), "")));
+          for (var config : result.configs()) {
+            (asInFile.test(config.name()) ? valueInFile(config) : valueInForce(config))
+                .ifPresent(value -> configs.put(config.name(), value));
+          }
           return configs;
         });
+  }
+
+  private static Optional<String> valueInForce(DescribeConfigsResourceResult config) {
+    boolean isSecret =
+        config.isSensitive() && config.configSource() != ConfigSource.DEFAULT_CONFIG.id();
+    return isSecret ? Optional.of("") : Optional.ofNullable(config.value());
+  }
+
+  /** Synonyms come in the order of their precedence. */
+  private static Optional<String> valueInFile(DescribeConfigsResourceResult config) {
+    return config.synonyms().stream()
+        .filter(it -> it.name().equals(config.name()))
+        .filter(
+            it ->
+                it.source() == ConfigSource.STATIC_BROKER_CONFIG.id()
+                    || it.source() == ConfigSource.DEFAULT_CONFIG.id())
+        .findFirst()
+        .map(it -> it.value());
   }
 
   private CompletableFuture<Answers<Map<Long, String>>> transactionalIds(List<Node> brokers) {

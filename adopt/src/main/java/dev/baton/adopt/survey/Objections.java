@@ -86,6 +86,10 @@ public record Objections(
             brokers().flatMap(this::mixedNetworks),
             "clients stay on the networks that they use"),
         check("defaults", unfitDefaults(), "Baton honours the brokers' defaults for topics"),
+        check(
+            "client limits",
+            ClientLimits.exceededBy(configs),
+            "Baton admits the consumers and transactions that Kafka does"),
         check("group configs", unfitGroupConfigs(), "Baton honours the configs of Kafka's groups"));
   }
 
@@ -297,15 +301,16 @@ public record Objections(
   }
 
   private Stream<String> unfitDefaults() {
+    ServerConfigs inForce = configs.withDefaultsOf(view);
     Stream<String> disputed =
-        configs.topicDefaults().entrySet().stream()
+        inForce.topicDefaults().entrySet().stream()
             .filter(it -> it.getValue().size() > 1)
             .map(
                 it ->
                     "Kafka's brokers give topics different defaults for %s: %s"
                         .formatted(it.getKey(), it.getValue()));
     Stream<String> refused =
-        ForeignSettings.ofTopic(catalog, -1, nodes.size(), configs.agreedTopicDefaults())
+        ForeignSettings.ofTopic(catalog, -1, nodes.size(), inForce.agreedTopicDefaults())
             .refused()
             .stream()
             .map(why -> "a default of Kafka's brokers: " + why);

@@ -1,9 +1,12 @@
 package dev.baton.adopt.survey;
 
 import static org.apache.kafka.server.config.ServerTopicConfigSynonyms.ALL_TOPIC_CONFIG_SYNONYMS;
+import static org.apache.kafka.server.config.ServerTopicConfigSynonyms.TOPIC_CONFIG_SYNONYMS;
 
+import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.kafka.admin.ForeignSettings;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -21,6 +24,27 @@ public record ServerConfigs(
 
   public boolean isKnown() {
     return !brokers.isEmpty() && !controllers.isEmpty();
+  }
+
+  /** Whether it is a default for topics that can be changed without a restart. */
+  static boolean isDynamicDefault(String name) {
+    return TOPIC_CONFIG_SYNONYMS.containsValue(name);
+  }
+
+  /**
+   * A survey gives the defaults for topics as the brokers' files have them. The rest must come from
+   * the same view as the topics' own configs, or two changes could be seen in the wrong order.
+   */
+  public ServerConfigs withDefaultsOf(KafkaView view) {
+    var all = new TreeMap<Integer, Map<String, String>>();
+    brokers.forEach(
+        (id, ofFile) -> {
+          Map<String, String> configs = new HashMap<>(view.brokerConfigs(id));
+          configs.keySet().removeIf(name -> !isDynamicDefault(name));
+          ofFile.forEach(configs::putIfAbsent);
+          all.put(id, configs);
+        });
+    return new ServerConfigs(all, controllers);
   }
 
   /** All that any broker has for it. */
@@ -41,7 +65,7 @@ public record ServerConfigs(
               synonyms.stream()
                   .filter(it -> configs.containsKey(it.name()))
                   .findFirst()
-                  .map(it -> it.converter().apply(configs.getOrDefault(it.name(), "")))
+                  .map(it -> it.converter().apply(configs.getOrDefault(it.name(), "").strip()))
                   .map(
                       it ->
                           name.equals(TopicSetting.RETENTION_MS.key) && it.startsWith("-")

@@ -26,6 +26,7 @@ import org.apache.kafka.common.metadata.RemoveUserScramCredentialRecord;
 import org.apache.kafka.common.metadata.UserScramCredentialRecord;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.server.common.MetadataVersion;
 import org.junit.jupiter.api.Test;
 
 class CatalogDifferencesTest {
@@ -105,6 +106,40 @@ class CatalogDifferencesTest {
     sides.brokerConfigs.put("log.retention.hours", "-1");
     assertThat(next())
         .containsExactly(new Change.Defaults(Map.of("retention.ms", "-1"), List.of()));
+  }
+
+  @Test
+  void aDefaultThatChangedBeforeATopicDidIsCopiedFirstWithoutAnotherSurvey() {
+    sides.brokerConfigs.put("log.retention.ms", "5000");
+    sides.realmConfigs.put("retention.ms", "5000");
+    sides.createInKafka("orders");
+    sides.configureInKafka("orders", "retention.ms", "-1");
+    create();
+
+    sides.configureInKafka(
+        new ConfigResource(ConfigResource.Type.BROKER, ""), "log.retention.ms", "-1");
+    sides.configureInKafka("orders", "retention.ms", null);
+    assertThat(next())
+        .containsExactly(new Change.Defaults(Map.of("retention.ms", "-1"), List.of()));
+
+    sides.configureInKafka(
+        new ConfigResource(ConfigResource.Type.BROKER, "0"), "log.retention.ms", "7000");
+    assertThat(next())
+        .containsExactly(new Change.Defaults(Map.of("retention.ms", "7000"), List.of()));
+  }
+
+  @Test
+  void anAclThatKafkaNeverMatchesGrantsNothing() {
+    sides.setVersion(MetadataVersion.IBP_3_9_IV0);
+    sides.log(acl(1, "10.0.0.0/8", AclPermissionType.ALLOW));
+    sides.log(acl(2, "::1", AclPermissionType.ALLOW));
+    sides.log(acl(3, "0:0:0:0:0:0:0:1", AclPermissionType.ALLOW));
+    changeAccess();
+    assertThat(sides.access.acls()).extracting(Acl::getName).containsExactly("topic3");
+
+    sides.setVersion(MetadataVersion.LATEST_PRODUCTION);
+    changeAccess();
+    assertThat(sides.access.acls()).extracting(Acl::getName).containsOnly("topic1", "topic3");
   }
 
   @Test

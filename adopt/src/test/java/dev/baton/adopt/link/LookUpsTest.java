@@ -45,6 +45,17 @@ class LookUpsTest {
   }
 
   @Test
+  void aChangeIsGivenOnlyToABrokerThatHasJustAnswered() throws Exception {
+    var running = lookUps.findRunning(BROKERS);
+    var _ = sent.take();
+    var second = sent.take();
+    assertThat(running).isNotDone();
+
+    second.complete(ANSWER);
+    assertThat(running.get()).isIn(BROKERS);
+  }
+
+  @Test
   void aSlowBrokersAnswerStillCounts() throws Exception {
     var answer = ask();
     var slow = sent.take();

@@ -10,6 +10,7 @@ import dev.baton.core.api.Sender;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Slices;
@@ -182,7 +183,21 @@ public final class TopicAdmin implements Broker.Topics {
             .setFromPartitions(topic.getFirstLegsCount())
             .putAllAssignments(assignments(topic.getFirstLegsCount(), named));
     return legs ->
-        CatalogChange.newBuilder().setGrowTopic(grow.addAllFirstLegs(leapt(legs, mustLeap)));
+        CatalogChange.newBuilder()
+            .setGrowTopic(grow.addAllFirstLegs(aboveKafka(topic, leapt(legs, mustLeap))));
+  }
+
+  /**
+   * A retired Kafka gives them leader epochs too, and clients ignore Baton's if those are lower.
+   */
+  private List<Leg> aboveKafka(Topic topic, List<Leg> legs) {
+    return copiesKafka
+            || topic.getKafkaId().isEmpty()
+            || catalog.featureLevel() < FeatureLevel.FIRST_EPOCHS
+        ? legs
+        : legs.stream()
+            .map(leg -> leg.toBuilder().setFirstEpoch(Adoptions.EPOCH_LEAP).build())
+            .toList();
   }
 
   /** They keep the balancer off partitions that begin on the nodes which an operator has named. */

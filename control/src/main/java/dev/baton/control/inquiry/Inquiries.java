@@ -3,6 +3,7 @@ package dev.baton.control.inquiry;
 import dev.baton.control.placement.DiskReports;
 import dev.baton.control.salvage.Salvager;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.KafkaOracle;
 import dev.baton.core.history.ReplicaInspector;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
@@ -12,7 +13,6 @@ import dev.baton.core.proto.ClientFinding;
 import dev.baton.core.proto.DiskReport;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
-import dev.baton.core.proto.KafkaNotes;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
@@ -22,7 +22,6 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.StatsRequest;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -46,7 +45,7 @@ public final class Inquiries {
   private final CensusAnswer census;
   private final PendingReplies<Finding> awaited = new PendingReplies<>(NOTHING);
   private long retiringUntilMs = Long.MIN_VALUE;
-  private Optional<KafkaNotes> kafkaNotes = Optional.empty();
+  private KafkaOracle kafka = KafkaOracle.NONE;
   private Broker.ClientPort clients = (_, done) -> done.accept(ClientFinding.getDefaultInstance());
 
   public Inquiries(
@@ -104,9 +103,9 @@ public final class Inquiries {
     clients = port;
   }
 
-  /** They go with each count. */
-  public void setKafkaNotes(KafkaNotes notes) {
-    kafkaNotes = Optional.of(notes);
+  /** What this node itself can say of an adopted Kafka. */
+  public void setKafka(KafkaOracle own) {
+    kafka = own;
   }
 
   public void askForDisk(int node, Consumer<Finding> done) {
@@ -227,7 +226,13 @@ public final class Inquiries {
               count ->
                   done.accept(
                       Finding.newBuilder()
-                          .setCount(kafkaNotes.map(count::setKafka).orElse(count))));
+                          .setCount(count.setKafka(host.directory().nodeState().getKafka()))));
+      case KAFKA ->
+          kafka.ask(
+              inquiry.getKafka(),
+              answer ->
+                  done.accept(
+                      answer.map(Finding.newBuilder()::setKafka).orElseGet(Finding::newBuilder)));
       case DISK -> disk.report(report -> done.accept(Finding.newBuilder().setDisk(report)));
       case EXAMINE -> inspector.examine(partition, inquiry.getExamine(), done);
       case CLIENTS ->

@@ -311,7 +311,8 @@ public final class Node {
     upgradeWatch = new UpgradeWatch(host, catalog);
     maintenance = new NodeMaintenance(host, catalog, inquiries, drainer, upgradeWatch);
     var bootstrap = new ClusterBootstrap(host, replicas, calls, config.seeds(), linkCheck);
-    operator = new NodeOperator(host, replicas, catalog, calls, bootstrap, inquiries, lineage);
+    operator =
+        new NodeOperator(host, replicas, catalog, calls, bootstrap, inquiries, lineage, drainer);
   }
 
   /** Takes the journal's next record. All come before {@link #start}. */

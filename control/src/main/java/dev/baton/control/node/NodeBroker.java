@@ -6,6 +6,7 @@ import dev.baton.control.inquiry.NodeCounter;
 import dev.baton.control.lifecycle.Lifecycle;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.operator.NodeAudit;
+import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
@@ -33,6 +34,7 @@ import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.ClientFinding;
 import dev.baton.core.proto.ClientInquiry;
 import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.OperatorAction;
@@ -214,7 +216,7 @@ record NodeBroker(
   @Override
   public void changeAccess(AccessChange change, Sender sender, Consumer<Reply> done) {
     // The envoy would undo the change, and so bring back a right that was reported as revoked.
-    if (Adoptions.isUnderWay(catalog.adoptedKafka()) && !sender.equals(Sender.SELF)) {
+    if (Adoptions.isUnderWay(catalog.adoptedKafka()) && !(sender instanceof Adopter.Copier)) {
       done.accept(Replies.refused("Kafka decides users and ACLs until it is retired"));
       return;
     }
@@ -232,7 +234,16 @@ record NodeBroker(
 
   @Override
   public void confirmRevocations(Consumer<Reply> done) {
-    fences.confirm(done);
+    if (Adoptions.isUnderWay(catalog.adoptedKafka())) {
+      confirmWithKafka(KafkaQuestion.Kind.REVOCATIONS_COPIED, done);
+    } else {
+      fences.confirm(done);
+    }
+  }
+
+  @Override
+  public void confirmWithKafka(KafkaQuestion.Kind kind, Consumer<Reply> done) {
+    catalog.confirmWithKafka(kind, done);
   }
 
   @Override

@@ -18,7 +18,6 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Upstream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -29,7 +28,7 @@ import java.util.stream.Stream;
  * nothing is left.
  */
 record KafkaAbandonment(
-    Host host, CatalogCopy catalog, Optional<Adopter.KafkaSide> side, AbandonRequest request) {
+    Host host, CatalogCopy catalog, NodeAdopter adopter, AbandonRequest request) {
   /** Kafka's nodes are known by their addresses, and the operator gives one word for all. */
   private static final int ID_OF_ALL = 0;
 
@@ -52,7 +51,8 @@ record KafkaAbandonment(
     var found = new Losses(Adoptions.KAFKA, isOver, false, losses(kafka, items), word.needed());
     if (isOver || kafka.getAbandoned()) {
       done.accept(found);
-    } else if (side.filter(Adopter.KafkaSide::answers).isPresent()) {
+    } else if (adopter.side().filter(Adopter.KafkaSide::answers).isPresent()
+        || adopter.otherFollower().isPresent()) {
       failed.accept(Replies.refused("Kafka is not lost: its controller answers"));
     } else if (!request.acceptLoss()) {
       done.accept(found);
@@ -106,7 +106,8 @@ record KafkaAbandonment(
   }
 
   private List<UnheardNode> nodesOf(AdoptedKafka kafka) {
-    var addresses = new TreeSet<>(side.map(Adopter.KafkaSide::brokerAddresses).orElse(List.of()));
+    var addresses =
+        new TreeSet<>(adopter.side().map(Adopter.KafkaSide::brokerAddresses).orElse(List.of()));
     Stream.of("bootstrap.servers", "bootstrap.controllers")
         .flatMap(key -> Stream.of(kafka.getPropertiesOrDefault(key, "").split(",", -1)))
         .map(address -> address.replaceFirst(".*://", "").strip())

@@ -17,6 +17,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -41,6 +42,11 @@ record KafkaRetirement(Host host, CatalogCopy catalog, NodeAdopter adopter, List
   }
 
   private Reply verdict(Adopter.KafkaSide side) {
+    Optional<Integer> better = adopter.otherFollower().filter(_ -> !side.answers());
+    if (better.isPresent()) {
+      return Replies.of(
+          Status.NOT_YET, "this node has lost Kafka's controller; ask node " + better.get());
+    }
     return side.lateChange()
         .filter(_ -> !accepted.contains(Risk.CLIENTS))
         .map(it -> Replies.refused(it + "; make it on Baton too, and add --accept clients"))

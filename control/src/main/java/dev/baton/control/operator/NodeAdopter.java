@@ -3,10 +3,12 @@ package dev.baton.control.operator;
 import dev.baton.control.controller.TopicAdmin;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.lifecycle.ClusterBootstrap;
+import dev.baton.control.placement.Drainer;
 import dev.baton.control.placement.HealthGate;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.KafkaOracle;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
@@ -17,6 +19,7 @@ import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.KafkaNotes;
+import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
@@ -25,11 +28,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** One node's {@link Adopter}. */
 final class NodeAdopter implements Adopter {
-  private static final long PATIENCE_MS = 2_000;
-  private static final long POLL_MS = 100;
 
   /** A look at the gates takes in every route. */
   private static final long GATE_MS = 250;
@@ -39,18 +41,28 @@ final class NodeAdopter implements Adopter {
   private final ClusterBootstrap bootstrap;
   private final TopicAdmin topics;
   private final Inquiries inquiries;
+  private final KafkaReach reach;
+  private final Drainer drainer;
   private KafkaNotes notes = KafkaNotes.getDefaultInstance();
   private boolean isGateOpen;
   private long gateDueMs = Long.MIN_VALUE;
   private long gatedNonce;
   private Optional<KafkaSide> side = Optional.empty();
 
-  NodeAdopter(Host host, CatalogCopy catalog, ClusterBootstrap bootstrap, Inquiries inquiries) {
+  NodeAdopter(
+      Host host,
+      CatalogCopy catalog,
+      ClusterBootstrap bootstrap,
+      Inquiries inquiries,
+      Drainer drainer) {
+    this.drainer = drainer;
     this.inquiries = inquiries;
     this.host = host;
     this.catalog = catalog;
     this.bootstrap = bootstrap;
     topics = TopicAdmin.forKafka(host, catalog);
+    reach = new KafkaReach(host, inquiries);
+    catalog.setKafka(reach);
   }
 
   @Override
@@ -102,6 +114,7 @@ final class NodeAdopter implements Adopter {
   @Override
   public void attach(KafkaSide attached) {
     side = Optional.of(attached);
+    inquiries.setKafka(attached);
   }
 
   @Override
@@ -119,7 +132,27 @@ final class NodeAdopter implements Adopter {
   @Override
   public void report(KafkaNotes latest) {
     notes = latest;
-    inquiries.setKafkaNotes(latest);
+    reach.publish(latest, Adoptions.isUnderWay(catalog.adoptedKafka()));
+    drainer.reconsider();
+  }
+
+  @Override
+  public boolean isEnvoy() {
+    return reach.envoy() == host.node();
+  }
+
+  @Override
+  public boolean leadsOutOfReach(int node) {
+    return !host.directory().isUp(node)
+        && host.routes().all().stream()
+            .anyMatch(
+                it ->
+                    it.getLeader() == node && !it.getDeleted() && host.directory().wayTo(it) != 0);
+  }
+
+  /** Another node that follows Kafka's metadata, if there is one. */
+  Optional<Integer> otherFollower() {
+    return reach.followers().stream().filter(it -> it != host.node()).findFirst();
   }
 
   Optional<KafkaSide> side() {
@@ -127,14 +160,30 @@ final class NodeAdopter implements Adopter {
   }
 
   List<RealmStatus.Problem> problems() {
-    return side
-        .flatMap(KafkaSide::lateChange)
+    if (Adoptions.isUnderWay(catalog.adoptedKafka())) {
+      return Stream.concat(reach.problems(), fencedNodes()).toList();
+    }
+    Stream<RealmStatus.Problem> late =
+        side.flatMap(KafkaSide::lateChange).stream()
+            .map(
+                it ->
+                    new RealmStatus.Problem(
+                        Adoptions.KAFKA, it, "make that change on Baton too, and then stop Kafka"));
+    return Stream.concat(late, reach.problemsOfRetired()).toList();
+  }
+
+  private Stream<RealmStatus.Problem> fencedNodes() {
+    return side.stream()
+        .flatMap(it -> it.fencedNodes().stream())
+        .filter(node -> host.directory().isUp(node) && !host.directory().isDraining(node))
         .map(
-            it ->
+            node ->
                 new RealmStatus.Problem(
-                    Adoptions.KAFKA, it, "make that change on Baton too, and then stop Kafka"))
-        .stream()
-        .toList();
+                    "node " + node,
+                    "Kafka has fenced it, and sends no client there",
+                    "if that lasts, see the log of node "
+                        + reach.envoy()
+                        + ", which sends its heartbeats"));
   }
 
   Function<PartitionId, Optional<String>> obstacles() {
@@ -153,14 +202,18 @@ final class NodeAdopter implements Adopter {
             () -> action.accept(side.orElseThrow()));
   }
 
-  /** The same, after a short wait for a topic that has just been created. */
+  /** The same for all that Kafka has decided by now, after a short wait for the copy. */
   void awaitSide(Consumer<Reply> notYet, Consumer<KafkaSide> action) {
-    awaitSide(host.scheduler().nowMs() + PATIENCE_MS, notYet, action);
-  }
-
-  private void awaitSide(long deadlineMs, Consumer<Reply> notYet, Consumer<KafkaSide> action) {
-    Consumer<Reply> again =
-        _ -> host.scheduler().after(POLL_MS, () -> awaitSide(deadlineMs, notYet, action));
-    withSide(host.scheduler().nowMs() < deadlineMs ? again : notYet, action);
+    Reply behind = Replies.of(Status.NOT_YET, "this node cannot confirm Kafka's latest metadata");
+    KafkaOracle own = side.isPresent() ? side.get() : KafkaOracle.NONE;
+    own.ask(
+        KafkaQuestion.newBuilder().setKind(KafkaQuestion.Kind.ALL_COPIED).build(),
+        answer -> {
+          if (answer.isPresent()) {
+            action.accept(side.orElseThrow());
+          } else {
+            withSide(notYet, _ -> notYet.accept(behind));
+          }
+        });
   }
 }

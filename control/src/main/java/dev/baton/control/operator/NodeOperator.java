@@ -4,6 +4,7 @@ import dev.baton.control.clients.ClientList;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.Inspections;
 import dev.baton.control.lifecycle.ClusterBootstrap;
+import dev.baton.control.placement.Drainer;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.ClientStatus;
 import dev.baton.core.api.Inspection;
@@ -50,7 +51,8 @@ public final class NodeOperator implements Operator {
       Calls calls,
       ClusterBootstrap bootstrap,
       Inquiries inquiries,
-      LineageGate lineage) {
+      LineageGate lineage,
+      Drainer drainer) {
     this.lineage = lineage;
     this.host = host;
     this.replicas = replicas;
@@ -58,7 +60,7 @@ public final class NodeOperator implements Operator {
     this.bootstrap = bootstrap;
     this.calls = calls;
     this.inquiries = inquiries;
-    this.adopter = new NodeAdopter(host, catalog, bootstrap, inquiries);
+    this.adopter = new NodeAdopter(host, catalog, bootstrap, inquiries, drainer);
     this.moves = new Moves(host, catalog, inquiries, adopter);
     this.moveWatch = new MoveWatch(host, catalog, inquiries, adopter);
     this.inspections = new Inspections(host, catalog, calls, inquiries, adopter::side);
@@ -198,7 +200,7 @@ public final class NodeOperator implements Operator {
   @Override
   public void abandon(AbandonRequest request, Consumer<Losses> done, Consumer<Reply> failed) {
     if (Adoptions.isNamedBy(catalog.adoptedKafka(), request.cluster())) {
-      new KafkaAbandonment(host, catalog, adopter.side(), request).run(done, failed);
+      new KafkaAbandonment(host, catalog, adopter, request).run(done, failed);
       return;
     }
     new CatalogReferral(host, catalog, inquiries)

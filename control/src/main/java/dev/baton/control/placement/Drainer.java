@@ -26,8 +26,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Hands over all that this node leads, while it is drained or about to stop. Each handoff is a
- * renewal with another member first, so nothing is copied and no controller is asked.
+ * Hands over all that this node leads, while it is drained, is about to stop, or alone has lost an
+ * adopted Kafka. Each handoff is a renewal with another member first, so nothing is copied and no
+ * controller is asked.
  *
  * <pre>
  * UNDRAINED     --its duty, or a signal-->        HANDING_OVER
@@ -248,7 +249,9 @@ public final class Drainer {
   }
 
   private boolean isWanted() {
-    return isStopping() || host.directory().duties().of(host.node()) != Duty.IN_SERVICE;
+    return isStopping()
+        || host.directory().duties().of(host.node()) != Duty.IN_SERVICE
+        || host.directory().nodeState().getKafka().getDraining();
   }
 
   private Drain drain() {

@@ -41,8 +41,17 @@ public interface Adopter {
   /** Replaces what this node tells others' plans and statuses. */
   void report(KafkaNotes notes);
 
+  /** Whether this node is the one to speak for the realm. For a moment, two may believe so. */
+  boolean isEnvoy();
+
+  /** Whether the node leads a partition, though this one reaches it only through another. */
+  boolean leadsOutOfReach(int node);
+
+  /** The sender of changes that copy a view of Kafka. It gives up once a later one is copied. */
+  interface Copier extends Sender {}
+
   /** What operators' commands ask about Kafka. It is asked, and answers, on the protocol loop. */
-  interface KafkaSide {
+  interface KafkaSide extends KafkaOracle {
     /**
      * What a survey has found.
      *
@@ -74,6 +83,9 @@ public interface Adopter {
 
     /** Whether this node can read the metadata log at one of Kafka's controllers. */
     boolean answers();
+
+    /** Baton's nodes that Kafka counts as down, and names to no client. */
+    List<Integer> fencedNodes();
 
     /** Of Kafka's brokers that were up when it last could, as HOST:PORT. */
     List<String> brokerAddresses();

@@ -9,6 +9,7 @@ import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.ClientFinding;
 import dev.baton.core.proto.ClientInquiry;
+import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
@@ -150,6 +151,11 @@ public interface Broker extends RealmView {
    * was acknowledged before the call. It may lack any other change.
    */
   default void confirmRevocations(Consumer<Reply> done) {
+    topics().confirm(done);
+  }
+
+  /** As {@link Topics#confirm}, and for that part of what an adopted Kafka has decided by now. */
+  default void confirmWithKafka(KafkaQuestion.Kind kind, Consumer<Reply> done) {
     topics().confirm(done);
   }
 

@@ -3,15 +3,19 @@ package dev.baton.core.catalog;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.api.KafkaOracle;
 import dev.baton.core.api.Sender;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.KafkaAnswer;
+import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
@@ -21,6 +25,7 @@ import dev.baton.core.state.PartitionState;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +41,9 @@ public final class CatalogCopy implements Catalog {
       Replies.of(Status.NOT_YET, "another change of the same thing came first").toBuilder()
           .setOvertaken(true)
           .build();
+
+  private static final Reply BEHIND_KAFKA =
+      Replies.of(Status.NOT_YET, "the catalog is not known to have caught up with Kafka");
 
   private final Replicas replicas;
   private final SharedState shared;
@@ -128,6 +136,29 @@ public final class CatalogCopy implements Catalog {
   /** Answered once this copy shows all that had committed at the time of the call. */
   public void confirm(Consumer<Reply> done) {
     shared.call(PartitionId.CATALOG, Requests.BARRIER, done);
+  }
+
+  /** The same, and for that part of what an adopted Kafka had committed, until it is retired. */
+  public void confirmWithKafka(KafkaQuestion.Kind kind, Consumer<Reply> done) {
+    // Another node may answer, whose copy is further on than this one.
+    Consumer<Optional<KafkaAnswer>> then =
+        answer -> answer.ifPresentOrElse(_ -> confirm(done), () -> done.accept(BEHIND_KAFKA));
+    confirm(
+        reply -> {
+          if (Replies.isOk(reply) && Adoptions.mustBeAsked(adoptedKafka())) {
+            kafka().ask(KafkaQuestion.newBuilder().setKind(kind).build(), then);
+          } else {
+            done.accept(reply);
+          }
+        });
+  }
+
+  public KafkaOracle kafka() {
+    return shared.kafka;
+  }
+
+  public void setKafka(KafkaOracle kafka) {
+    shared.kafka = kafka;
   }
 
   @Override

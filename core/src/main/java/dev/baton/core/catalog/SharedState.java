@@ -2,6 +2,7 @@ package dev.baton.core.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.api.KafkaOracle;
 import dev.baton.core.api.Sender;
 import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
@@ -30,6 +31,7 @@ public final class SharedState {
   private final Calls calls;
   private final Map<Waiter, Scheduler.Timer> waiters = new LinkedHashMap<>();
   private long lastTicket;
+  KafkaOracle kafka = KafkaOracle.NONE;
 
   public SharedState(Host host, Replicas replicas, Calls calls) {
     this.host = host;

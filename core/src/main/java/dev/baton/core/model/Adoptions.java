@@ -13,6 +13,9 @@ public final class Adoptions {
   /** What commands call it, in place of a cluster's name. */
   public static final String KAFKA = "kafka";
 
+  /** Baton's own leader epochs lie so far above those that a retired Kafka goes on giving out. */
+  public static final int EPOCH_LEAP = 1_000;
+
   private static final int DEFAULT_CUTS_PER_SECOND = 50;
 
   private Adoptions() {}
@@ -24,6 +27,11 @@ public final class Adoptions {
   /** Whether Kafka still decides topics, configs, users and ACLs. */
   public static boolean isUnderWay(AdoptedKafka kafka) {
     return exists(kafka) && !kafka.getRetired();
+  }
+
+  /** The same, and the catalog has the addresses at which nodes must ask it. */
+  public static boolean mustBeAsked(AdoptedKafka kafka) {
+    return isUnderWay(kafka) && kafka.getPropertiesCount() > 0;
   }
 
   /** Whether some consumer groups have yet to be imported. */

@@ -64,6 +64,7 @@ public final class LeaderServices {
   private final WriteBudget writes;
   private final WriteBudget deliveries;
   private final RetentionChecks retentionChecks;
+  private final KafkaTopicChecks kafkaTopicChecks;
   private final Compactions compactions;
   private final PacedQueue importedHistory;
   private final Calls calls;
@@ -94,6 +95,7 @@ public final class LeaderServices {
     this.producerBudget = new ProducerBudget(host, replicas, producerLimits);
     this.groupBudget = new GroupBudget(host, replicas, heapBytes);
     this.retentionChecks = new RetentionChecks(host, catalog);
+    this.kafkaTopicChecks = new KafkaTopicChecks(host, catalog);
     this.compactions = compactions;
     this.importedHistory = importedHistory;
     this.calls = calls;
@@ -182,7 +184,8 @@ public final class LeaderServices {
         parts.clocks(),
         parts.retention(),
         writes.open(parts.term()),
-        importedHistory);
+        importedHistory,
+        kafkaTopicChecks);
   }
 
   private void openShard(Replica replica, Leadership term) {

@@ -3,6 +3,7 @@ package dev.baton.core.service;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.NodeState;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,7 +51,8 @@ final class RetentionChecks {
       return;
     }
     List<Runnable> served = List.copyOf(waiting);
-    catalog.confirm(
+    catalog.confirmWithKafka(
+        KafkaQuestion.Kind.CONFIGS_COPIED,
         reply -> {
           boolean confirmed = Replies.isOk(reply);
           if (confirmed) {

@@ -52,6 +52,7 @@ final class UpstreamService implements Service {
   private final Retention retention;
   private final WriteBudget.Account writes;
   private final PacedQueue history;
+  private final KafkaTopicChecks topicChecks;
   private final List<Held> held = new ArrayList<>();
   private long heldBytes;
   private Scheduler.@Nullable Timer holdEnd;
@@ -66,7 +67,8 @@ final class UpstreamService implements Service {
       MemberClocks clocks,
       Retention retention,
       WriteBudget.Account writes,
-      PacedQueue history) {
+      PacedQueue history,
+      KafkaTopicChecks topicChecks) {
     this.host = host;
     this.replica = replica;
     this.term = term;
@@ -75,6 +77,7 @@ final class UpstreamService implements Service {
     this.retention = retention;
     this.writes = writes;
     this.history = history;
+    this.topicChecks = topicChecks;
     // An Adopt may be among the entries that the term has inherited.
     term.whenOpen(this::releaseIfSettled);
     term.whenEnded(() -> takeHeld().forEach(it -> it.done().accept(Replies.of(Status.NO_LEADER))));
@@ -97,7 +100,7 @@ final class UpstreamService implements Service {
 
   @Override
   public boolean takesForked(Request request) {
-    return !isClosed() && data.takesForked(request);
+    return !topicChecks.areNeeded() && !isClosed() && data.takesForked(request);
   }
 
   private static boolean needsWriter(Request request) {
@@ -114,7 +117,7 @@ final class UpstreamService implements Service {
               "a partition takes no transactions or scheduled messages while it can go back to"
                   + " Kafka: run `baton move release` first"));
     } else {
-      data.handle(request, done);
+      data.handle(request, topicChecks.guard(replica.id().topic(), done));
     }
   }
 
@@ -265,6 +268,7 @@ final class UpstreamService implements Service {
 
   private boolean isClosed() {
     return returnsUnderWay > 0
+        || topicChecks.doubts(replica.id().topic())
         || Routes.isOnKafka(replica.route())
         || (Adoptions.isUnreleased(replica.route()) && host.scheduler().nowMs() >= leaseEndMs);
   }

@@ -36,9 +36,6 @@ import java.util.TreeSet;
  * that. So a step from a deposed leader of Baton, or a repeated one, does no harm.
  */
 final class UpstreamFold {
-  /** Kafka's controllers may go on electing, unheard, until they are stopped. */
-  static final int EPOCH_LEAP = 1_000;
-
   private static final Reply OVERTAKEN = Replies.refused("a later step has overtaken this one");
 
   private final Route.Builder route;
@@ -256,7 +253,7 @@ final class UpstreamFold {
    * and no offset that a consumer has read is given to another record.
    */
   private Reply abandon(UpstreamChange.Abandon order) {
-    int epoch = Math.max(route.getLeaderEpoch() + EPOCH_LEAP, order.getEpoch());
+    int epoch = Math.max(route.getLeaderEpoch() + Adoptions.EPOCH_LEAP, order.getEpoch());
     if (isIn(Phase.PROVED)) {
       imports.appendTail();
     }
@@ -274,7 +271,7 @@ final class UpstreamFold {
     if (!isIn(Phase.ADOPTED) || !upstream().getWish().getReleased()) {
       return Replies.refused("Kafka's copies of the partition have not been released");
     }
-    beginEpoch(Math.max(order.getEpoch(), route.getLeaderEpoch()) + EPOCH_LEAP);
+    beginEpoch(Math.max(order.getEpoch(), route.getLeaderEpoch()) + Adoptions.EPOCH_LEAP);
     route.clearUpstream();
     return Replies.OK;
   }

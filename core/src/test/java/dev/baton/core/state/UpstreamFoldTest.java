@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.FeatureLevel;
@@ -221,7 +222,7 @@ class UpstreamFoldTest {
 
     assertThat(stored)
         .extracting(Batch::getLeaderEpoch)
-        .containsExactly(EPOCH + 1, 9 + UpstreamFold.EPOCH_LEAP);
+        .containsExactly(EPOCH + 1, 9 + Adoptions.EPOCH_LEAP);
     assertThat(state.route().hasUpstream()).isFalse();
   }
 

@@ -1,6 +1,7 @@
 package dev.baton.groups.shard;
 
 import dev.baton.core.model.RealmSettings;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -12,8 +13,11 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
 
 /** Where Baton's group settings differ from Kafka's defaults. docs/limits.md has the reasons. */
-final class GroupSettings {
-  static final GroupCoordinatorConfig KAFKA =
+public final class GroupSettings {
+  /** Flink asks for this much by default. */
+  public static final long MAX_TRANSACTION_TIMEOUT_MS = Duration.ofHours(1).toMillis();
+
+  public static final GroupCoordinatorConfig KAFKA =
       new GroupCoordinatorConfig(
           new AbstractConfig(
               GroupCoordinatorConfig.CONFIG_DEF,

@@ -17,8 +17,8 @@ import dev.baton.groups.proto.TransactionRow.Producer;
 import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.request.TransactionCalls;
+import dev.baton.groups.shard.GroupSettings;
 import dev.baton.groups.shard.ShardLog;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
@@ -51,8 +51,6 @@ import org.slf4j.LoggerFactory;
  * would.
  */
 final class ProducerRequests {
-  /** Flink asks for this much by default. */
-  private static final long MAX_TIMEOUT_MS = Duration.ofHours(1).toMillis();
 
   /** From this version on, EndTxn raises the epoch. */
   private static final short RAISES_EPOCH_VERSION = 5;
@@ -108,7 +106,7 @@ final class ProducerRequests {
         || resumes(request) != (request.producerEpoch() != RecordBatch.NO_PRODUCER_EPOCH)) {
       throw Errors.INVALID_REQUEST.exception();
     } else if (request.transactionTimeoutMs() <= 0
-        || request.transactionTimeoutMs() > MAX_TIMEOUT_MS) {
+        || request.transactionTimeoutMs() > GroupSettings.MAX_TRANSACTION_TIMEOUT_MS) {
       throw Errors.INVALID_TRANSACTION_TIMEOUT.exception();
     }
   }

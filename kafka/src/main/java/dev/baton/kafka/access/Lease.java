@@ -1,11 +1,14 @@
 package dev.baton.kafka.access;
 
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Reply;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.wire.CatalogChecks;
 import dev.baton.kafka.wire.Clients;
+import java.util.function.Consumer;
 
 /**
  * Bounds how old this node's users and ACLs can be.
@@ -14,7 +17,8 @@ import dev.baton.kafka.wire.Clients;
  * catalog, or failing that in the node's own cluster. Either has seen every revocation acknowledged
  * before then. So once a revocation is older than the lease is long, a node either has it or holds
  * no lease. Only the node's own monotonic clock is involved, and it runs on while the process is
- * stopped.
+ * stopped. Until an adopted Kafka is retired, revocations are acknowledged there, so the read must
+ * be of its metadata too.
  */
 public final class Lease implements AutoCloseable {
   private static final int RENEWALS_PER_LEASE = 10;
@@ -25,6 +29,7 @@ public final class Lease implements AutoCloseable {
   private final Mirror mirror;
   private final Scheduler scheduler;
   private final Clients clients;
+  private final CatalogChecks revocations;
   private final long lengthMs;
   private volatile long endMs = ClientProfile.NEVER;
   private Scheduler.Timer renewal = () -> {};
@@ -33,6 +38,7 @@ public final class Lease implements AutoCloseable {
     this.mirror = mirror;
     this.scheduler = mirror.scheduler();
     this.clients = clients;
+    this.revocations = new CatalogChecks(mirror, (core, answer) -> core.confirmRevocations(answer));
     this.lengthMs = lengthMs;
   }
 
@@ -84,12 +90,20 @@ public final class Lease implements AutoCloseable {
 
   private void renew(Runnable afterwards) {
     long askedAtMs = scheduler.nowMs();
-    clients.confirmCatalog(
+    Consumer<Boolean> finish =
         confirmed -> {
           if (confirmed) {
             extendFrom(askedAtMs);
           }
           afterwards.run();
+        };
+    clients.confirmCatalog(
+        confirmed -> {
+          if (confirmed && Adoptions.isUnderWay(mirror.catalog().adoptedKafka())) {
+            revocations.confirm(finish);
+          } else {
+            finish.accept(confirmed);
+          }
         });
   }
 }

@@ -6,6 +6,7 @@ import dev.baton.core.model.RealmSettings;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.quota.Quota;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,11 +77,19 @@ public final class ForeignSettings {
     return key != null && key.defaultValue().equals(value);
   }
 
-  /** Nothing for an ACL that names its host by other than an address, which Kafka never matches. */
-  public static Optional<Acl> ofAcl(AclBinding binding) {
+  /**
+   * Nothing for an ACL that Kafka never matches. It compares a host with the client's address as
+   * text, and takes it for a CIDR range only from 4.4 on.
+   */
+  public static Optional<Acl> ofAcl(AclBinding binding, boolean matchesRanges) {
+    String host = binding.entry().host();
     try {
-      var _ = HostPattern.parse(binding.entry().host());
-      return Optional.of(Acls.of(binding));
+      var _ = HostPattern.parse(host);
+      boolean canMatch =
+          host.contains("/")
+              ? matchesRanges
+              : host.equals("*") || InetAddress.ofLiteral(host).getHostAddress().equals(host);
+      return canMatch ? Optional.of(Acls.of(binding)) : Optional.empty();
     } catch (IllegalArgumentException _) {
       return Optional.empty();
     }

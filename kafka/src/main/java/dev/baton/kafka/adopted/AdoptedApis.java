@@ -3,6 +3,10 @@ package dev.baton.kafka.adopted;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.TopicSetting;
+import dev.baton.core.proto.KafkaQuestion;
+import dev.baton.core.proto.Reply;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.wire.Api;
@@ -14,17 +18,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.CreateAclsRequestData;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 
 /**
@@ -54,6 +67,8 @@ public final class AdoptedApis {
           ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS);
 
   private static final short FIRST_FETCH_WITH_BROKER_EPOCH = 15;
+  private static final long BIND_PATIENCE_MS = 10_000;
+  private static final long BIND_RETRY_MS = 100;
 
   private final Mirror mirror;
   private final KafkaSide kafka;
@@ -74,8 +89,79 @@ public final class AdoptedApis {
     return own.withHandler(
         (exchange, request) ->
             isUnderWay() && !(canAnswerAlone(request) && kafka.isSilent())
-                ? () -> answer(exchange, kafka.relay((ApiMessage) request, exchange.version()))
+                ? () -> relay(exchange, (ApiMessage) request)
                 : own.handler().prepare(exchange, request));
+  }
+
+  private void relay(Exchange exchange, ApiMessage request) {
+    if (exchange.header().apiKey().forwardable && exchange.awaitCatalogToChange()) {
+      return;
+    }
+    answer(
+        exchange,
+        kafka
+            .relay(request, exchange.version(), exchange)
+            .thenCompose(response -> onceBinding(request, exchange.version(), response)));
+  }
+
+  /**
+   * What must be in the catalog before the change is acknowledged. Other changes can do no harm
+   * meanwhile, since writes, expiry and compaction ask Kafka themselves.
+   */
+  private static Optional<KafkaQuestion.Kind> bindingPart(ApiMessage request) {
+    return switch (request) {
+      case CreateAclsRequestData _,
+          DeleteAclsRequestData _,
+          AlterUserScramCredentialsRequestData _ ->
+          Optional.of(KafkaQuestion.Kind.REVOCATIONS_COPIED);
+      case AlterConfigsRequestData _ -> Optional.of(KafkaQuestion.Kind.ALL_COPIED);
+      case IncrementalAlterConfigsRequestData alter
+          when alter.resources().stream()
+              .flatMap(it -> it.configs().stream())
+              .anyMatch(it -> it.name().equals(TopicSetting.MIN_INSYNC_REPLICAS)) ->
+          Optional.of(KafkaQuestion.Kind.ALL_COPIED);
+      default -> Optional.empty();
+    };
+  }
+
+  private CompletableFuture<ApiMessage> onceBinding(
+      ApiMessage request, short version, ApiMessage response) {
+    var copied = new CompletableFuture<Reply>();
+    bindingPart(request)
+        .ifPresentOrElse(
+            kind ->
+                mirror.fromAnyThread(
+                    () ->
+                        awaitCopy(
+                            kind, mirror.scheduler().nowMs() + BIND_PATIENCE_MS, copied::complete)),
+            () -> copied.complete(Replies.OK));
+    return copied.thenApply(
+        reply -> Replies.isOk(reply) ? response : timedOut(request, version, reply));
+  }
+
+  private void awaitCopy(KafkaQuestion.Kind kind, long deadlineMs, Consumer<Reply> done) {
+    mirror.<Reply>ask(
+        (core, answer) -> core.confirmWithKafka(kind, answer),
+        reply -> {
+          if (Replies.isOk(reply) || mirror.scheduler().nowMs() >= deadlineMs) {
+            done.accept(reply);
+          } else {
+            mirror.scheduler().after(BIND_RETRY_MS, () -> awaitCopy(kind, deadlineMs, done));
+          }
+        });
+  }
+
+  private static ApiMessage timedOut(ApiMessage request, short version, Reply cause) {
+    return AbstractRequest.parseRequest(
+            ApiKeys.forId(request.apiKey()),
+            version,
+            MessageUtil.toByteBufferAccessor(request, version))
+        .request
+        .getErrorResponse(
+            Errors.REQUEST_TIMED_OUT.exception(
+                "Kafka has answered, but the change may not bind Baton's nodes yet: "
+                    + cause.getReason()))
+        .data();
   }
 
   /**

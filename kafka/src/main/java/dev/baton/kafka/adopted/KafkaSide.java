@@ -1,5 +1,6 @@
 package dev.baton.kafka.adopted;
 
+import dev.baton.core.api.Sender;
 import dev.baton.kafka.routing.Endpoint;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -11,8 +12,11 @@ public interface KafkaSide {
   /** Answers one of its brokers, which follows partitions that Baton leads. */
   CompletableFuture<ApiMessage> serveFollower(FetchRequestData request);
 
-  /** Has one of its brokers answer a client's request, under Baton's own login. */
-  CompletableFuture<ApiMessage> relay(ApiMessage request, short version);
+  /**
+   * Has one of its brokers answer a client's request, under Baton's own login. A change is sent
+   * only while its sender waits.
+   */
+  CompletableFuture<ApiMessage> relay(ApiMessage request, short version, Sender sender);
 
   /** Whether none of its brokers answers this node. It answers at once. */
   boolean isSilent();

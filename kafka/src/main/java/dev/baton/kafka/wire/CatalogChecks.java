@@ -11,16 +11,22 @@ import java.util.function.Consumer;
  * Confirms the catalog for any number of requests with one quorum read at a time. A request never
  * shares a read that began before it arrived, since that one may miss a topic just created.
  */
-final class CatalogChecks {
+public final class CatalogChecks {
   private final Mirror mirror;
+  private final Mirror.Question<Reply> read;
   private List<Consumer<Boolean>> waiting = new ArrayList<>();
   private boolean reading;
 
   CatalogChecks(Mirror mirror) {
-    this.mirror = mirror;
+    this(mirror, (core, answer) -> core.topics().confirm(answer));
   }
 
-  void confirm(Consumer<Boolean> done) {
+  public CatalogChecks(Mirror mirror, Mirror.Question<Reply> read) {
+    this.mirror = mirror;
+    this.read = read;
+  }
+
+  public void confirm(Consumer<Boolean> done) {
     waiting.add(done);
     readIfWanted();
   }
@@ -32,9 +38,7 @@ final class CatalogChecks {
     reading = true;
     List<Consumer<Boolean>> served = waiting;
     waiting = new ArrayList<>();
-    mirror.<Reply>ask(
-        (core, answer) -> core.topics().confirm(answer),
-        reply -> later(served, Replies.isOk(reply)));
+    mirror.<Reply>ask(read, reply -> later(served, Replies.isOk(reply)));
   }
 
   /** The requests go on to call the broker, which is in the middle of answering. */

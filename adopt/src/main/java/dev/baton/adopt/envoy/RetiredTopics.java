@@ -1,0 +1,92 @@
+package dev.baton.adopt.envoy;
+
+import static org.apache.kafka.common.internals.Topic.isInternal;
+
+import dev.baton.adopt.link.KafkaView;
+import dev.baton.core.api.Catalog;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.request.TopicIds;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A retired Kafka's topics beside the catalog's. Its brokers give clients their first Metadata for
+ * as long as they run, so it must follow the catalog now. A topic that is created on Baton gets a
+ * <em>placeholder</em> there: a topic of that name, with no replica on a broker.
+ */
+record RetiredTopics(KafkaView view, Catalog catalog) {
+  /**
+   * "BatonTop", in a config that means nothing without a log. It tells placeholders from others.
+   */
+  static final Map.Entry<String, String> MARK =
+      Map.entry(TopicConfig.FLUSH_MS_CONFIG, Long.toString(0x4261746f6e546f70L));
+
+  /** The catalog's topic for one of Kafka's. */
+  @Nullable Topic counterpartOf(Uuid id, String name) {
+    return isPlaceholder(name) ? catalog.topic(name) : TopicIds.find(catalog, id);
+  }
+
+  /** Never one that a client has made in Kafka since the retirement, whose records may be there. */
+  List<TopicImage> toDelete() {
+    return theirs()
+        .filter(
+            it -> lacksCounterpart(it) ? isExpected(it) : isPlaceholder(it.name()) && isLarger(it))
+        .toList();
+  }
+
+  /** Those that Kafka lacks, or has with too few partitions. */
+  List<Topic> toExtend() {
+    return catalog.topics().stream()
+        .filter(
+            ours -> {
+              TopicImage named = view.image().topics().getTopic(ours.getName());
+              return named == null
+                  ? ours.getKafkaId().isEmpty()
+                  : !lacksCounterpart(named)
+                      && named.partitions().size() < ours.getFirstLegsCount();
+            })
+        .toList();
+  }
+
+  /** Whether a client has created, grown or deleted a topic in Kafka since the retirement. */
+  boolean wereChangedInKafka() {
+    return theirs()
+            .anyMatch(
+                it ->
+                    lacksCounterpart(it)
+                        ? !isExpected(it)
+                        : !isPlaceholder(it.name()) && isLarger(it))
+        || catalog.topics().stream()
+            .filter(it -> !it.getKafkaId().isEmpty())
+            .anyMatch(it -> view.image().topics().getTopic(TopicIds.of(catalog, it)) == null);
+  }
+
+  private Stream<TopicImage> theirs() {
+    return view.image().topics().topicsById().values().stream()
+        .filter(it -> !isInternal(it.name()));
+  }
+
+  private boolean lacksCounterpart(TopicImage topic) {
+    return counterpartOf(topic.id(), topic.name()) == null;
+  }
+
+  private boolean isLarger(TopicImage topic) {
+    Topic ours = counterpartOf(topic.id(), topic.name());
+    return ours != null && topic.partitions().size() > ours.getFirstLegsCount();
+  }
+
+  private boolean isExpected(TopicImage topic) {
+    return isPlaceholder(topic.name())
+        || catalog.adoptedKafka().containsLastDigests(LateChanges.keyOf(topic));
+  }
+
+  private boolean isPlaceholder(String name) {
+    return catalog.adoptedKafka().getRetired()
+        && MARK.getValue().equals(view.configs(name).get(MARK.getKey()));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.baton.adopt.envoy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.adopt.BothSides;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.request.TopicIds;
+import java.util.Collections;
+import java.util.Optional;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.metadata.RemoveTopicRecord;
+import org.apache.kafka.image.TopicImage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RetiredTopicsTest {
+  private final BothSides sides = new BothSides();
+  private final Uuid orders = sides.createInKafka("orders");
+
+  @BeforeEach
+  void retire() {
+    sides.configureInKafka("orders", "retention.ms", "-1");
+    sides.topics.add(topic("orders", 1).setKafkaId(TopicIds.bytesOf(orders)).build());
+    sides
+        .adopted
+        .setRetired(true)
+        .putAllLastDigests(new LateChanges().digests(sides.view().image()));
+    assertAgreed();
+  }
+
+  @Test
+  void aTopicThatGrowsOnBatonGrowsInKafka() {
+    sides.topics.set(0, topic("orders", 2).setKafkaId(TopicIds.bytesOf(orders)).build());
+    assertThat(both().toExtend()).isEqualTo(sides.topics);
+
+    sides.addPartition(orders, 1);
+    assertAgreed();
+  }
+
+  @Test
+  void aTopicThatIsRecreatedOnBatonIsDeletedInKafkaAndThenGetsAPlaceholder() {
+    sides.topics.set(0, topic("orders", 1).build());
+    assertThat(both().toDelete()).extracting(TopicImage::id).containsExactly(orders);
+    assertThat(both().toExtend()).isEmpty();
+
+    sides.log(new RemoveTopicRecord().setTopicId(orders));
+    assertThat(both().toExtend()).isEqualTo(sides.topics);
+
+    Uuid placeholder = sides.createInKafka("orders");
+    sides.configureInKafka("orders", RetiredTopics.MARK.getKey(), RetiredTopics.MARK.getValue());
+    assertAgreed();
+    assertThat(both().counterpartOf(placeholder, "orders")).isEqualTo(sides.topics.getFirst());
+
+    sides.topics.clear();
+    assertThat(both().toDelete()).extracting(TopicImage::id).containsExactly(placeholder);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"create, topics", "grow, topics", "delete, topics", "configure, configs"})
+  void whatAClientChangesInKafkaIsReportedAndLeftAlone(String change, String kind) {
+    switch (change) {
+      case "create" -> sides.createInKafka("late");
+      case "grow" -> sides.addPartition(orders, 1);
+      case "delete" -> sides.log(new RemoveTopicRecord().setTopicId(orders));
+      default -> sides.configureInKafka("orders", "retention.ms", "1");
+    }
+
+    assertThat(lateChange().orElseThrow()).contains("Kafka's " + kind + " were changed");
+    assertThat(both().toDelete()).isEmpty();
+    assertThat(both().toExtend()).isEmpty();
+  }
+
+  private void assertAgreed() {
+    assertThat(both().toDelete()).isEmpty();
+    assertThat(both().toExtend()).isEmpty();
+    assertThat(lateChange()).isEmpty();
+  }
+
+  private Optional<String> lateChange() {
+    return new LateChanges().since(sides, sides.view());
+  }
+
+  private RetiredTopics both() {
+    return new RetiredTopics(sides.view(), sides);
+  }
+
+  private static Topic.Builder topic(String name, int partitions) {
+    return Topic.newBuilder()
+        .setName(name)
+        .addAllFirstLegs(Collections.nCopies(partitions, Leg.getDefaultInstance()));
+  }
+}
