@@ -71,6 +71,22 @@ class ObjectionsTest {
     assertThat(blockers()).contains("topic orders", name);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "group.min.session.timeout.ms, 6000, 5999",
+    "group.max.session.timeout.ms, 1800000, 1800001",
+    "offset.metadata.max.bytes, 4096, 4097",
+    "transaction.max.timeout.ms, 3600000, 3600001",
+    "group.consumer.assignors, 'uniform,range', 'range,com.example.Sticky'"
+  })
+  void brokersMayAdmitNoClientThatBatonWouldRefuse(String name, String fit, String unfit) {
+    sides.brokerConfigs.put(name, fit);
+    assertThat(blockers()).isEmpty();
+
+    sides.brokerConfigs.put(name, unfit);
+    assertThat(blockers()).contains(name);
+  }
+
   @Test
   void brokersMustAgreeOnRetention() {
     sides.brokerConfigs.put("log.retention.hours", "1");
