@@ -15,7 +15,9 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.server.admin.AdminRoute;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -272,20 +274,33 @@ class OperatingTest {
     try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String address = "127.0.0.1:" + silent.getLocalPort();
       Thread.startVirtualThread(() -> hangUpOnAll(silent));
-      var listed = new Losses("new", false, false, List.of(), List.of(new UnheardNode(8, address)));
-      List<String> rounds =
-          node.on(
-              AdminRoute.ABANDON,
-              new Answer(200, listed),
-              new Answer(200, listed),
-              new Answer(200, new Losses("new", true, false, List.of(), List.of())));
-      node.on(AdminRoute.STATUS, newClusterAsSeenBy(7, address));
-
-      run("abandon", "new", "--accept-loss").assertFailsWith("add --stopped");
-      assertThat(run("abandon", "new", "--accept-loss", "--stopped").exitCode()).isZero();
-
-      assertThat(rounds).hasSize(3).last().asString().contains("\"stopped\":[8]");
+      expectTheWordToBeNeeded(address);
     }
+  }
+
+  /** A port that is taken and refuses connections is what a firewall makes of a running node. */
+  @Test
+  void soDoesOneWhoseConnectionsAreOnlyRejected() throws IOException {
+    try (var rejecting = new Socket()) {
+      rejecting.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      expectTheWordToBeNeeded("127.0.0.1:" + rejecting.getLocalPort());
+    }
+  }
+
+  private void expectTheWordToBeNeeded(String address) {
+    var listed = new Losses("new", false, false, List.of(), List.of(new UnheardNode(8, address)));
+    List<String> rounds =
+        node.on(
+            AdminRoute.ABANDON,
+            new Answer(200, listed),
+            new Answer(200, listed),
+            new Answer(200, new Losses("new", true, false, List.of(), List.of())));
+    node.on(AdminRoute.STATUS, newClusterAsSeenBy(7, address));
+
+    run("abandon", "new", "--accept-loss").assertFailsWith("add --stopped");
+    assertThat(run("abandon", "new", "--accept-loss", "--stopped").exitCode()).isZero();
+
+    assertThat(rounds).hasSize(3).last().asString().contains("\"stopped\":[8]");
   }
 
   private static void hangUpOnAll(ServerSocket listener) {

@@ -7,8 +7,8 @@ import dev.baton.core.api.UnheardNode;
 import dev.baton.server.AdminException;
 import dev.baton.server.net.Address;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
@@ -28,14 +28,14 @@ final class StoppedNodes {
 
   private enum Finding {
     RUNS,
-    /** Its machine says that nothing listens there, or another node does. */
+    /** Its port is free on this very machine, or another node answers there. */
     STOPPED,
-    SILENT
+    UNKNOWN
   }
 
   @Option(
       names = "--stopped",
-      description = "Give your word that the nodes whose machines do not answer are stopped.")
+      description = "Give your word that the nodes which do not answer are stopped.")
   boolean hasWord;
 
   /** Returns their ids. A node that answers is never taken for stopped. */
@@ -68,25 +68,36 @@ final class StoppedNodes {
                   + " Mend the link, or stop them")
               .formatted(found.get(Finding.RUNS)));
     }
-    if (found.containsKey(Finding.SILENT) && acts && !hasWord) {
+    if (found.containsKey(Finding.UNKNOWN) && acts && !hasWord) {
       throw new Failure(
           ("nodes %s cannot be seen to be stopped, and behind a cut they would acknowledge writes"
                   + " that are then lost. Make sure that they are, and add --stopped")
-              .formatted(found.get(Finding.SILENT)));
+              .formatted(found.get(Finding.UNKNOWN)));
     }
     return nodes.stream().map(UnheardNode::id).toList();
   }
 
   private static Finding connect(UnheardNode node) {
-    Address address = Address.parse(node.admin());
+    Address parsed = Address.parse(node.admin());
+    var address = new InetSocketAddress(parsed.host(), parsed.port());
     try (var socket = new Socket()) {
-      socket.connect(
-          new InetSocketAddress(address.host(), address.port()), (int) PROBE_TIMEOUT.toMillis());
+      socket.connect(address, (int) PROBE_TIMEOUT.toMillis());
       return Finding.RUNS;
-    } catch (ConnectException _) {
-      return Finding.STOPPED;
     } catch (IOException _) {
-      return Finding.SILENT;
+      return isFreeHere(address) ? Finding.STOPPED : Finding.UNKNOWN;
+    }
+  }
+
+  /** A firewall can refuse a connection to a running node, but cannot free its port. */
+  private static boolean isFreeHere(InetSocketAddress address) {
+    try (var socket = new Socket()) {
+      socket.setReuseAddress(true);
+      socket.bind(address);
+      // Linux can be set to bind other machines' addresses too.
+      return address.getAddress().isLoopbackAddress()
+          || NetworkInterface.getByInetAddress(address.getAddress()) != null;
+    } catch (IOException _) {
+      return false;
     }
   }
 
@@ -101,7 +112,7 @@ final class StoppedNodes {
           ? Finding.RUNS
           : Finding.STOPPED;
     } catch (AdminException failure) {
-      return failure.kind() == AdminException.Kind.TRY_AGAIN ? Finding.RUNS : Finding.SILENT;
+      return failure.kind() == AdminException.Kind.TRY_AGAIN ? Finding.RUNS : Finding.UNKNOWN;
     }
   }
 }
