@@ -19,12 +19,15 @@ import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.Slots;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * no hole, not yet a member report to a plan that copies first
  * no hole, leg unreleased   flush, check the digests if others are to let go, and report
  * a digest differs          remove that chunk, which leaves a hole
+ * either, after a report    take the report back
  * </pre>
  */
 public final class HistoryRepair {
@@ -59,8 +63,11 @@ public final class HistoryRepair {
     /** The leg for which the history was last found durable and whole. */
     long heldInLeg;
 
-    /** For each history, how far this incarnation has checked the digests. */
-    final Map<PartitionId, Long> verifiedTo = new HashMap<>(1);
+    /** The chunks whose digests this incarnation has checked, and had no cause to doubt since. */
+    final Set<Piece> verified = new HashSet<>(0);
+
+    /** The leg in which it has last reported. */
+    long reportedInLeg;
 
     /** The leg in which a copy has last fetched all that any holder would give. */
     long copiedInLeg;
@@ -140,16 +147,18 @@ public final class HistoryRepair {
     long leg = replica.route().getLeg().getNumber();
     replica.setHistoryWhole(
         !holed || state.copiedInLeg == leg || host.directory().nodeState().getDiskLow());
+    if (holed) {
+      state.heldInLeg = 0;
+      state.verified.removeIf(piece -> !verifier.isHeld(piece));
+    }
+    Route route = replica.route();
+    if (route.getUnreleased() && state.reportedInLeg == leg && state.heldInLeg != leg) {
+      report(replica, Releases.NO_LEG);
+    }
     if (state.busy) {
       return;
     }
-    Route route = replica.route();
     if (holed) {
-      state.heldInLeg = 0;
-      for (History history : replica.state().content().histories()) {
-        long missing = host.store().firstMissing(history.key(), history.retainedFrom());
-        state.verifiedTo.computeIfPresent(history.key(), (_, to) -> Math.min(to, missing));
-      }
       if (state.waitedInLeg != leg && standIns.isWorthWaiting(replica)) {
         Runnable resume = occupy(replica, state);
         standIns.await(
@@ -181,7 +190,8 @@ public final class HistoryRepair {
       }
     } else if (route.getUnreleased() && route.getOpen()) {
       if (state.heldInLeg == leg) {
-        report(replica);
+        state.reportedInLeg = leg;
+        report(replica, leg);
       } else {
         confirm(replica, state, occupy(replica, state));
       }
@@ -201,7 +211,11 @@ public final class HistoryRepair {
         replica,
         piece.key(),
         piece.chunk(),
-        _ -> {
+        good -> {
+          if (!good) {
+            state.heldInLeg = 0;
+            state.verified.remove(piece);
+          }
           resume.run();
           done.run();
         });
@@ -302,22 +316,18 @@ public final class HistoryRepair {
   private void confirm(Replica replica, Progress state, Runnable done) {
     long leg = replica.route().getLeg().getNumber();
     state.unflushed = false;
+    List<Piece> due = pieces(replica).filter(piece -> isCheckedForRelease(replica, piece)).toList();
+    state.verified.retainAll(pieces(replica).collect(Collectors.toSet()));
     Runnable held =
         () -> {
-          state.heldInLeg = leg;
+          state.heldInLeg = state.verified.containsAll(due) ? leg : 0;
           host.journal().whenDurable(done);
         };
     if (pieces(replica).findAny().isEmpty()) {
       held.run();
       return;
     }
-    List<Piece> unverified =
-        pieces(replica)
-            .filter(piece -> isCheckedForRelease(replica, piece))
-            .filter(
-                piece ->
-                    piece.chunk().getEndOffset() > state.verifiedTo.getOrDefault(piece.key(), 0L))
-            .toList();
+    List<Piece> unverified = due.stream().filter(piece -> !state.verified.contains(piece)).toList();
     Runnable passed = unverified.isEmpty() ? held : () -> host.store().checkLayout(held);
     host.store()
         .flush(keys(replica), () -> verify(replica, state, unverified.iterator(), passed, done));
@@ -336,7 +346,7 @@ public final class HistoryRepair {
         piece.chunk(),
         good -> {
           if (good) {
-            state.verifiedTo.put(piece.key(), piece.chunk().getEndOffset());
+            state.verified.add(piece);
             verify(replica, state, pieces, passed, failed);
           } else {
             state.failures++;
@@ -345,13 +355,13 @@ public final class HistoryRepair {
         });
   }
 
-  private void report(Replica replica) {
+  private void report(Replica replica, long leg) {
     Member leader = replica.leader();
     if (host.self().equals(leader)) {
-      releases.onHeld(host.self(), replica.id(), replica.route().getLeg().getNumber());
+      releases.onHeld(host.self(), replica.id(), leg);
     } else if (leader != null) {
-      replica.send(
-          leader, PeerMessage.newBuilder().setHistoryHeld(HistoryHeld.getDefaultInstance()));
+      var report = PeerMessage.newBuilder().setPartition(replica.id().packed()).setLeg(leg);
+      host.peers().send(leader, report.setHistoryHeld(HistoryHeld.getDefaultInstance()).build());
     }
   }
 

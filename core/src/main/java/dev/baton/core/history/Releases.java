@@ -24,6 +24,9 @@ import java.util.Set;
  * each cluster that earlier members belong to, and only then commits the Release that lets them go.
  */
 public final class Releases {
+  /** A report for it takes the member's last one back. Earlier builds ignore it. */
+  static final long NO_LEG = 0;
+
   private static final long RETRY_MS = 500;
 
   private record Reports(Replica replica, Leadership term, Set<Member> holders) {}
@@ -50,7 +53,13 @@ public final class Releases {
     }
     Route route = tally.replica().route();
     List<Member> members = route.getLeg().getMembersList();
-    if (leg == route.getLeg().getNumber()
+    if (leg == NO_LEG && tally.holders().contains(member)) {
+      // A fresh tally ends any release that is under way for this one.
+      var others = new HashSet<>(tally.holders());
+      others.remove(member);
+      tally.holders().clear();
+      reports.put(partition, new Reports(tally.replica(), tally.term(), others));
+    } else if (leg == route.getLeg().getNumber()
         && route.getUnreleased()
         && members.contains(member)
         && tally.holders().add(member)
@@ -60,7 +69,7 @@ public final class Releases {
   }
 
   private void raiseFloors(Reports tally, Route route, int cluster) {
-    if (!tally.term().takesWrites()) {
+    if (!tally.term().takesWrites() || tally.holders().isEmpty()) {
       return;
     }
     if (cluster == route.getFormerCount() || tally.replica().id().isControl()) {

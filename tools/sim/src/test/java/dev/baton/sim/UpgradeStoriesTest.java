@@ -22,6 +22,8 @@ import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -99,6 +101,29 @@ class UpgradeStoriesTest extends MaintenanceStories {
     assertThat(count(Event.RESEATED)).isGreaterThanOrEqualTo(2L * 3 * all.size());
     assertThat(count(Event.HISTORY_COPIED)).isEqualTo(copies);
     assertThat(all.stream().map(this::membersOf)).containsExactlyElementsOf(seats);
+  }
+
+  @Test
+  void chunksThatTheReleasesOfStandInsSkippedAreCheckedBeforeATrueHolderGoes() {
+    start(4, 0);
+    scenario.runFor(20_000); // The scrub would find it.
+    Machine garbled = Collections.min(members(), Comparator.comparingInt(Machine::id));
+    garbled.drive().garbleNext(partition::equals);
+    scenario.write(partition, 3);
+    scenario.runFor(1_000);
+    garbled.process().run(() -> garbled.process().store().flush(() -> {}));
+    order((core, done) -> core.startUpgrade(request("a", OLD, "v2", false), done));
+    drive("a", this::installV2, _ -> route().hasLoan() && !route().hasPlanned());
+    scenario.write(partition, 3);
+    drive("a", this::installV2, _ -> !route().hasLoan());
+    order((core, done) -> core.cancelUpgrade(done));
+    assertThat(count(Event.DIGEST_MISMATCH)).isZero();
+
+    Machine leaving = members().stream().filter(it -> !it.equals(garbled)).findAny().orElseThrow();
+    order((core, done) -> core.beginDecommission(ids(leaving), List.of(), done));
+    scenario.runUntil("it is let go", () -> !Routes.names(route(), leaving.id()));
+
+    assertThat(count(Event.DIGEST_MISMATCH)).isPositive();
   }
 
   @Test
