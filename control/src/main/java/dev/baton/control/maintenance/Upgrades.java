@@ -9,6 +9,7 @@ import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.maintenance.Wave.Verdict;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Survey;
+import dev.baton.control.placement.WaitLimit;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.UpgradeStatus;
@@ -94,6 +95,11 @@ final class Upgrades {
         || judged.getState() != State.RUNNING
         || judged.getStep() != Upgrade.Step.CHECKING) {
       done.accept(verdict);
+      return;
+    }
+    Optional<String> overload = WaitLimit.overload(host.directory(), judged.getCluster());
+    if (overload.isPresent()) {
+      done.accept(new Verdict.Wait(overload.get(), List.of()));
       return;
     }
     checkClients(

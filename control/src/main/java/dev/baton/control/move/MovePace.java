@@ -1,5 +1,6 @@
 package dev.baton.control.move;
 
+import dev.baton.control.placement.WaitLimit;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Move;
 
@@ -21,6 +22,9 @@ public final class MovePace {
 
   private static final double DOUBLING_MS = 3_000;
 
+  /** While writes wait over half of their limit. */
+  private static final double HALVING_MS = 1_000;
+
   static final double SLOWEST_SHARE = 0.1;
 
   /**
@@ -33,7 +37,7 @@ public final class MovePace {
   private long allowanceAtMs;
   private long pacedMoveId;
 
-  /** The time for which the pace has been rising. It passes only as fast as the move may go. */
+  /** The time for which the pace has risen, less its falls. Congested nodes slow it. */
   private double rampMs;
 
   /** How many plain handoffs this partition's counts as. */
@@ -66,22 +70,32 @@ public final class MovePace {
   /**
    * Returns the handoffs a second that it now allows.
    *
-   * @param worstWaitMs of writes on any node, for the operator's limit. The move slows down from
-   *     half of that, and stops past it
+   * @param waitMs of live writes. The move slows down from half of its {@link WaitLimit}, and stops
+   *     past it
    * @param nodesShare the part of the pace that congested nodes allow
    */
-  double refill(Move move, int targetNodes, long nowMs, int worstWaitMs, double nodesShare) {
-    int limitMs = move.getMaxWaitMs() > 0 ? move.getMaxWaitMs() : Integer.MAX_VALUE;
-    double share = shareAt(worstWaitMs, limitMs / 2.0);
+  double refill(Move move, int targetNodes, long nowMs, int waitMs, double nodesShare) {
+    int limitMs = WaitLimit.limitMs(move);
+    double share = shareAt(waitMs, limitMs / 2.0);
     long elapsedMs = nowMs - allowanceAtMs;
+    double slope = share < 1 ? -DOUBLING_MS / HALVING_MS : nodesShare;
+    double topMs =
+        DOUBLING_MS
+            * StrictMath.log(fullPace(targetNodes) / FIRST_HANDOFFS_PER_SECOND)
+            / StrictMath.log(2);
     rampMs =
-        pacedMoveId == move.getFirstId() ? rampMs + elapsedMs * Math.min(share, nodesShare) : 0;
+        pacedMoveId == move.getFirstId() ? Math.clamp(rampMs + elapsedMs * slope, 0, topMs) : 0;
     pacedMoveId = move.getFirstId();
     double perSecond = handoffsPerSecond(move, targetNodes, rampMs) * share;
     allowance =
-        worstWaitMs > limitMs ? Math.min(allowance, 0) : refilled(allowance, perSecond, elapsedMs);
+        waitMs > limitMs ? Math.min(allowance, 0) : refilled(allowance, perSecond, elapsedMs);
     allowanceAtMs = nowMs;
     return perSecond;
+  }
+
+  /** After a stop it starts gently again, as nothing has shown that there is room for more. */
+  void stop() {
+    pacedMoveId = -1;
   }
 
   boolean allows() {
@@ -95,7 +109,10 @@ public final class MovePace {
   private static double handoffsPerSecond(Move move, int targetNodes, double ageMs) {
     double ramp = FIRST_HANDOFFS_PER_SECOND * StrictMath.pow(2, ageMs / DOUBLING_MS);
     int asked = move.getHandoffsPerSecond();
-    double full = Math.max(FULL_HANDOFFS_PER_SECOND, FULL_HANDOFFS_PER_NODE_SECOND * targetNodes);
-    return asked > 0 ? asked : Math.min(ramp, full);
+    return asked > 0 ? asked : Math.min(ramp, fullPace(targetNodes));
+  }
+
+  private static double fullPace(int targetNodes) {
+    return Math.max(FULL_HANDOFFS_PER_SECOND, FULL_HANDOFFS_PER_NODE_SECOND * targetNodes);
   }
 }

@@ -8,6 +8,7 @@ import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Repairer;
 import dev.baton.control.placement.Reservations;
 import dev.baton.control.placement.Survey;
+import dev.baton.control.placement.WaitLimit;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
@@ -197,8 +198,8 @@ public final class Mover {
     left.shadowing.removeIf(item -> !scope.isOnSource(afresh(item)));
     int nodes = host.directory().nodesOf(host.cluster()).size();
     long nowMs = host.scheduler().nowMs();
-    int worstWaitMs = HealthGate.worstWait(host.directory(), scope.move()).ms();
-    double perSecond = pace.refill(scope.move(), nodes, nowMs, worstWaitMs, nodePaces.share());
+    int waitMs = WaitLimit.waitOf(host.directory(), scope.move()).ms();
+    double perSecond = pace.refill(scope.move(), nodes, nowMs, waitMs, nodePaces.share());
     nodePaces.refill(host.directory(), scope.move(), nowMs, perSecond);
     int maxShadowing = Math.max(MIN_SHADOWING, SHADOWING_PER_NODE * nodes);
     int unplaced = 0;
@@ -301,6 +302,7 @@ public final class Mover {
       if (cause.isEmpty()) {
         host.observer().log("the move goes on");
       } else {
+        pace.stop();
         host.observer().warn("the move waits: " + cause);
       }
     }

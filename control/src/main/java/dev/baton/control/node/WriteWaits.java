@@ -4,7 +4,8 @@ import dev.baton.core.history.BackgroundPacer;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Headroom;
 import dev.baton.core.proto.NodeState;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,7 +15,13 @@ import java.util.function.LongSupplier;
  */
 final class WriteWaits {
   private static final long INTERVAL_MS = 250;
-  private static final int INTERVALS_KEPT = 4;
+
+  // A wait is kept for twice its length, within these bounds, as the next slow write shows no
+  // sooner.
+  private static final long MIN_KEPT_MS = 1_000;
+  private static final long MAX_KEPT_MS = 10_000;
+
+  private record Sample(long waitMs, long keptUntilMs) {}
 
   private static final int LONG_WAIT_MS = 150;
   private static final long LASTING_MS = 3_000;
@@ -22,10 +29,9 @@ final class WriteWaits {
   private final Host host;
   private final LongSupplier takeLongestWriteMs;
   private final BackgroundPacer pacer;
-  private final long[] longestMs = new long[INTERVALS_KEPT];
+  private final List<Sample> samples = new ArrayList<>();
   private long longestSinceStateMs;
   private long longestSincePaceMs;
-  private int next;
   private long copedAtMs;
 
   WriteWaits(Host host, LongSupplier takeLongestWriteMs, BackgroundPacer pacer) {
@@ -41,10 +47,12 @@ final class WriteWaits {
     host.directory().averageHeadroom().sample(INTERVAL_MS);
     takeWaits();
     // A request has waited for the loop before it is timed.
-    longestMs[next] = longestSinceStateMs + nodeState.getLagMs();
+    long latestMs = longestSinceStateMs + nodeState.getLagMs();
     longestSinceStateMs = 0;
-    next = (next + 1) % INTERVALS_KEPT;
-    int waitMs = (int) Arrays.stream(longestMs).max().orElseThrow();
+    long nowMs = host.scheduler().nowMs();
+    samples.removeIf(it -> it.keptUntilMs() <= nowMs);
+    samples.add(new Sample(latestMs, nowMs + Math.clamp(2 * latestMs, MIN_KEPT_MS, MAX_KEPT_MS)));
+    int waitMs = (int) samples.stream().mapToLong(Sample::waitMs).max().orElseThrow();
     if (waitMs != nodeState.getWriteWaitMs()) {
       host.directory().setNodeState(nodeState.toBuilder().setWriteWaitMs(waitMs));
     }

@@ -22,8 +22,6 @@ public final class HealthGate {
   /** Why no handoff starts, and what an operator can do about it. */
   public record Closure(String cause, String remedy) {}
 
-  public record Wait(int node, int ms) {}
-
   private HealthGate() {}
 
   public static Optional<Closure> check(Host host, Move move, List<Survey.Item> items) {
@@ -57,12 +55,11 @@ public final class HealthGate {
     if (stranded.isPresent()) {
       return stranded;
     }
-    Wait worst = worstWait(directory, move);
-    if (move.getMaxWaitMs() > 0 && worst.ms() > move.getMaxWaitMs()) {
+    Optional<String> tooLong = WaitLimit.waitOf(directory, move).over(WaitLimit.limitMs(move));
+    if (tooLong.isPresent()) {
       return closed(
-          "writes on node %d wait longer than the limit of %d ms"
-              .formatted(worst.node(), move.getMaxWaitMs()),
-          "see baton status, or raise the limit with move limit --max-wait");
+          tooLong.get(),
+          "see baton status, lower the load, or raise the limit with move limit --max-wait");
     }
     if (move.getIgnoresHealth()) {
       return Optional.empty();
@@ -101,20 +98,6 @@ public final class HealthGate {
         "nodes %s are %s, so %s cannot spread %s replicas over its zones"
             .formatted(unfit, drained ? "drained or down" : "down", cluster, replicas),
         (drained ? "undrain or start" : "start") + " them, or add a node to their zone");
-  }
-
-  /** The node of either cluster whose producers have lately waited longest. */
-  public static Wait worstWait(NodeDirectory directory, Move move) {
-    var worst = new Wait(0, 0);
-    for (String cluster : List.of(move.getFrom(), move.getTo())) {
-      for (NodeInfo node : directory.nodesOf(cluster)) {
-        NodeState nodeState = directory.nodeState(node.getId());
-        if (nodeState != null && nodeState.getWriteWaitMs() > worst.ms()) {
-          worst = new Wait(node.getId(), nodeState.getWriteWaitMs());
-        }
-      }
-    }
-    return worst;
   }
 
   /** What the cluster's controller has last found no room for, for that purpose. */

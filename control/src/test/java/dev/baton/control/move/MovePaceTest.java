@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Move;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,12 +42,26 @@ class MovePaceTest {
 
     int started = 0;
     for (long nowMs = MovePace.STEP_MS; nowMs <= 20_000; nowMs += MovePace.STEP_MS) {
-      for (pace.refill(move, NODES, nowMs, 1_500, 0.1); pace.allows(); started++) {
+      for (pace.refill(move, NODES, nowMs, 475, 0.1); pace.allows(); started++) {
         pace.spend(DATA, 24_000);
       }
     }
 
     assertThat(started).isBetween(500, 800);
+  }
+
+  @Test
+  void theDefaultPaceFallsWhileWritesWaitLongAndRisesAgainFromThere() {
+    Move unlimited = MOVE.toBuilder().clearHandoffsPerSecond().clearMaxWaitMs().build();
+    var paces = new ArrayList<Double>();
+    for (int second = 0; second < 40; second++) {
+      int waitMs = second >= 20 && second < 25 ? 900 : 0;
+      paces.add(pace.refill(unlimited, NODES, second * 1_000L, waitMs, 1));
+    }
+
+    assertThat(paces.get(19)).isEqualTo(400);
+    assertThat(paces.get(25)).isLessThan(50);
+    assertThat(paces.getLast()).isEqualTo(400);
   }
 
   @Test
