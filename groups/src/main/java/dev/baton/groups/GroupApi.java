@@ -4,6 +4,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.RealmView;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Transaction;
 import dev.baton.groups.request.AnswerRoom;
 import dev.baton.groups.request.Asker;
 import dev.baton.groups.request.ClientCall;
@@ -155,12 +156,9 @@ public final class GroupApi {
         answer -> done.accept(answer.error()));
   }
 
-  /** Aborts the producer's open transaction for an operator, as its timeout would. */
-  public void abort(String transactionalId, long producerId, short epoch, Consumer<Errors> done) {
-    TransactionCalls.abort(
-        broker,
-        TransactionCalls.name(transactionalId, producerId, epoch),
-        answer -> done.accept(answer.error()));
+  /** Aborts an open transaction for an operator, as its timeout would. */
+  public void abort(Transaction open, Consumer<Errors> done) {
+    TransactionCalls.abort(broker, open, answer -> done.accept(answer.error()));
   }
 
   private void split(Sender sender, ApiMessage request, Consumer<ApiMessage> done) {

@@ -249,6 +249,11 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
   }
 
   @Override
+  public long rowBytes() {
+    return shard.rowBytes();
+  }
+
+  @Override
   public boolean isLoaded() {
     return loaded;
   }

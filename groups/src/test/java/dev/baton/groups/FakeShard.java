@@ -121,6 +121,11 @@ final class FakeShard {
     }
 
     @Override
+    public long rowBytes() {
+      return TransactionRows.total(rowBytes);
+    }
+
+    @Override
     public boolean hasRoomFor(TransactionRows kind) {
       return rowBytes.getOrDefault(kind, 0L) < rowLimitBytes;
     }

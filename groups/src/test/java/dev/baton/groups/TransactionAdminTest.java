@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.TransactionRows;
+import dev.baton.core.proto.Transaction;
 import dev.baton.groups.request.TransactionCalls;
 import java.time.Duration;
 import java.util.Iterator;
@@ -119,6 +120,18 @@ class TransactionAdminTest extends TransactionFixture {
   }
 
   @Test
+  void anOperatorsLateAbortSparesAnOldClientsNextTransaction() {
+    var producer = start(false);
+    succeeds(producer.add(orders, 0));
+    Transaction meant = List.copyOf(partition(0).open.values()).getFirst();
+    succeeds(producer.commit());
+    succeeds(producer.add(orders, 1));
+
+    assertThat(abortAsOperator(meant)).isEqualTo(Errors.INVALID_TXN_STATE);
+    succeeds(producer.commit());
+  }
+
+  @Test
   void nothingIsLoggedBelowTheFeatureLevel() {
     int before = shard.appends;
     shard.featureLevel = FeatureLevel.TRANSACTIONS - 1;
@@ -168,8 +181,12 @@ class TransactionAdminTest extends TransactionFixture {
   }
 
   private Errors abortAsOperator(TransactionalProducer producer) {
+    return abortAsOperator(producer.name());
+  }
+
+  private Errors abortAsOperator(Transaction open) {
     var done = new CompletableFuture<Errors>();
-    realm.two.api.abort(producer.id, producer.producerId, producer.epoch, done::complete);
+    realm.two.api.abort(open, done::complete);
     return client.await(done);
   }
 

@@ -68,6 +68,7 @@ final class HeapTally {
           case DataContent data ->
               data.commits().heapBytes()
                   + (long) data.producers().size() * PRODUCER_BYTES
+                  + data.transactionBytes()
                   + data.schedule().indexBytes();
           case KeyedContent shard -> shard.heapBytes();
           default -> 0;
@@ -75,6 +76,6 @@ final class HeapTally {
   }
 
   private static long bytesOf(GroupShard.@Nullable Coordinator coordinator) {
-    return coordinator == null ? 0 : coordinator.heapBytes();
+    return coordinator == null ? 0 : coordinator.heapBytes() + coordinator.rowBytes();
   }
 }

@@ -49,6 +49,11 @@ public interface GroupShard {
     /** About how much heap its groups take beside the shard's state. */
     long heapBytes();
 
+    /** The same for its {@link TransactionRows}. */
+    default long rowBytes() {
+      return 0;
+    }
+
     /** Until then {@link #heapBytes} may have far to grow. */
     boolean isLoaded();
 
@@ -83,6 +88,9 @@ public interface GroupShard {
 
   /** Takes a change in what such rows need in the coordinator's memory. */
   void addRowBytes(TransactionRows kind, long bytes);
+
+  /** What all of them need. */
+  long rowBytes();
 
   boolean hasRoomFor(TransactionRows kind);
 

@@ -34,8 +34,9 @@ public final class Requests {
    * STALE_PRODUCER_EPOCH} or {@code NOT_IN_TRANSACTION} once the transaction has ended there, and
    * for a while with {@code AWAITS_MARKER} or {@code OVERLOADED}.
    */
-  public static Request begin(Transaction transaction) {
-    return write(Entry.newBuilder().setBegin(Begin.newBuilder().setTransaction(transaction)));
+  public static Request begin(Transaction transaction, long abortedSerial) {
+    var begin = Begin.newBuilder().setTransaction(transaction).setAbortedSerial(abortedSerial);
+    return write(Entry.newBuilder().setBegin(begin));
   }
 
   /** See {@code Barrier.pending_commit}. */

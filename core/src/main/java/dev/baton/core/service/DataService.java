@@ -96,7 +96,15 @@ final class DataService implements Service {
     this.refusals = new BatchRefusals(host, term, admission);
     this.unnoted = new UnnotedRests(host, replica, term, reader);
     this.transactions =
-        new TransactionService(host, replica, term, open, clocks, retention, scheduledDelivery);
+        new TransactionService(
+            host,
+            replica,
+            term,
+            open,
+            producerBudget.transactions(),
+            clocks,
+            retention,
+            scheduledDelivery);
     this.minInSync = new MinInSync(replica, term);
     this.replica = replica;
     this.term = term;

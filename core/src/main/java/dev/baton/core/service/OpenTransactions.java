@@ -17,9 +17,9 @@ import java.util.Map;
 /**
  * A leader's questions about the transactions that stay open in its partition.
  *
- * <p>A coordinator sends markers only to the partitions that it has enrolled. A port can die
- * between a batch and its enrolment, and a late request can open an ended transaction again. Either
- * would stop the partition's {@code read_committed} consumers for good.
+ * <p>A coordinator sends markers only to the partitions that it has enrolled. A deposed one can
+ * open a transaction that it fails to log, and a late request can open an ended transaction again.
+ * Either would stop the partition's {@code read_committed} consumers for good.
  */
 final class OpenTransactions {
   private static final long SWEEP_MS = 2_000;

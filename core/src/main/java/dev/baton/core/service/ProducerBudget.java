@@ -24,6 +24,7 @@ final class ProducerBudget {
   private final Replicas replicas;
   private final ProducerLimits limits;
   private final OutOfOrderBatches.Room gaps;
+  private final TransactionBudget transactions;
   private final Set<ProducerAdmission> led = new LinkedHashSet<>();
 
   ProducerBudget(Host host, Replicas replicas, ProducerLimits limits) {
@@ -31,6 +32,7 @@ final class ProducerBudget {
     this.replicas = replicas;
     this.limits = limits;
     gaps = new OutOfOrderBatches.Room(host.stripes(), host.heapBytes());
+    transactions = new TransactionBudget(host, replicas);
     host.scheduler().after(RECOUNT_MS, this::recount);
   }
 
@@ -40,6 +42,10 @@ final class ProducerBudget {
 
   OutOfOrderBatches.Room gaps() {
     return gaps;
+  }
+
+  TransactionBudget transactions() {
+    return transactions;
   }
 
   void add(ProducerAdmission partition) {

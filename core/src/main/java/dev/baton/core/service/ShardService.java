@@ -149,6 +149,11 @@ public final class ShardService implements Service, GroupShard {
   }
 
   @Override
+  public long rowBytes() {
+    return rows.bytes();
+  }
+
+  @Override
   public boolean hasRoomFor(TransactionRows kind) {
     return rows.hasRoomFor(kind)
         && (kind != TransactionRows.IDS || budget.haveMembersRoomForId(replica));

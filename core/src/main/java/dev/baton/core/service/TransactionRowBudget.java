@@ -17,10 +17,8 @@ final class TransactionRowBudget {
     this.heapBytes = heapBytes;
   }
 
-  /** Of all rows. The busy ones are among the others. */
   long bytes() {
-    return nodeBytes.getOrDefault(TransactionRows.IDS, 0L)
-        + nodeBytes.getOrDefault(TransactionRows.COMMITTERS, 0L);
+    return TransactionRows.total(nodeBytes);
   }
 
   Account open() {
@@ -31,6 +29,10 @@ final class TransactionRowBudget {
   final class Account {
     private final Map<TransactionRows, Long> ownBytes = new EnumMap<>(TransactionRows.class);
     private boolean isClosed;
+
+    long bytes() {
+      return TransactionRows.total(ownBytes);
+    }
 
     void add(TransactionRows kind, long bytes) {
       if (!isClosed) {

@@ -4,6 +4,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Begin;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Marker;
@@ -16,6 +17,12 @@ import java.util.function.Consumer;
 
 /** A data partition's leader's part in transactions. */
 final class TransactionService {
+  private static final Reply NO_ROOM =
+      Replies.of(Status.OVERLOADED, "a node of the partition has no room for more transactions");
+
+  private final Host host;
+  private final Replica replica;
+  private final TransactionBudget budget;
   private final Leadership term;
   private final MemberClocks clocks;
   private final Retention retention;
@@ -28,9 +35,13 @@ final class TransactionService {
       Replica replica,
       Leadership term,
       OpenTransactions open,
+      TransactionBudget budget,
       MemberClocks clocks,
       Retention retention,
       ScheduledDelivery delivery) {
+    this.host = host;
+    this.replica = replica;
+    this.budget = budget;
     this.term = term;
     this.clocks = clocks;
     this.retention = retention;
@@ -40,7 +51,7 @@ final class TransactionService {
   }
 
   void begin(Begin begin, Consumer<Reply> done) {
-    if (waits.holds(begin.getTransaction(), () -> begin(begin, done), done)) {
+    if (keepsOut(begin.getTransaction(), () -> begin(begin, done), done)) {
       return;
     }
     term.propose(
@@ -65,8 +76,14 @@ final class TransactionService {
     if (chunk >= 0) {
       marker.setClosesChunk(chunk);
     }
+    Entry.Builder entry = entry();
+    long share = budget.shareOf(replica);
+    if (share < Long.MAX_VALUE && isAtLevel10()) {
+      marker.setTableBytes(share);
+      entry.setFeatureLevel(FeatureLevel.WHOLE_TRANSACTIONS);
+    }
     term.propose(
-        entry().setMarker(marker),
+        entry.setMarker(marker),
         reply -> {
           waits.onFolded(sent.getTransaction());
           retention.onAppended();
@@ -76,16 +93,31 @@ final class TransactionService {
     waits.onProposed(sent.getTransaction());
   }
 
-  /** See {@link MarkerWaits#holds}. An old client's batch never waits, as its Begin has. */
+  /** See {@link #keepsOut}. An old client's batch never waits, as its Begin has. */
   boolean holds(Records batch, Runnable retry, Consumer<Reply> done) {
     Transaction name =
         TransactionTable.nameOf(
             batch.getTransactional().getId(), batch.getProducerId(), batch.getProducerEpoch());
-    return batch.getTransactional().getOpens() && waits.holds(name, retry, done);
+    return batch.getTransactional().getOpens() && keepsOut(name, retry, done);
+  }
+
+  /** Returns false if a request that opens the transaction can be appended now. */
+  private boolean keepsOut(Transaction name, Runnable retry, Consumer<Reply> done) {
+    // One that takes the place of its producer's last needs no room.
+    if (replica.state().data().transactions().openOf(name.getProducerId()) == null
+        && !budget.admits(replica, name)) {
+      done.accept(NO_ROOM);
+      return true;
+    }
+    return waits.holds(name, retry, done);
   }
 
   void onOpened() {
     open.watch();
+  }
+
+  private boolean isAtLevel10() {
+    return host.directory().nodeState().getFeatureLevel() >= FeatureLevel.WHOLE_TRANSACTIONS;
   }
 
   private static Entry.Builder entry() {

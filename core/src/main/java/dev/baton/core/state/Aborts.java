@@ -104,6 +104,13 @@ public final class Aborts {
     spans.removeIf(it -> it.getTo() <= offset);
   }
 
+  /** It keeps the latest, which consumers that keep up are about to read. */
+  void shrinkBy(long bytes) {
+    for (long freed = 0; freed < bytes && recent.size() > 1; freed += BYTES_EACH) {
+      forgetOldest();
+    }
+  }
+
   private void forgetOldest() {
     recentFrom = recent.removeFirst().getMarkerOffset() + 1;
   }

@@ -102,6 +102,9 @@ public record TransactionFold(DataContent data) {
           ended.hasFirstOffset() ? append(marker, leaderEpoch, store) : DataContent.NO_OFFSET;
       settle(ended, marker.getCommit(), offset, marker.getCommit() ? offset : chunkFrom(offset));
     }
+    if (marker.hasTableBytes()) {
+      data.transactions().shrinkTo(marker.getTableBytes());
+    }
     return Replies.OK;
   }
 

@@ -264,6 +264,14 @@ public final class TransactionTable {
         chunkFrom);
   }
 
+  /** Both lists only save work: a question to a coordinator, and a search of the records. */
+  void shrinkTo(long bytes) {
+    while (heapBytes() > bytes && ended.size() > 1) {
+      ended.pollFirstEntry();
+    }
+    aborts.shrinkBy(heapBytes() - bytes);
+  }
+
   private void noteEnded(Transaction name, int nextEpoch) {
     Ended last = ended.get(name.getProducerId());
     Ended.Builder row =

@@ -296,6 +296,18 @@ class TransactionFoldTest {
   }
 
   @Test
+  void aMarkerThatNamesAShareHasEndedTransactionsForgottenButNoAbortHidden() {
+    for (int producer = 1; producer <= 100; producer++) {
+      write(batch(name(producer, 0, 0), 0));
+      end(name(producer, 0, 0), false);
+    }
+    apply(Entry.newBuilder().setMarker(marker(name(0, 0, 0), true).toBuilder().setTableBytes(500)));
+
+    assertThat(state.data().transactionBytes()).isBetween(1L, 500L);
+    assertThat(aborts().spansToSearch(0, 2)).isNotEmpty();
+  }
+
+  @Test
   void pastTheLimitNewTransactionsAreRefusedAndOpenOnesGoOn() {
     throughSnapshots = false;
     for (int producer = 1; producer <= TransactionTable.MAX_OPEN; producer++) {

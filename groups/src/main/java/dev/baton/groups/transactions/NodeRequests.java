@@ -60,8 +60,8 @@ final class NodeRequests {
   }
 
   /**
-   * A port can die between storing a batch and enrolling its partition, and a deposed coordinator
-   * can open a transaction that it fails to log. No marker would ever end those.
+   * A port of level 9 can die between storing a batch and enrolling its partition, and a deposed
+   * coordinator can open a transaction that it fails to log. No marker would ever end those.
    */
   void resolve(Request.Resolve question, Consumer<Reply> done) {
     Transaction name = question.getTransaction();
@@ -120,12 +120,20 @@ final class NodeRequests {
     answerProven(Replies.OK, done);
   }
 
-  /** For an operator, who cannot name a serial. */
+  /**
+   * For an operator. The serial is that of the transaction which the port saw open, so a late call
+   * spares the next. Earlier releases give none.
+   */
   void abort(Transaction name, Consumer<Reply> done) {
     TransactionRow row = rows.get(name.getId());
     Producer producer = Transactions.producerOf(name);
     Errors error = Transactions.check(row, producer);
-    if (row != null && error == Errors.NONE && Transactions.isOpen(row)) {
+    if (row != null
+        && name.getSerial() != 0
+        && error == Errors.NONE
+        && name.getSerial() != row.getSerial()) {
+      error = Errors.INVALID_TXN_STATE;
+    } else if (row != null && error == Errors.NONE && Transactions.isOpen(row)) {
       if (!transactions.abort(name.getId(), row)) {
         done.accept(BUSY);
         return;

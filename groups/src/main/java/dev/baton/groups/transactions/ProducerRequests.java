@@ -214,7 +214,8 @@ final class ProducerRequests {
       PendingRequest pending, Transaction transaction, Set<Long> partitions, ApiMessage response) {
     var gather = new Gather();
     Set<Status> failures = EnumSet.noneOf(Status.class);
-    Request begin = Requests.begin(transaction);
+    long abortedSerial = requireNonNull(rows.get(transaction.getId())).getAbortedSerial();
+    Request begin = Requests.begin(transaction, abortedSerial);
     for (long partition : partitions) {
       broker.call(
           PartitionId.unpack(partition),

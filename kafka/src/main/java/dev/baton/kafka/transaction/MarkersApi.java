@@ -102,7 +102,8 @@ public final class MarkersApi {
         .map(ProducerPosition::transaction)
         .ifPresentOrElse(
             open ->
-                coordinators.abort(open.getId(), producerId, abort.marker.producerEpoch(), done),
+                coordinators.abort(
+                    open.toBuilder().setProducerEpoch(abort.marker.producerEpoch()).build(), done),
             () -> done.accept(Errors.INVALID_TXN_STATE));
   }
 }

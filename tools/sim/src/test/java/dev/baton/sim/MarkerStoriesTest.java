@@ -14,10 +14,12 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Transaction;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -129,6 +131,25 @@ class MarkerStoriesTest extends MarkerStories {
     assertThat(heard)
         .containsExactly(
             new Stability(0, 0), Kind.TRANSACTIONAL, Kind.ABORT, new Stability(Long.MAX_VALUE, 2));
+  }
+
+  @Test
+  void aNodeHoldsItsOpenTransactionsToTheirPartOfTheHeap() {
+    int heapBytes = 1 << 20;
+    start(Layout.roomy(3, 0), 1, it -> it.limitHeap(heapBytes));
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    List<Transaction> opened =
+        IntStream.range(0, 500)
+            .mapToObj(producer -> name(producer, 0, 0))
+            .filter(it -> call(produce(it, 0, "a")).getStatus() == Status.OK)
+            .toList();
+    assertThat(opened).hasSizeBetween(70, 100);
+    write(opened.getFirst(), 1, "goes on");
+
+    opened.forEach(it -> end(it, false));
+    write(name(1_000, 0, 0), 0, "room again");
+    end(name(1_000, 0, 0), true);
+    assertThat(consume(leader(), 0)).containsExactly("room again");
   }
 
   @Test
