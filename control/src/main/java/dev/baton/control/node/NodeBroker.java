@@ -34,6 +34,7 @@ import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.ClientFinding;
 import dev.baton.core.proto.ClientInquiry;
 import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
@@ -44,6 +45,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.StrandedClients;
 import dev.baton.core.route.StaleRoutes;
 import dev.baton.core.service.ShardService;
+import dev.baton.core.state.EmptyBatches;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -200,6 +202,12 @@ record NodeBroker(
     return Optional.ofNullable(replicas.get(partition))
         .filter(replica -> Routes.member(replica.route().getLeg(), host.node()) != null)
         .map(replica -> replica.state().data().producerPositions());
+  }
+
+  @Override
+  public List<KafkaBatch> emptyBatches(PartitionId partition, long from, long to) {
+    Replica replica = replicas.get(partition);
+    return replica == null ? List.of() : EmptyBatches.of(replica.state().data(), from, to);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.ClientFinding;
 import dev.baton.core.proto.ClientInquiry;
+import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.OperatorAction;
@@ -124,6 +125,15 @@ public interface Broker extends RealmView {
 
   /** As this node's replica knows them, if the node is a member. */
   Optional<List<ProducerPosition>> producers(PartitionId partition);
+
+  /**
+   * What Kafka's cleaner would leave of a range of offsets if it removed every record: the header
+   * of each producer's last batch, and one that reaches the range's end. It is by this node's
+   * replica.
+   */
+  default List<KafkaBatch> emptyBatches(PartitionId partition, long from, long to) {
+    return List.of();
+  }
 
   /**
    * Adds what a client asks for to the {@link Audit}, or else its outcome. Answered once durable.
