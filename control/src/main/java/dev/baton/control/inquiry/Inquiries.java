@@ -260,6 +260,7 @@ public final class Inquiries {
       case SALVAGE -> salvager.salvage(partition, inquiry.getSalvage(), done);
       case RECOVER -> salvager.recover(partition, inquiry.getRecover(), this::ask, done);
       case STRAYS_FROM -> salvager.readStrays(partition, inquiry, done);
+      case GIVE_UP -> salvager.giveUp(partition, inquiry.getGiveUp(), this::ask, done);
       case DIGEST -> salvager.digest(partition, inquiry.getDigest(), done);
       case KIND_NOT_SET -> done.accept(Finding.newBuilder());
     }

@@ -73,6 +73,7 @@ final class Abandonment {
 
   private final OperatorsWord word;
   private long clockMs;
+  private boolean mayRaiseLevel;
   private String heir = "";
 
   /** The round ends with its orders, as the next one would void them. */
@@ -197,7 +198,7 @@ final class Abandonment {
         salvage(item, lostRoute.get(), copies, inventory, now);
       }
       if (!held.isEmpty() && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
-        writeOff(item, held, stranded, now);
+        writeOff(item, held, inventory, stranded, now);
       }
       raisesLevel |= waits && losses.size() > noted;
     }
@@ -247,14 +248,10 @@ final class Abandonment {
     if (!retired && nodesOf(lost).noneMatch(inventory::wasHeardServing)) {
       noteWhatMayBeForgotten();
     }
-    var found =
-        new Losses(
-            lost,
-            retired && losses.isEmpty() && unrecorded.isEmpty(),
-            raisesLevel,
-            losses,
-            word.needed());
-    orders.then(() -> done.accept(found));
+    mayRaiseLevel |= raisesLevel;
+    boolean abandoned = retired && losses.isEmpty() && unrecorded.isEmpty();
+    orders.then(
+        () -> done.accept(new Losses(lost, abandoned, mayRaiseLevel, losses, word.needed())));
   }
 
   /**
@@ -441,16 +438,33 @@ final class Abandonment {
         .toList();
   }
 
-  private void writeOff(Survey.Item item, List<Copy> copies, boolean stranded, boolean now) {
+  private void writeOff(
+      Survey.Item item, List<Copy> copies, Inventory inventory, boolean stranded, boolean now) {
     List<LostRecords> gone = lostRecords(copies, stranded);
     if (!gone.stream().allMatch(LostRecords::isScheduled)) {
-      note(item, Kind.HISTORY, "loses " + LostRecords.describe(gone));
+      note(
+          item,
+          Kind.HISTORY,
+          "loses "
+              + LostRecords.describe(gone)
+              + WriteOffs.reservation(item, inventory)
+              + TransactionLosses.describeGaps(copies));
     }
     if (gone.stream().anyMatch(LostRecords::isScheduled)) {
       note(item, Kind.HISTORY, "loses some of its pending scheduled messages");
     }
+    mayRaiseLevel |= !gone.isEmpty() && WriteOffs.mayRaiseLevel(item, catalog);
     if (now && !stranded) {
-      new WriteOffs(calls, inquiries).send(gone, orders.part(_ -> {}));
+      new WriteOffs(host, catalog, calls, inquiries)
+          .send(
+              item,
+              inventory.holders(item.id()),
+              gone,
+              orders.part(
+                  it ->
+                      it.obstacles().stream()
+                          .findFirst()
+                          .ifPresent(cause -> note(item, Kind.HISTORY, "waits for " + cause))));
     }
   }
 

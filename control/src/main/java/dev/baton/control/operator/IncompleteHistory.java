@@ -10,6 +10,7 @@ import dev.baton.core.proto.Route;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,8 +19,16 @@ import java.util.stream.Stream;
  *
  * @param certain whether its leader has led since before the poll. Its holes are then older than
  *     every answer, and are not just writes that came after some of those
+ * @param reservation see {@link WriteOffs#reservation}
+ * @param transactions see {@link TransactionLosses#describeGaps}
  */
-record IncompleteHistory(Survey.Item item, List<LostRecords> records, boolean certain) {
+record IncompleteHistory(
+    Survey.Item item,
+    List<LostRecords> records,
+    boolean certain,
+    List<Integer> holders,
+    String reservation,
+    String transactions) {
   static Optional<IncompleteHistory> of(
       Survey.Item item, Inventory inventory, Set<Route> routesBefore) {
     Route route = item.route();
@@ -43,7 +52,19 @@ record IncompleteHistory(Survey.Item item, List<LostRecords> records, boolean ce
                     records,
                     leader.isPresent()
                         && routesBefore.contains(route)
-                        && !inventory.awaitsStrays(route)));
+                        && !inventory.awaitsStrays(route),
+                    inventory.holders(item.id()),
+                    WriteOffs.reservation(item, inventory),
+                    TransactionLosses.describeGaps(copies)));
+  }
+
+  /** The part of it that is in these chunks, if any. */
+  Optional<IncompleteHistory> only(Predicate<LostRecords> chunks) {
+    List<LostRecords> part = records.stream().filter(chunks).toList();
+    return part.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new IncompleteHistory(item, part, certain, holders, reservation, transactions));
   }
 
   RecoveryPlan.Partition describe(boolean recovered) {
@@ -60,7 +81,7 @@ record IncompleteHistory(Survey.Item item, List<LostRecords> records, boolean ce
         0,
         offsets.isEmpty() ? -1 : offsets.getFirst().getFrom(),
         offsets.isEmpty() ? -1 : offsets.getLast().getTo(),
-        lost + ", which no disk holds",
+        lost + ", which no disk holds" + (recovered ? "" : reservation) + transactions,
         recovered);
   }
 }

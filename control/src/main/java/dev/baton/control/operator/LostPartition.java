@@ -23,7 +23,6 @@ import dev.baton.core.state.CatalogContent;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * A partition that cannot go on by itself, though every node is up.
@@ -73,10 +72,7 @@ record LostPartition(
             item,
             best,
             strayNode.orElse(0),
-            Stream.concat(
-                    inventory.copies(item.id()).stream().map(Copy::getNode), strayNode.stream())
-                .distinct()
-                .toList(),
+            inventory.holders(item.id()),
             Math.max(floor, RecoveryJumps.highestLeg(route, catalog)) + RecoveryJumps.LEG,
             RecoveryJumps.timeS(route, catalog, inventory.agreedClockMs().orElse(0)),
             TransactionLosses.describe(
@@ -131,7 +127,7 @@ record LostPartition(
     boolean hasCopy = best.getLast().getIndex() > 0 || hasOnlyStrays();
     String rest =
         hasOnlyStrays()
-            ? "all commits, deletions and scheduled messages"
+            ? "all commits, deletions and scheduled messages, and earlier records that cannot be read"
             : "the latest commits, deletions and scheduled messages";
     long end = best.getCommittedOffset();
     String atRisk =

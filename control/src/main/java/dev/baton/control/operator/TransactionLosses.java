@@ -61,7 +61,8 @@ final class TransactionLosses {
   }
 
   /**
-   * A clause for a lost partition's entry in the list, or nothing if it has had no transactions.
+   * A clause for a lost partition's entry in the list, or nothing if the realm has had no
+   * transactions. Its own first may be among the lost writes.
    *
    * @param log the copy that it goes on from, unless no log is left
    */
@@ -71,7 +72,7 @@ final class TransactionLosses {
     } else if (partition.topic() == PartitionId.GROUPS_TOPIC) {
       return "; its transactional producers are fenced, and their last transactions may be torn"
           + named(", such as ", inventory.openTransactionsOf(partition));
-    } else if (!partition.isData() || (log != null && !log.hasTransactions())) {
+    } else if (!partition.isData()) {
       return "";
     }
     Copy.Transactions known =
@@ -80,6 +81,13 @@ final class TransactionLosses {
         + named(
             ", and from offset " + known.getStableOffset() + " on these may be aborted: ",
             known.getOpenList());
+  }
+
+  /** The same for a partition whose older records are written off. */
+  static String describeGaps(List<Copy> copies) {
+    return copies.stream().anyMatch(Copy::hasTransactions)
+        ? "; transactions that are open there may be torn, and their earlier records hidden"
+        : "";
   }
 
   /** Clients choose these ids, so no control character may reach a terminal or a log. */

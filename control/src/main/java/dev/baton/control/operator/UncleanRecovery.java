@@ -7,6 +7,7 @@ import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.Inventory;
+import dev.baton.control.salvage.LostRecords;
 import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.control.salvage.SurvivingLog;
 import dev.baton.core.api.Operator.RecoverRequest;
@@ -39,6 +40,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.route.RouteTable;
 import dev.baton.core.state.CatalogContent;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -95,6 +97,7 @@ final class UncleanRecovery {
   private OperatorsWord word;
   private List<String> diskless = List.of();
   private List<IncompleteHistory> incomplete = List.of();
+  private final Set<LostRecords> givenUp = new HashSet<>();
 
   /** The group shards that have a quorum, once the realm can have transactions. */
   private List<PartitionId> coordinators = List.of();
@@ -266,27 +269,38 @@ final class UncleanRecovery {
 
   private void writeOff() {
     var orders = new Gather();
-    var recovered = new LinkedHashMap<PartitionId, RecoveryPlan.Partition>();
+    var obstacles = new ArrayList<String>();
     unrecordedLeaps.ifPresent(change -> catalog.change(change, orders.part(_ -> {})));
     incomplete.stream()
         .filter(IncompleteHistory::certain)
         .limit(MAX_PARTITIONS)
         .forEach(
             history ->
-                new WriteOffs(calls, inquiries)
+                new WriteOffs(host, catalog, calls, inquiries)
                     .send(
+                        history.item(),
+                        history.holders(),
                         history.records(),
                         orders.part(
-                            whole -> {
-                              if (whole) {
-                                recovered.put(history.item().id(), history.describe(true));
-                              }
+                            outcome -> {
+                              givenUp.addAll(outcome.givenUp());
+                              obstacles.addAll(outcome.obstacles());
                             })));
     orders.then(
         () -> {
-          new RecoveryRecord(host, calls, catalog).write(List.copyOf(recovered.values()));
-          answer(List.of(), recovered.keySet());
+          new RecoveryRecord(host, calls, catalog).write(describeIncomplete(true).toList());
+          if (obstacles.isEmpty() || !givenUp.isEmpty()) {
+            answer(List.of(), Set.of());
+          } else {
+            notYet(obstacles.getFirst());
+          }
         });
+  }
+
+  private Stream<RecoveryPlan.Partition> describeIncomplete(boolean writtenOff) {
+    return incomplete.stream()
+        .flatMap(it -> it.only(chunk -> givenUp.contains(chunk) == writtenOff).stream())
+        .map(it -> it.describe(writtenOff));
   }
 
   private boolean needsLevel(List<LostPartition> lost) {
@@ -408,13 +422,14 @@ final class UncleanRecovery {
     done.accept(
         new RecoveryPlan(
             lost.isEmpty() && incomplete.isEmpty() && unrecordedLeaps.isEmpty() && serving,
-            needsLevel(lost),
+            needsLevel(lost)
+                || Stream.concat(
+                        lost.stream().map(LostPartition::item),
+                        incomplete.stream().map(IncompleteHistory::item))
+                    .anyMatch(it -> WriteOffs.mayRaiseLevel(it, catalog)),
             Stream.concat(
                     lost.stream().map(it -> it.describe(recovered.contains(it.id()))),
-                    incomplete.stream()
-                        .map(
-                            it ->
-                                it.describe(lost.isEmpty() && recovered.contains(it.item().id()))))
+                    Stream.concat(describeIncomplete(true), describeIncomplete(false)))
                 .toList(),
             word.needed()));
   }

@@ -1,33 +1,85 @@
 package dev.baton.control.operator;
 
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.placement.Survey;
+import dev.baton.control.salvage.Inventory;
 import dev.baton.control.salvage.LostRecords;
 import dev.baton.core.call.Calls;
+import dev.baton.core.catalog.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Holdings.OffsetRange;
 import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.MaintenanceChange;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.WriteOff;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Has a partition give up the records that no disk holds, and keep all that lie around them. */
-record WriteOffs(Calls calls, Inquiries inquiries) {
-  /** Says whether all have committed. A later round finds whatever is left. */
-  void send(List<LostRecords> all, Consumer<Boolean> done) {
-    var chunks = new Gather();
-    var outcomes = new ArrayList<Boolean>();
-    all.forEach(records -> send(records, chunks.<Boolean>part(outcomes::add)));
-    chunks.then(() -> done.accept(!outcomes.contains(false)));
+record WriteOffs(Host host, CatalogCopy catalog, Calls calls, Inquiries inquiries) {
+  /**
+   * The other chunks were saved from other files, or are left to a later round.
+   *
+   * @param obstacles why some can be neither saved nor given up yet
+   */
+  record Outcome(Set<LostRecords> givenUp, List<String> obstacles) {}
+
+  /** Whether saving the partition's lost records may raise the feature level. */
+  static boolean mayRaiseLevel(Survey.Item item, CatalogCopy catalog) {
+    return hasBeenCompacted(item) && catalog.featureLevel() < FeatureLevel.REBUILT_CHUNKS;
   }
 
-  private void send(LostRecords records, Consumer<Boolean> done) {
+  /** A clause for a list of lost records that have yet to be searched for. */
+  static String reservation(Survey.Item item, Inventory inventory) {
+    return hasBeenCompacted(item) || !inventory.withStrays(item.id()).isEmpty()
+        ? ", unless files that are set aside or from another compaction have them"
+        : "";
+  }
+
+  void send(
+      Survey.Item item, List<Integer> holders, List<LostRecords> all, Consumer<Outcome> done) {
+    var chunks = new Gather();
+    var outcome = new Outcome(new HashSet<>(), new ArrayList<>());
+    for (LostRecords records : all) {
+      Consumer<Finding> note =
+          chunks.part(
+              finding -> {
+                if (finding.getComplied()) {
+                  outcome.givenUp().add(records);
+                } else if (finding.hasObstacle()) {
+                  overcome(
+                      finding.getObstacle(),
+                      chunks.part(
+                          cause ->
+                              cause.ifPresent(
+                                  it -> outcome.obstacles().add(item.name() + ": " + it))));
+                }
+              });
+      digest(
+          records,
+          order ->
+              order.ifPresentOrElse(
+                  it -> order(item, holders, it, note),
+                  () -> note.accept(Finding.getDefaultInstance())));
+    }
+    chunks.then(() -> done.accept(outcome));
+  }
+
+  private void digest(LostRecords records, Consumer<Optional<WriteOff>> done) {
     var digests = new Gather();
     var kept = new TreeMap<Long, Chunk>();
     for (LostRecords.Kept part : records.kept()) {
@@ -51,22 +103,54 @@ record WriteOffs(Calls calls, Inquiries inquiries) {
                                   offsetRange.getFrom(),
                                   chunk.setDigest(it.getDigest()).build()))));
     }
+    var order = WriteOff.newBuilder().setKey(records.key().packed()).setChunk(records.chunk());
     digests.then(
-        () -> {
-          if (kept.size() < records.kept().size()) {
-            done.accept(false);
-            return;
-          }
-          var order =
-              WriteOff.newBuilder()
-                  .setKey(records.key().packed())
-                  .setChunk(records.chunk())
-                  .addAllKept(kept.values());
-          calls.call(
-              records.key().owner(),
-              Requests.write(
-                  Entry.newBuilder().setFeatureLevel(FeatureLevel.FENCES).setWriteOff(order)),
-              reply -> done.accept(Replies.isOk(reply)));
-        });
+        () ->
+            done.accept(
+                kept.size() < records.kept().size()
+                    ? Optional.empty()
+                    : Optional.of(order.addAllKept(kept.values()).build())));
+  }
+
+  private void order(
+      Survey.Item item, List<Integer> holders, WriteOff order, Consumer<Finding> done) {
+    int leader = item.route().getLeader();
+    NodeInfo info = host.directory().info(leader);
+    if (info != null && info.getMaxFeatureLevel() < FeatureLevel.REBUILT_CHUNKS) {
+      // A leader of an earlier release makes no search.
+      calls.call(
+          item.id(),
+          Requests.write(
+              Entry.newBuilder().setFeatureLevel(FeatureLevel.FENCES).setWriteOff(order)),
+          reply -> done.accept(Finding.newBuilder().setComplied(Replies.isOk(reply)).build()));
+      return;
+    }
+    var giveUp = Inquiry.GiveUp.newBuilder().setWriteOff(order).addAllHolders(holders);
+    inquiries.poll(
+        List.of(leader),
+        item.id(),
+        Inquiry.newBuilder().setGiveUp(giveUp),
+        HoldingsPoll.PATIENCE_MS,
+        findings -> done.accept(findings.getOrDefault(leader, Finding.getDefaultInstance())));
+  }
+
+  /** Gives the cause unless it is gone. */
+  private void overcome(Finding.Obstacle obstacle, Consumer<Optional<String>> done) {
+    if (obstacle.getLevel() == 0) {
+      done.accept(Optional.of(obstacle.getCause()));
+      return;
+    }
+    var raise = MaintenanceChange.newBuilder().setRaiseLevel(obstacle.getLevel());
+    catalog.change(
+        CatalogChange.newBuilder().setMaintenance(raise),
+        reply ->
+            done.accept(
+                Replies.isOk(reply)
+                    ? Optional.empty()
+                    : Optional.of(obstacle.getCause() + ", but " + reply.getReason())));
+  }
+
+  private static boolean hasBeenCompacted(Survey.Item item) {
+    return CleanupPolicy.compacts(item.topic()) || item.topic().getWasCompacted();
   }
 }

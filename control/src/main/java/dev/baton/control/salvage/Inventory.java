@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** All that the nodes hold, as they said in one poll. */
 public final class Inventory {
@@ -102,6 +103,22 @@ public final class Inventory {
     return holdings.entrySet().stream()
         .filter(it -> it.getValue().containsStrayEnds(route.getPartition()))
         .anyMatch(it -> Routes.names(route, it.getKey()) && !informed.contains(it.getKey()));
+  }
+
+  /** The nodes whose stores have records of it that no log there lists. */
+  public List<Integer> withStrays(PartitionId partition) {
+    return holdings.entrySet().stream()
+        .filter(it -> it.getValue().containsStrayEnds(partition.packed()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** The nodes that have a copy of it, or strays. */
+  public List<Integer> holders(PartitionId partition) {
+    return Stream.concat(
+            copies(partition).stream().map(Copy::getNode), withStrays(partition).stream())
+        .distinct()
+        .toList();
   }
 
   /** Whether some node has heard this one serve, and has kept running since. */

@@ -6,6 +6,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Holdings;
@@ -13,6 +14,7 @@ import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -41,6 +43,8 @@ public final class Salvager {
   private final Replicas replicas;
   private final Checkpointer checkpointer;
   private final Strays strays;
+  private final Surveys surveys;
+  private final ChunkRescues rescues;
 
   /** The departures that a checkpoint has covered, so that a later round need not wait again. */
   private final Map<PartitionId, Long> outOfJournal = new HashMap<>();
@@ -58,6 +62,8 @@ public final class Salvager {
     this.replicas = replicas;
     this.checkpointer = checkpointer;
     this.strays = new Strays(host, replicas, folder, compaction);
+    this.surveys = new Surveys(host);
+    this.rescues = new ChunkRescues(host, replicas, compaction);
   }
 
   public Finding.Builder claim(Inquiry.Round round) {
@@ -123,19 +129,13 @@ public final class Salvager {
   }
 
   public void readStrays(PartitionId partition, Inquiry inquiry, Consumer<Finding.Builder> done) {
-    long offset = inquiry.getStraysFrom();
-    strays.describeCleaned(
-        partition,
-        offset,
-        inquiry.getWithManifest(),
-        cleaned ->
-            strays.read(
-                partition,
-                offset,
-                batches ->
-                    done.accept(
-                        Finding.newBuilder()
-                            .setStrays(cleaned.toBuilder().addAllBatches(batches)))));
+    strays.answer(partition, inquiry, done);
+  }
+
+  /** See {@link ChunkRescue}. */
+  public void giveUp(
+      PartitionId partition, Inquiry.GiveUp order, Asker asker, Consumer<Finding.Builder> done) {
+    rescues.add(partition, order, asker, done);
   }
 
   /** Goes on from this node's copy, unless that has changed since the copies were compared. */
@@ -146,18 +146,23 @@ public final class Salvager {
         (log, stored) ->
             adopt(
                 partition, order, () -> RecoveredState.of(log, stored, order, host.store()), done);
-    if (replica == null || order.getCopy().getLast().getIndex() == 0) {
-      var blank =
-          new SurvivingLog(RecoveredState.blank(order.getCopy().getRoute()).build(), List.of());
-      strays.survey(partition, blank, goOn);
-      return;
-    }
-    SurvivingLog log = SurvivingLog.of(replica).withoutOverruled(order.getLost());
-    if (order.getStrayNode() == 0) {
-      new StoreSurvey(host, host.store(), log, goOn).run();
+    SurvivingLog log =
+        replica == null || order.getCopy().getLast().getIndex() == 0
+            ? new SurvivingLog(RecoveredState.blank(order.getCopy().getRoute()).build(), List.of())
+            : SurvivingLog.of(replica).withoutOverruled(order.getLost());
+    if (partition.isData()) {
+      surveys.survey(partition, log, holders(order), asker, goOn);
     } else {
-      strays.surveyWith(order.getStrayNode(), asker, partition, log, goOn);
+      goOn.accept(log, StoreSurvey.Beyond.NOTHING);
     }
+  }
+
+  /** Every node that has anything of the partition is to be a member or a former one. */
+  private List<Integer> holders(Inquiry.Recover order) {
+    var nodes = new LinkedHashSet<>(List.of(host.node()));
+    nodes.addAll(Routes.nodes(order.getNext()));
+    order.getFormerList().forEach(seats -> nodes.addAll(seats.getNodesList()));
+    return List.copyOf(nodes);
   }
 
   private void adopt(
@@ -177,7 +182,7 @@ public final class Salvager {
               boolean current = isCurrent(partition, order);
               if (current) {
                 replicas.adopt(recovered);
-                strays.forget(partition);
+                surveys.forget(partition);
               }
               host.journal().whenDurable(() -> done.accept(complied(current)));
             });

@@ -6,7 +6,6 @@ import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.SplitBatches;
 import dev.baton.core.port.BatchSink;
-import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Entry;
@@ -29,18 +28,16 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads what a survivor's store holds beyond its committed state.
+ * Reads what the stores hold beyond a survivor's committed state.
  *
  * <p>Others can commit a batch before this node's journal has synced it, and the store does not
  * wait for the journal. So a crash can leave batches that the log lacks, or in whose place it has a
  * deposed leader's. Only committed batches reach a store, so they are the ones to keep.
  */
 final class StoreSurvey {
-  private static final int READ_BYTES = 1 << 20;
 
   private static final long MAX_CHUNK_BYTES = 16 << 20;
 
@@ -74,11 +71,6 @@ final class StoreSurvey {
             List.of(), Collections.emptySortedMap(), 0, new StoredDeliveries(), Optional.empty());
   }
 
-  /** More committed records, from elsewhere. It gives none at their end. */
-  interface Sequel {
-    void read(long offset, Consumer<List<Batch>> done);
-  }
-
   /** A batch that the tail would store, and the number of entries before the one that does. */
   private record Pending(long endOffset, long digest, int entriesBefore) {}
 
@@ -86,7 +78,7 @@ final class StoreSurvey {
   private record Sound(PartitionState state, StoredTransactions transactions) {}
 
   private final Host host;
-  private final RecordStore store;
+  private final HolderStores stores;
   private final SurvivingLog log;
   private final BiConsumer<SurvivingLog, Beyond> done;
   private final Queue<PartitionId> unread = new ArrayDeque<>();
@@ -107,8 +99,6 @@ final class StoreSurvey {
   private final Queue<StoredTransactions.Header> headers = new ArrayDeque<>();
 
   private @Nullable Sound sound;
-  private Sequel sequel = (_, done) -> done.accept(List.of());
-  private boolean goesBeyond;
   private long tailEnd;
   private long notedFrom;
   private int soundEntries;
@@ -117,26 +107,23 @@ final class StoreSurvey {
    * @param done given the log up to where the store contradicts it, and the records after that
    */
   StoreSurvey(
-      Host host, RecordStore store, SurvivingLog log, BiConsumer<SurvivingLog, Beyond> done) {
+      Host host, HolderStores stores, SurvivingLog log, BiConsumer<SurvivingLog, Beyond> done) {
     this.host = host;
-    this.store = store;
+    this.stores = stores;
     this.log = log;
     this.done = done;
   }
 
-  /** Goes on where the store's records end. */
-  void runWith(Sequel more) {
-    sequel = more;
-    goesBeyond = true;
-    run();
-  }
-
   void run() {
     var state = new PartitionState(log.committed());
-    for (History history : state.content().histories().reversed()) {
+    History records = state.data().records();
+    stores.next(records.key(), records.nextOffset(), batches -> run(state, !batches.isEmpty()));
+  }
+
+  private void run(PartitionState state, boolean goesBeyond) {
+    for (History history : state.content().histories()) {
       PartitionId key = history.key();
       boolean isLane = !key.equals(key.owner());
-      goesBeyond |= !isLane && store.firstHeld(key, history.nextOffset()) < Long.MAX_VALUE;
       // Only records beyond the state can be deliveries of what it has pending.
       readFrom.put(key, isLane && goesBeyond ? history.retainedFrom() : history.nextOffset());
     }
@@ -168,36 +155,15 @@ final class StoreSurvey {
   }
 
   private void read(PartitionId key, long offset) {
-    long from = store.firstHeld(key, offset);
-    if (from == Long.MAX_VALUE && key.equals(key.owner())) {
-      readSequel(key, offset);
-      return;
-    }
-    if (from == Long.MAX_VALUE) {
-      readNextHistory();
-      return;
-    }
-    store.read(
+    stores.next(
         key,
-        from,
-        READ_BYTES,
-        batches -> {
-          batches.forEach(batch -> note(key, batch));
-          // What has turned out to be damaged is no longer held.
-          long next = batches.isEmpty() ? from : end(batches.getLast());
-          host.scheduler().soon(() -> read(key, next));
-        });
-  }
-
-  private void readSequel(PartitionId key, long offset) {
-    sequel.read(
         offset,
         batches -> {
           batches.forEach(batch -> note(key, batch));
           if (batches.isEmpty()) {
             readNextHistory();
           } else {
-            host.scheduler().soon(() -> readSequel(key, end(batches.getLast())));
+            host.scheduler().soon(() -> read(key, end(batches.getLast())));
           }
         });
   }

@@ -1,12 +1,17 @@
 package dev.baton.control.salvage;
 
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Ballot;
 import dev.baton.core.port.BatchSink;
+import dev.baton.core.proto.CleanedState;
+import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.PartitionState;
+import dev.baton.core.state.TermHistory;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -68,16 +73,30 @@ public record SurvivingLog(Snapshot committed, List<Entry> tail) {
     return state;
   }
 
-  /** A store that has gone further may have compacted the records that would continue this log. */
-  SurvivingLog skippedTo(Finding.Strays found) {
-    if (found.hasManifest()) {
-      return skippedTo(found.getManifest());
-    }
-    if (found.getCleaned().getChunksCount() == 0) {
-      return this;
-    }
+  long nextOffset() {
+    return fold(BatchSink.NONE).data().records().nextOffset();
+  }
+
+  /** Stores that have gone further may have compacted the records that would continue this log. */
+  SurvivingLog skippedTo(List<Finding.Strays> found) {
+    SurvivingLog later =
+        found.stream()
+            .filter(Finding.Strays::hasManifest)
+            .map(Finding.Strays::getManifest)
+            .max(Comparator.comparingLong(Snapshot::getIndex))
+            .map(this::skippedTo)
+            .orElse(this);
+    return found.stream()
+        .map(Finding.Strays::getCleaned)
+        .filter(it -> it.getChunksCount() > 0 && it.getCleanedTo() > later.nextOffset())
+        .max(Comparator.comparingLong(CleanedState::getCleanedTo))
+        .map(later::skippedTo)
+        .orElse(later);
+  }
+
+  private SurvivingLog skippedTo(CleanedState slots) {
     var state = new PartitionState(committed);
-    state.data().skipTo(found.getCleaned());
+    state.data().skipTo(slots);
     return new SurvivingLog(state.snapshot(), List.of());
   }
 
@@ -92,11 +111,22 @@ public record SurvivingLog(Snapshot committed, List<Entry> tail) {
                 .equals(new PartitionState(manifest).ballot()))) {
       return this;
     }
+    // A manifest has no commits, but its terms show how much of the tail stands.
+    var terms = new TermHistory(manifest);
+    var state = new PartitionState(committed);
+    for (Entry entry : tail) {
+      if (state.index() == manifest.getIndex()
+          || !terms.at(state.index() + 1).equals(new Ballot(entry.getLeg(), entry.getTerm()))) {
+        break;
+      }
+      state.apply(entry, BatchSink.NONE);
+    }
+    DataState logged = state.snapshot().getData();
     Snapshot.Builder later = committed.toBuilder().setData(manifest.getData());
     later
         .getDataBuilder()
-        .addAllCommits(committed.getData().getCommitsList())
-        .addAllFences(committed.getData().getFencesList());
+        .addAllCommits(logged.getCommitsList())
+        .addAllFences(logged.getFencesList());
     return new SurvivingLog(later.build(), List.of());
   }
 

@@ -45,7 +45,7 @@ public final class Resources {
    * Takes room for new chunks, or says why there is none. They may use half of a full disk's
    * reserve, as only compaction may be able to free that disk.
    */
-  @Nullable String takeRoom(long bytes) {
+  public @Nullable String takeRoom(long bytes) {
     if (space.freeBytes() - bytes < space.reserveBytes() / 2) {
       return "node " + host.node() + " has no room on its disk for the cleaned records";
     }

@@ -156,8 +156,7 @@ final class Rewriter {
     if (!pass.equals(replica.state().data().cleaned().pass())) {
       return Pass.OVERTAKEN;
     }
-    String noRoom =
-        resources.takeRoom(left.batches().stream().mapToLong(it -> it.getPayload().size()).sum());
+    String noRoom = resources.takeRoom(Chunks.bytes(left.batches()));
     if (noRoom == null) {
       left.batches().forEach(batch -> store(batch, input));
       tally = tally.plus(left.tally());
@@ -165,17 +164,13 @@ final class Rewriter {
     return noRoom;
   }
 
-  /** The batch takes in the offsets that were removed before it, as a store's runs have no gaps. */
   private void store(Batch batch, Chunk input) {
     long from = Chunks.isEmpty(output) ? output.getFirstOffset() : output.getEndOffset();
-    Batch.Builder wide =
-        batch.toBuilder().setBaseOffset(from).setCount((int) (Chunks.end(batch) - from));
-    Chunks.add(output, wide.build(), input);
     roomBytes -= batch.getPayload().size();
     resources
         .host
         .store()
-        .add(replica.id().cleaned(), wide.setBaseOffset(Slots.address(output, from)).build());
+        .add(replica.id().cleaned(), Chunks.addCleaned(output, from, batch, input));
   }
 
   private void finishOutput() {

@@ -8,15 +8,13 @@ import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.CleanedState;
 import dev.baton.core.state.Chunks;
 import dev.baton.core.state.Slots;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Works out a partition's cleaned chunks from a store alone, for a recovery with no log.
@@ -32,34 +30,26 @@ public final class SlotSurvey {
   private final Runnable turn = this::begin;
 
   /** What is held of each slot, highest first. They have only their offsets and addresses. */
-  private final Deque<Chunk> runs = new ArrayDeque<>();
+  private final List<Chunk> runs;
 
   /** The offsets that uncleaned records, and then higher slots, already speak for. */
   private final List<Chunk> covered = new ArrayList<>();
 
   private final List<Chunk> found = new ArrayList<>();
-  private final List<Consumer<CleanedState>> waiting = new ArrayList<>();
-  private @Nullable CleanedState result;
+  private Consumer<Optional<CleanedState>> done = _ -> {};
 
-  public SlotSurvey(Resources resources, RecordStore store, PartitionId partition) {
+  /** It takes the store's cleaned {@link StoredRuns}. */
+  public SlotSurvey(
+      Resources resources, RecordStore store, PartitionId partition, List<Chunk> runs) {
     this.resources = resources;
     this.store = store;
     this.partition = partition;
-  }
-
-  /** Finds the offsets of all slots, by one batch of each. It comes before any other call. */
-  public void locate(Runnable done) {
-    locate(0, done);
-  }
-
-  /** Where the cleaned records end, or zero. */
-  public long endOffset() {
-    return runs.stream().mapToLong(Chunk::getEndOffset).reduce(0, Math::max);
+    this.runs = runs.reversed();
   }
 
   /** Where the uncleaned records take over. */
   public long cleanedTo() {
-    long end = endOffset();
+    long end = runs.stream().mapToLong(Chunk::getEndOffset).reduce(0, Math::max);
     long from = store.firstHeld(partition, 0);
     while (from < end && store.firstMissing(partition, from) < end) {
       from = store.firstHeld(partition, store.firstMissing(partition, from));
@@ -67,45 +57,14 @@ public final class SlotSurvey {
     return Math.min(from, end);
   }
 
-  /**
-   * Reads all slots, once. If the cleaner fails there is no answer, and a later call tries again.
-   */
-  public void describe(Consumer<CleanedState> done) {
-    if (result != null) {
-      done.accept(result);
-    } else if (waiting.add(done) && waiting.size() == 1) {
-      resources.checking.await(turn);
-    }
-  }
-
-  private void locate(long address, Runnable done) {
-    long from = store.firstHeld(partition.cleaned(), address);
-    if (from == Long.MAX_VALUE) {
-      done.run();
-      return;
-    }
-    read(
-        from,
-        1,
-        batches -> {
-          long to = store.firstMissing(partition.cleaned(), from);
-          if (!batches.isEmpty()) {
-            Batch batch = batches.getFirst();
-            long first = resources.cleaner.endOffsetOf(batch.getPayload()) - batch.getCount();
-            runs.push(
-                Chunk.newBuilder()
-                    .setAddress(from)
-                    .setFirstOffset(first)
-                    .setEndOffset(first + to - from)
-                    .build());
-          }
-          locate(to, done);
-        });
+  /** Reads all slots. Call it once. It gives nothing if the cleaner fails. */
+  public void describe(Consumer<Optional<CleanedState>> whenDone) {
+    done = whenDone;
+    resources.checking.await(turn);
   }
 
   private void begin() {
-    found.clear();
-    covered.clear();
+
     covered.add(
         Chunk.newBuilder().setFirstOffset(cleanedTo()).setEndOffset(Long.MAX_VALUE).build());
     new Reading(runs.iterator()).nextRun();
@@ -144,8 +103,7 @@ public final class SlotSurvey {
               .addAllChunks(found)
               .setCleanedTo(covered.getFirst().getFirstOffset())
               .build();
-      result = state;
-      close().forEach(done -> done.accept(state));
+      finish(Optional.of(state));
     }
 
     private void readOn(Chunk run, long offset) {
@@ -205,16 +163,13 @@ public final class SlotSurvey {
 
     private void fail(String cause) {
       resources.host.observer().warn(partition + ": its cleaned records cannot be read: " + cause);
-      close();
+      finish(Optional.empty());
     }
 
-    /** Gives those who waited. */
-    private List<Consumer<CleanedState>> close() {
+    private void finish(Optional<CleanedState> result) {
       counter.close();
       resources.checking.leave(turn);
-      List<Consumer<CleanedState>> waited = List.copyOf(waiting);
-      waiting.clear();
-      return waited;
+      done.accept(result);
     }
 
     private static boolean overlaps(Chunk chunk, long from, long to) {

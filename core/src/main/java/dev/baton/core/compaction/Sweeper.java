@@ -2,18 +2,22 @@ package dev.baton.core.compaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.history.Holes;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.RecordStore;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.state.CleanedChunks;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Frees the records that a compacted partition's state no longer lists.
@@ -22,8 +26,13 @@ import java.util.Map;
  * recovery from this node after a crash would then need the inputs. For a recovery without that
  * journal, it also waits for a {@linkplain Manifests manifest}. It leaves alone the slots that its
  * state has yet to reach: a restart replays to an older state than the store may have.
+ *
+ * <p>It frees nothing while the store lacks records that are listed. After a restore, what it has
+ * of them from another pass may be all that is left.
  */
 final class Sweeper {
+  private static final long RECHECK_MS = 1_000;
+
   private record Listed(CleanedChunks cleaned, long retainedFrom, boolean needsManifest) {}
 
   private record Range(PartitionId key, long from, long to) {}
@@ -31,6 +40,7 @@ final class Sweeper {
   private final Host host;
   private final RecordStore store;
   private final Map<PartitionId, Listed> swept = new HashMap<>();
+  private final Set<Replica> waiting = new HashSet<>();
 
   Sweeper(Host host) {
     this.host = host;
@@ -43,9 +53,22 @@ final class Sweeper {
     var listed =
         new Listed(
             data.cleaned(), data.records().retainedFrom(), level >= FeatureLevel.TRANSACTIONS);
-    if (listed.equals(swept.put(replica.id(), listed))) {
+    if (replica.isDropped() || listed.equals(swept.get(replica.id()))) {
       return;
     }
+    if (Holes.inRecords(store, data) && !needsRoomToCopy(replica)) {
+      if (waiting.add(replica)) {
+        host.scheduler()
+            .after(
+                RECHECK_MS,
+                () -> {
+                  waiting.remove(replica);
+                  sweep(replica);
+                });
+      }
+      return;
+    }
+    swept.put(replica.id(), listed);
     if (listed.needsManifest()) {
       removeBehindManifest(replica, unlisted(replica.id(), listed));
     } else {
@@ -55,6 +78,18 @@ final class Sweeper {
 
   void forget(PartitionId partition) {
     swept.remove(partition);
+  }
+
+  /**
+   * Whether its disk is low, and its leader has room and has been able to copy all that it lacked.
+   */
+  private boolean needsRoomToCopy(Replica replica) {
+    NodeState leader = host.directory().nodeState(replica.route().getLeader());
+    return host.directory().nodeState().getDiskLow()
+        && replica.leaderHasHistory()
+        && leader != null
+        && !leader.getDiskLow()
+        && leader.getShortfallsCount() == 0;
   }
 
   private void removeBehindManifest(Replica replica, List<Range> unlisted) {

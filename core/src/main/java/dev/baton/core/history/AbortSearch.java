@@ -128,7 +128,10 @@ public final class AbortSearch {
     }
 
     private void advance(Key key, SpanScan scan, Span span) {
-      scan.skipTo(replica.state().data().records().skipGaps(scan.position()));
+      // A gap beyond the span has taken no marker of an abort that is not listed.
+      if (scan.position() < span.getTo()) {
+        scan.skipTo(replica.state().data().records().skipGaps(scan.position()));
+      }
       keep(key, scan);
       if (scan.position() >= span.getTo() || scan.hasSettledAllBefore(to)) {
         // A scan sees only the end of a transaction that began before its span.

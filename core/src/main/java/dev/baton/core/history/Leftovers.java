@@ -12,6 +12,7 @@ import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
+import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -137,6 +138,10 @@ public final class Leftovers {
     }
     Replica replica = replicas.get(key.owner());
     if (answer == null || replica == null || replica.state().index() < answer.getIndex()) {
+      return false;
+    }
+    DataContent data = replica.state().data();
+    if ((key.isCleaned() || data.cleaned().exists()) && Holes.inRecords(host.store(), data)) {
       return false;
     }
     History history =

@@ -4,13 +4,14 @@ import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.state.Aborts;
+import dev.baton.core.state.Chunks;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 
 /** The aborted transactions that the headers of consecutive batches show. */
-final class SpanScan {
+public final class SpanScan {
   private static final int BYTES_PER_TRANSACTION = 64;
   private static final int OVERHEAD_BYTES = 512;
 
@@ -18,19 +19,23 @@ final class SpanScan {
   private final SequencedMap<Long, AbortedTransaction.Builder> open = new LinkedHashMap<>();
 
   private final List<AbortedTransaction> aborted = new ArrayList<>();
+
+  /** Those of the aborted whose markers are lost. */
+  private final List<AbortedTransaction> inDoubt = new ArrayList<>(0);
+
   private long position;
 
-  SpanScan(long from) {
+  public SpanScan(long from) {
     position = from;
   }
 
   /** The offset that it needs next. */
-  long position() {
+  public long position() {
     return position;
   }
 
   /** Ignores one that it has seen, so several readers can feed it. */
-  void add(Batch batch) {
+  public void add(Batch batch) {
     long offset = batch.getBaseOffset();
     if (offset > position || offset + batch.getCount() <= position) {
       return;
@@ -57,21 +62,32 @@ final class SpanScan {
   /**
    * Passes lost records. An abort's marker may be among them, so what is open counts as aborted.
    */
-  void skipTo(long offset) {
+  public void skipTo(long offset) {
     if (offset > position) {
       position = offset;
-      open.values().forEach(it -> aborted.add(it.build()));
+      List<AbortedTransaction> cut =
+          open.values().stream().map(AbortedTransaction.Builder::build).toList();
+      aborted.addAll(cut);
+      inDoubt.addAll(cut);
       open.clear();
     }
   }
 
+  /** Whether the batch counts as aborted only for want of its marker. */
+  public boolean isInDoubt(Batch batch) {
+    return BatchHeaders.kindOf(batch.getPayload()) == BatchHeaders.Kind.TRANSACTIONAL
+        && inDoubt.stream()
+            .filter(it -> it.getProducerId() == BatchHeaders.producerId(batch.getPayload()))
+            .anyMatch(it -> Aborts.overlaps(it, batch.getBaseOffset(), Chunks.end(batch)));
+  }
+
   /** Whether it has seen the end of every transaction with a batch before this offset. */
-  boolean hasSettledAllBefore(long offset) {
+  public boolean hasSettledAllBefore(long offset) {
     return position >= offset
         && (open.isEmpty() || open.firstEntry().getValue().getFirstOffset() >= offset);
   }
 
-  List<AbortedTransaction> aborted(long from, long to) {
+  public List<AbortedTransaction> aborted(long from, long to) {
     return aborted.stream().filter(it -> Aborts.overlaps(it, from, to)).toList();
   }
 

@@ -34,11 +34,8 @@ final class Verifier {
   /** The first hole, if any, looking in each history from the offset given for it. */
   @Nullable Hole firstHole(Replica replica, Map<PartitionId, Long> from) {
     for (History history : replica.state().content().histories()) {
-      long start = Math.max(history.retainedFrom(), from.getOrDefault(history.key(), 0L));
-      long missing = host.store().firstMissing(history.key(), start);
-      while (history.skipGaps(missing) > missing) {
-        missing = host.store().firstMissing(history.key(), history.skipGaps(missing));
-      }
+      long missing =
+          Holes.firstMissing(host.store(), history, from.getOrDefault(history.key(), 0L));
       if (missing < history.endOffset()) {
         return new Hole(history, missing, Math.min(history.endOffset(), history.gapAfter(missing)));
       }

@@ -57,6 +57,9 @@ public interface Cleaner {
 
     void rewrite(List<Batch> batches, long tombstonesBefore, Consumer<Rewritten> done);
 
+    /** The same, but it drops only the records outside a range of offsets. Nothing is noted. */
+    void slice(List<Batch> batches, long from, long to, Consumer<Rewritten> done);
+
     /** Frees the memory. It may come during a call, whose callback then need not run. */
     void close();
   }

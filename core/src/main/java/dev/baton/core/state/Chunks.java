@@ -5,6 +5,7 @@ import dev.baton.core.port.Cleaner;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ChunkOrBuilder;
+import java.util.List;
 
 /** Sums up batches, which have their true offsets, as closed chunks. */
 public final class Chunks {
@@ -43,6 +44,21 @@ public final class Chunks {
         .setMaxTimestamp(Math.max(chunk.getMaxTimestamp(), batch.getMaxTimestamp()))
         .setLastAppendMs(Math.max(chunk.getLastAppendMs(), source.getLastAppendMs()))
         .setDigest(chunk.getDigest() + digest(chunk, batch));
+  }
+
+  /**
+   * Adds a batch to a cleaned chunk, and gives it as the store takes it. It takes in the offsets
+   * that were removed before it, as a store's runs have no gaps.
+   */
+  public static Batch addCleaned(
+      Chunk.Builder chunk, long from, Batch batch, ChunkOrBuilder source) {
+    Batch.Builder wide = batch.toBuilder().setBaseOffset(from).setCount((int) (end(batch) - from));
+    add(chunk, wide.build(), source);
+    return wide.setBaseOffset(Slots.address(chunk, from)).build();
+  }
+
+  public static long bytes(List<Batch> batches) {
+    return batches.stream().mapToLong(it -> it.getPayload().size()).sum();
   }
 
   /** Its size is an estimate, and its times and its digest are those of the whole. */

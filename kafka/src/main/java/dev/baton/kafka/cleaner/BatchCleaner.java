@@ -19,6 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One pass's selection of records, on one thread. {@code Cleaner.KeyMap} has its rules. */
 final class BatchCleaner implements AutoCloseable {
+  /** Records outside the range go, and so do tombstones below the last offset. */
+  private record Bounds(long from, long to, long tombstonesBefore) {
+    Bounds(long tombstonesBefore) {
+      this(0, Long.MAX_VALUE, tombstonesBefore);
+    }
+  }
+
   private final LatestOffsets latest;
   private final BufferSupplier codecBuffers = BufferSupplier.create();
   private final byte[] expanded = new byte[32 << 10];
@@ -52,23 +59,31 @@ final class BatchCleaner implements AutoCloseable {
   Tally tally(List<Batch> batches, long tombstonesBefore) throws IOException {
     Tally sum = Tally.NONE;
     for (Batch batch : batches) {
-      sum = sum.plus(select(load(batch), tombstonesBefore, null));
+      sum = sum.plus(select(load(batch), new Bounds(tombstonesBefore), null));
     }
     return sum;
   }
 
   Rewritten rewrite(List<Batch> batches, long tombstonesBefore) throws IOException {
+    return rewrite(batches, new Bounds(tombstonesBefore));
+  }
+
+  Rewritten slice(List<Batch> batches, long from, long to) throws IOException {
+    return rewrite(batches, new Bounds(from, to, 0));
+  }
+
+  private Rewritten rewrite(List<Batch> batches, Bounds bounds) throws IOException {
     var left = new ArrayList<Batch>();
     Tally sum = Tally.NONE;
     for (Batch old : batches) {
       RecordBatch batch = load(old);
       try (kept) {
         kept.start(batch, bytes);
-        Tally tally = select(batch, tombstonesBefore, kept);
+        Tally tally = select(batch, bounds, kept);
         if (tally.kept() > 0) {
           // Kafka's cleaner leaves a batch's end where it was, which may be past its last record.
           left.add(
-              tally.dropped() == 0
+              tally.dropped() == 0 && batch.nextOffset() <= bounds.to()
                   ? inPlaceOf(old, bytes, batch.nextOffset())
                   : inPlaceOf(old, kept.finish(), kept.endOffset()));
         }
@@ -92,7 +107,7 @@ final class BatchCleaner implements AutoCloseable {
     return MemoryRecords.readableRecords(bytes.flip()).firstBatch();
   }
 
-  private Tally select(RecordBatch batch, long tombstonesBefore, @Nullable KeptRecords into)
+  private Tally select(RecordBatch batch, Bounds bounds, @Nullable KeptRecords into)
       throws IOException {
     long count = 0;
     long fingerprint = 0;
@@ -100,8 +115,11 @@ final class BatchCleaner implements AutoCloseable {
     try (var record = new StoredRecords(batch, codecBuffers, expanded)) {
       while (record.next()) {
         long offset = record.offset();
+        if (offset < bounds.from() || offset >= bounds.to()) {
+          continue;
+        }
         if (record.keyBytes() >= 0) {
-          if ((!record.hasValue() && offset < tombstonesBefore)
+          if ((!record.hasValue() && offset < bounds.tombstonesBefore())
               || latest.of(record.array(), record.keyAt(), record.keyBytes()) > offset) {
             continue;
           }

@@ -2,6 +2,8 @@ package dev.baton.kafka.cleaner;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Cleaner;
+import dev.baton.core.port.Cleaner.Rewritten;
+import dev.baton.core.port.Cleaner.Tally;
 import dev.baton.core.proto.Batch;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -66,6 +68,11 @@ public final class CleanerWorker implements Cleaner {
     @Override
     public void rewrite(List<Batch> batches, long tombstonesBefore, Consumer<Rewritten> done) {
       submit(batches, it -> it.rewrite(batches, tombstonesBefore), done);
+    }
+
+    @Override
+    public void slice(List<Batch> batches, long from, long to, Consumer<Rewritten> done) {
+      submit(batches, it -> it.slice(batches, from, to), done);
     }
 
     @Override

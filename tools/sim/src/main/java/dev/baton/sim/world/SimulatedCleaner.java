@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /** Compacts {@link KeyedPayload}s for one machine, and can be made to go wrong. */
 public final class SimulatedCleaner {
@@ -86,13 +87,19 @@ public final class SimulatedCleaner {
 
     @Override
     public void tally(List<Batch> batches, long tombstonesBefore, Consumer<Cleaner.Tally> done) {
-      work(() -> done.accept(select(batches, tombstonesBefore, false).tally()));
+      work(() -> done.accept(select(batches, it -> isSpent(it, tombstonesBefore), false).tally()));
     }
 
     @Override
     public void rewrite(
         List<Batch> batches, long tombstonesBefore, Consumer<Cleaner.Rewritten> done) {
-      work(() -> done.accept(select(batches, tombstonesBefore, true)));
+      work(() -> done.accept(select(batches, it -> isSpent(it, tombstonesBefore), true)));
+    }
+
+    @Override
+    public void slice(List<Batch> batches, long from, long to, Consumer<Cleaner.Rewritten> done) {
+      work(
+          () -> done.accept(select(batches, it -> it.offset() < from || it.offset() >= to, false)));
     }
 
     @Override
@@ -132,15 +139,18 @@ public final class SimulatedCleaner {
       return true;
     }
 
-    private Cleaner.Rewritten select(List<Batch> batches, long tombstonesBefore, boolean mayErr) {
+    private boolean isSpent(Item item, long tombstonesBefore) {
+      return offsets.getOrDefault(item.key(), -1L) > item.offset()
+          || (item.isTombstone() && item.offset() < tombstonesBefore);
+    }
+
+    private Cleaner.Rewritten select(List<Batch> batches, Predicate<Item> drops, boolean mayErr) {
       var left = new ArrayList<Batch>();
       Cleaner.Tally sum = Cleaner.Tally.NONE;
       for (Batch batch : batches) {
         KeyedPayload kept = KeyedPayload.of(batch);
         for (Item item : kept.items()) {
-          boolean goes =
-              offsets.getOrDefault(item.key(), -1L) > item.offset()
-                  || (item.isTombstone() && item.offset() < tombstonesBefore);
+          boolean goes = drops.test(item);
           if (!goes && mayErr && losesRecord) {
             losesRecord = false;
             goes = true;
