@@ -12,8 +12,13 @@ import dev.baton.core.api.ClientStatus;
 import dev.baton.server.security.Authority;
 import dev.baton.server.security.Authority.Identity;
 import java.io.StringWriter;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -21,12 +26,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.bouncycastle.asn1.x509.CRLReason;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AutoClose;
@@ -106,6 +114,43 @@ class ClientCertificateTest {
       insist(() -> new MaintenanceClient(operator).blockUser("di", "main", true));
       awaitConnected("ann");
       assertThat(write(ann)).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void aClientMayHaveAnyKindOfKeyThatJavaSignsWith() throws Exception {
+    var p521 = KeyPairGenerator.getInstance("EC");
+    p521.initialize(521);
+    for (var generator : List.of(p521, KeyPairGenerator.getInstance("Ed25519"))) {
+      KeyPair keys = generator.generateKeyPair();
+      X509Certificate issuer = staff.identity().certificate();
+      var signed =
+          new JcaX509v3CertificateBuilder(
+                  issuer,
+                  BigInteger.TEN,
+                  issuer.getNotBefore(),
+                  issuer.getNotAfter(),
+                  new X500Principal("CN=ann,OU=apps"),
+                  keys.getPublic())
+              .build(new JcaContentSignerBuilder("SHA256withECDSA").build(staff.identity().key()));
+      // Kafka's client reads no Ed25519 key from PEM.
+      var store = KeyStore.getInstance("PKCS12");
+      store.load(null, null);
+      store.setKeyEntry(
+          "ann",
+          keys.getPrivate(),
+          "password".toCharArray(),
+          new X509Certificate[] {new JcaX509CertificateConverter().getCertificate(signed)});
+      try (var file = Files.newOutputStream(dir.resolve("ann.p12"))) {
+        store.store(file, "password".toCharArray());
+      }
+      Map<String, Object> settings = nodes.client(address, "SSL");
+      settings.put("ssl.keystore.location", dir.resolve("ann.p12").toString());
+      settings.put("ssl.keystore.password", "password");
+
+      try (var ann = producer(settings)) {
+        assertThat(write(ann)).isNotNegative();
+      }
     }
   }
 

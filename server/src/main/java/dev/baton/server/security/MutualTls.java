@@ -54,7 +54,8 @@ public final class MutualTls implements TlsPort {
   private static Context contextOf(Certificates own, ClientTrust trust) {
     var builder = own.serverBuilder().get().trustManager(trust).clientAuth(ClientAuth.REQUIRE);
     try {
-      return new Context(own, trust, builder.sslProvider(SslProvider.OPENSSL).build());
+      // BoringSSL asks for no P-521, Ed25519 or RSA-PSS certificate, and Netty cannot make it.
+      return new Context(own, trust, builder.sslProvider(SslProvider.JDK).build());
     } catch (SSLException e) {
       throw new UncheckedIOException(e);
     }
