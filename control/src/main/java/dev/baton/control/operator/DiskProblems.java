@@ -102,7 +102,7 @@ final class DiskProblems {
             new Problem(
                 "node " + node.getId(),
                 "it keeps expired records, as it cannot confirm their topics' retention",
-                "mend that node's links to the catalog's members, or start them"));
+                KafkaReach.remedyForUnconfirmed(directory)));
       }
       if (nodeState != null && nodeState.hasCompactionPause() && !full) {
         problems.add(paused(node.getId(), nodeState.getCompactionPause()));

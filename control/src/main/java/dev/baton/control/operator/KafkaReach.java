@@ -6,6 +6,7 @@ import dev.baton.core.api.RealmStatus.Problem;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
@@ -124,6 +125,12 @@ final class KafkaReach implements KafkaOracle {
       }
     }
     return problems.stream();
+  }
+
+  /** For a node that cannot confirm its copy of the catalog. */
+  static String remedyForUnconfirmed(NodeDirectory directory) {
+    return (directory.nodeState().hasKafka() ? "settle any problem with Kafka, or else " : "")
+        + "mend that node's links to the catalog's members, or start them";
   }
 
   /** Once Kafka is retired, losing it is no problem. */

@@ -19,6 +19,7 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.Upstream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -189,7 +190,15 @@ public final class StatusReport {
           new RealmStatus.Problem(
               name,
               "its leader, node " + route.getLeader() + ", has no lease and turns clients away",
-              "mend that node's links to the catalog's members, or start them"));
+              KafkaReach.remedyForUnconfirmed(host.directory())));
+      return Health.UNAVAILABLE;
+    } else if (route.getUpstream().getPhase() == Upstream.Phase.ADOPTED
+        && awaitsKafka(route.getLeader())) {
+      unavailable.add(
+          new RealmStatus.Problem(
+              name,
+              "it refuses writes until Kafka confirms that its topic still exists",
+              "start Kafka or mend the links, or run baton abandon kafka if it is lost for good"));
       return Health.UNAVAILABLE;
     } else if (belowMinInSync != null) {
       unavailable.add(belowMinInSync);
@@ -286,6 +295,11 @@ public final class StatusReport {
     return nodeState != null
         && nodeState.getStage() == NodeState.Stage.SERVING
         && nodeState.getLeaseLapsed();
+  }
+
+  private boolean awaitsKafka(int node) {
+    NodeState nodeState = host.directory().nodeState(node);
+    return nodeState != null && nodeState.getWritesAwaitKafka();
   }
 
   private boolean isLed(Route route) {

@@ -6,6 +6,7 @@ import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.KafkaAnswer;
 import dev.baton.core.proto.KafkaQuestion;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.ArrayList;
@@ -109,7 +110,7 @@ final class KafkaTopicChecks {
 
   private void ask(Check check) {
     if (!areNeeded()) {
-      finish(check, Set.of());
+      finish(check, Optional.of(KafkaAnswer.getDefaultInstance()));
       return;
     }
     var question =
@@ -120,25 +121,34 @@ final class KafkaTopicChecks {
   }
 
   private void onAnswer(Check check, Optional<KafkaAnswer> answer) {
-    if (answer.isPresent()) {
-      finish(check, new TreeSet<>(answer.get().getMissingTopicsList()));
-    } else if (host.scheduler().nowMs() - check.sinceMs >= MAX_WAIT_MS) {
-      finish(check, check.topics);
+    if (answer.isPresent() || host.scheduler().nowMs() - check.sinceMs >= MAX_WAIT_MS) {
+      finish(check, answer);
     } else {
       host.scheduler().after(RETRY_MS, () -> ask(check));
     }
   }
 
-  private void finish(Check check, Set<Integer> missing) {
+  private void finish(Check check, Optional<KafkaAnswer> answer) {
+    Set<Integer> missing =
+        answer.isPresent() ? new TreeSet<>(answer.get().getMissingTopicsList()) : check.topics;
     check.missing = missing;
     doubted = new TreeSet<>(missing);
     doubted.removeIf(topic -> catalog.topic(topic) == null);
+    report(answer.isEmpty() && !doubted.isEmpty());
     check.waiting.forEach(Runnable::run);
     if (!doubted.isEmpty() && !retryDue) {
       retryDue = true;
       host.scheduler().after(RETRY_MS, this::retryDoubted);
     }
     host.scheduler().after(host.directory().nodes().size() / CHECKS_PER_MS, this::startNext);
+  }
+
+  private void report(boolean waits) {
+    NodeState own = host.directory().nodeState();
+    if (waits != own.getWritesAwaitKafka()) {
+      host.directory().setNodeState(own.toBuilder().setWritesAwaitKafka(waits));
+      host.peers().announceNodeState();
+    }
   }
 
   private void retryDoubted() {

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
@@ -13,11 +15,15 @@ import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.AdoptedKafka;
+import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.KafkaAnswer;
 import dev.baton.core.proto.KafkaBatch;
+import dev.baton.core.proto.KafkaNotes;
 import dev.baton.core.proto.ProducerRange;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Transaction;
@@ -30,6 +36,7 @@ import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -243,6 +250,112 @@ class AdoptionStoriesTest extends Stories {
     assertThat(abandon(true).abandoned()).isTrue();
     assertThat(write(partition).getOffset()).isEqualTo(1);
     assertThat(write(second).getOffset()).isGreaterThan(1L << 32);
+  }
+
+  @Test
+  void aWriteIsNotAcknowledgedOnceKafkaHasDeletedItsTopic() {
+    List<ScriptedKafka> links = releaseAndConnect();
+    var gone = KafkaAnswer.newBuilder().addMissingTopics(partition.topic()).build();
+    links.forEach(it -> it.answer = Optional.of(gone));
+
+    assertThat(write(partition).getStatus()).isEqualTo(Status.OUTCOME_UNKNOWN);
+    assertThat(write(partition).getStatus()).isEqualTo(Status.LED_BY_KAFKA);
+    Request.Builder read = Request.newBuilder();
+    read.getReadCommitBuilder().setGroup("billing");
+    Incarnation via = leader().process();
+    Reply offset = await(via, done -> via.broker().call(partition, read.build(), done));
+    assertThat(offset.getStatus()).isEqualTo(Status.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void writesGoOnWhileAnyNodeReachesKafkaAndResumeWhenItIsBack() {
+    List<ScriptedKafka> links = releaseAndConnect();
+    links.get(leader().id() - 1).answer = Optional.empty();
+    assertThat(write(partition).getStatus()).isEqualTo(Status.OK);
+
+    links.forEach(it -> it.answer = Optional.empty());
+    assertThat(write(partition).getStatus()).isEqualTo(Status.OUTCOME_UNKNOWN);
+    Incarnation via = leader().process();
+    RealmStatus status = await(via, via.operator()::status);
+    assertThat(status.unavailable()).isEqualTo(1);
+
+    links.forEach(it -> it.answer = Optional.of(KafkaAnswer.getDefaultInstance()));
+    scenario.runFor(500);
+    assertThat(write(partition).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void nothingExpiresUntilKafkaHasConfirmedTheRetention() {
+    List<ScriptedKafka> links = releaseAndConnect();
+    links.forEach(it -> it.isCopied = false);
+    Incarnation via = leader().process();
+    Topic topic = via.broker().catalog().topic("orders");
+    var config = Map.of("retention.ms", "1000");
+    this.<Reply>await(
+        via, done -> via.operator().adopter().topics().configure(topic, config, List.of(), done));
+    scenario.runFor(10_000);
+    assertThat(via.broker().startOffset(partition)).isZero();
+
+    links.forEach(it -> it.isCopied = true);
+    scenario.runFor(2_000);
+    assertThat(via.broker().startOffset(partition)).isEqualTo(2);
+  }
+
+  @Test
+  void aNodeThatAloneHasLostKafkaGivesUpItsWorkAndIsNamedByTheStatus() {
+    releaseAndConnect();
+    Machine lost = scenario.leader(PartitionId.CATALOG);
+    Incarnation other = realm.allBut(List.of(lost)).getFirst().process();
+    var notes = KafkaNotes.newBuilder().setLostController(true).setConnection("no route").build();
+    report(lost, notes);
+    assertThat(lost.process().operator().adopter().isEnvoy()).isFalse();
+    assertThat(other.operator().adopter().isEnvoy()).isTrue();
+
+    scenario.runFor(3_000);
+    report(lost, notes);
+    scenario.runFor(10_000);
+    assertThat(other.broker().routes()).noneMatch(it -> it.getLeader() == lost.id());
+    RealmStatus status = await(other, other.operator()::status);
+    assertThat(status.problems().toString()).contains("node " + lost.id(), "no route");
+
+    report(lost, KafkaNotes.getDefaultInstance());
+    assertThat(lost.process().broker().isDraining()).isFalse();
+  }
+
+  @Test
+  void aPartitionThatIsAddedAfterTheRetirementBeginsAboveKafkasEpochs() {
+    abandon(true);
+    Incarnation via = leader().process();
+    Topic topic = via.broker().catalog().topic("orders");
+    this.<Reply>await(via, done -> via.broker().topics().grow(topic, 3, done));
+    scenario.runFor(2_000);
+
+    assertThat(scenario.route(new PartitionId(topic.getNumber(), 2)).getLeaderEpoch())
+        .isGreaterThanOrEqualTo(Adoptions.EPOCH_LEAP);
+  }
+
+  /** Gives the link of each node, in the order of their ids. */
+  private List<ScriptedKafka> releaseAndConnect() {
+    adopt();
+    step(partition, it -> it.getWishBuilder().setOnBaton(true).setReleased(true));
+    var links = new ArrayList<ScriptedKafka>();
+    for (Machine machine : realm.allBut(List.of())) {
+      links.add(new ScriptedKafka());
+      machine.process().operator().adopter().attach(links.getLast());
+      report(machine, KafkaNotes.getDefaultInstance());
+    }
+    AdoptionChange.Builder change = AdoptionChange.newBuilder();
+    change.getSetPropertiesBuilder().putAll("bootstrap.servers", "kafka:9092");
+    Incarnation via = leader().process();
+    this.<Reply>await(via, done -> via.operator().adopter().change(change.build(), done));
+    assertThat(write(partition).getOffset()).isEqualTo(1);
+    return links;
+  }
+
+  private void report(Machine machine, KafkaNotes notes) {
+    Incarnation node = machine.process();
+    node.run(() -> node.operator().adopter().report(notes));
+    scenario.runFor(500);
   }
 
   private Losses abandon(boolean acceptLoss) {
