@@ -70,7 +70,7 @@ The rivals were reasoned about, and not built.
 | Most of Baton's disks are lost | `recover` keeps each partition's side and Kafka's epoch. A copy that Kafka leads, then or later, is discarded | Its offsets have leapt, so it cannot follow Kafka |
 | A transactional producer comes after the plan | Each imported transactional batch holds the cut, until Kafka lists no such producer | Waiting only for open transactions lets the next one hang |
 
-The lease has a price: with all of Kafka out of reach, held partitions take no writes until it is back or abandoned.
+The lease has a price: with all of Kafka out of reach, held partitions take no writes until it is back or abandoned. [Released ones now wait too](bugs/recreated-topic-writes-go-to-deleted-one.md).
 
 Baton's compaction drops markers in its first pass. A Kafka broker that then fetched the partition would keep those transactions open for good. So until
 the release, a partition with transactions is not compacted, and the others keep their tombstones.

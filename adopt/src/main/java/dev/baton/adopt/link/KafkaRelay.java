@@ -47,22 +47,27 @@ public final class KafkaRelay {
   public CompletableFuture<ApiMessage> send(ApiMessage request, short version, Sender sender) {
     List<Node> live = cluster.view().liveBrokers();
     ApiKeys key = ApiKeys.forId(request.apiKey());
-    Message copy = request.duplicate();
-    var builder =
-        new AbstractRequest.Builder<AbstractRequest>(key, key.oldestVersion(), version) {
-          @Override
-          public AbstractRequest build(short agreed) {
-            if (key.forwardable && !sender.isWaiting()) {
-              throw new KafkaException(Sender.GAVE_UP);
-            }
-            return AbstractRequest.parseRequest(
-                    key, agreed, MessageUtil.toByteBufferAccessor(copy, agreed))
-                .request;
-          }
-        };
+    var builder = builderOf(request, version, sender);
     return (key.forwardable
             ? lookUps.findRunning(live).thenCompose(it -> changes.send(it, builder))
             : lookUps.ask(live, builder))
         .thenApply(AbstractResponse::data);
+  }
+
+  /** A link builds the request only as it writes it, however long it has waited for that. */
+  static AbstractRequest.Builder<?> builderOf(ApiMessage request, short version, Sender sender) {
+    ApiKeys key = ApiKeys.forId(request.apiKey());
+    Message copy = request.duplicate();
+    return new AbstractRequest.Builder<AbstractRequest>(key, key.oldestVersion(), version) {
+      @Override
+      public AbstractRequest build(short agreed) {
+        if (key.forwardable && !sender.isWaiting()) {
+          throw new KafkaException(Sender.GAVE_UP);
+        }
+        return AbstractRequest.parseRequest(
+                key, agreed, MessageUtil.toByteBufferAccessor(copy, agreed))
+            .request;
+      }
+    };
   }
 }
