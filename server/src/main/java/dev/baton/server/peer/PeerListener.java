@@ -138,6 +138,9 @@ public final class PeerListener {
         case IOException _ -> {} // The core reports a peer that is gone.
         default -> loop.fail(cause);
       }
+      // A dialler has nothing unread, so its end closes the connection in order. A reset is more
+      // likely a firewall's, and the peer then counts as silent, unless it dials again.
+      newest.remove(sender, this);
       var _ = context.close();
     }
   }

@@ -20,7 +20,9 @@ import dev.baton.server.net.Secret;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -149,6 +151,34 @@ class PeerTransportTest {
     assertThat(lost).isEmpty();
 
     Loopback.stop(newer.loop);
+    assertThat(next(lost)).isEqualTo(ANN);
+  }
+
+  @Test
+  void aConnectionThatIsResetDoesNot() throws Exception {
+    int port = listen(newLoop(), 0, received::add);
+    var dialer =
+        new Dialer(
+            newLoop(),
+            Handshake.Purpose.LINK,
+            new Secret(SECRET),
+            Encryption.NONE,
+            Optional.empty(),
+            failures::add);
+    Channel reset = dialer.dial(address(port)).get();
+    var fromBob = Envelope.newBuilder().setFrom(ANN.toBuilder().setNode(2)).build();
+    reset
+        .writeAndFlush(new EnvelopeCodec().encode(EncodedEnvelope.of(fromBob), reset.alloc()))
+        .sync();
+    next(received);
+    reset.config().setOption(ChannelOption.SO_LINGER, 0);
+    reset.close().sync();
+
+    var ending = new Sender(Optional.empty());
+    ending.send(port, FROM_ANN);
+    next(received);
+    Loopback.stop(ending.loop);
+
     assertThat(next(lost)).isEqualTo(ANN);
   }
 

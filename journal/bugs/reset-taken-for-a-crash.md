@@ -1,0 +1,18 @@
+# A cut that reset connections lost and doubled kafkajs's messages
+
+**Found by** a model that read [the fix for short cuts](short-cut-loses-and-doubles.md).
+
+**How it showed.** A firewall rejected the packets between nodes with resets, for 3 s at a time, before and in a move. kafkajs lost 1 message that it called sent, and stored 4 twice.
+
+**Cause.** Any end of a peer's connection was taken for the end of its process. Batches that were forwarded to it were called unknown after 500 ms, and not after 10 s.
+
+**Fix.** Only an orderly close counts as that. A node only writes to a connection that it has dialled, so it has nothing unread there, and the kernel closes it in order
+however the process ends. After a reset the peer is silent, as behind a firewall that drops packets, unless it dials again.
+
+**Tried first.** Waiting 10 s after any close. Every crash would then stall each producer without idempotence for that long, where the client test allows 3 s.
+
+**Cost.** Where a middlebox turns a crash's close into a reset, failover waits for missed heartbeats, and producers that a retry harms for up to 10 s.
+
+**What remains.** A proxy between nodes that closes its connections in order, and then stays away, looks like a crash.
+
+**Tests.** `PeerTransportTest.aConnectionThatIsResetDoesNot`. `PlainBatchesTest.andAcrossACutAtAProxyThatClosesItsConnectionsInOrder` shows what remains.
