@@ -188,6 +188,31 @@ class ConnectionTest extends OnFakeRealm {
     assertThat(endOffset(0)).isEqualTo(5);
   }
 
+  /** After a refusal by any node, it would send its unanswered batches under new numbers. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norAnIdempotentLibrdkafka(boolean starved) throws Exception {
+    client.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    try (var other = new RawClient(realm.old)) {
+      other.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+      var replies = new ArrayList<Runnable>();
+      realm.run(() -> realm.old.heldReplies = replies);
+      client.send(produce(0, Samples.idempotentBatch(0)), BY_NAME);
+      realm.await(() -> replies.size() == 1);
+
+      realm.run(
+          () -> {
+            realm.old.starved = starved;
+            realm.old.cutOff = true;
+          });
+      assertThat(other.isEndedByBroker()).isTrue();
+      realm.run(() -> replies.forEach(Runnable::run));
+    }
+
+    assertThat(Samples.only(client.receive(ProduceResponseData.class)).baseOffset()).isZero();
+    assertThat(realm.get(() -> realm.old.lastRequest).getRetryHarms()).isTrue();
+  }
+
   @Test
   void aStarvedNodeStopsListeningUntilItIsWell() throws Exception {
     realm.run(() -> realm.old.starved = true);

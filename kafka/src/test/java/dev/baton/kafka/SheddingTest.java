@@ -45,6 +45,8 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -405,10 +407,17 @@ class SheddingTest extends OnFakeRealm {
     assertThat(listedBrokers()).containsExactly(2);
   }
 
-  /** Unlisting it would make librdkafka send again what that node is about to store. */
+  /** Unlisting it would make them send again what that node is about to store. */
   @ParameterizedTest
-  @CsvSource({"librdkafka, false, 2", "librdkafka, true, 1", "apache-kafka-java, false, 1"})
-  void listsAStalledNodeToLibrdkafkaWithoutIdempotence(
+  @CsvSource({
+    "librdkafka, false, 2",
+    "librdkafka, true, 2",
+    "sarama, false, 2",
+    "kgo, false, 2",
+    "kgo, true, 1",
+    "apache-kafka-java, false, 1"
+  })
+  void listsAStalledNodeToProducersThatItsLossWouldHarm(
       String library, boolean idempotent, int listed) throws IOException {
     client.call(Samples.hello(library), 3, ApiVersionsResponseData.class);
     var record = new SimpleRecord(new byte[1]);
@@ -440,6 +449,22 @@ class SheddingTest extends OnFakeRealm {
     client.call(Samples.fetch(0).setMaxWaitMs(0), 12, FetchResponseData.class);
 
     assertThat(listedBrokers()).as("to a consumer").hasSize(1);
+  }
+
+  @Test
+  void andOnOneThatHasOnlyCarriedATransactionsOffsets() throws IOException {
+    client.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    realm.answerGroupsWith(new TxnOffsetCommitResponseData(), 3);
+    var offsets = new TxnOffsetCommitRequestData().setTransactionalId("t").setGroupId("g");
+    client.call(offsets, 3, TxnOffsetCommitResponseData.class);
+    realm.run(
+        () -> {
+          realm.fresh.serving = false;
+          realm.fresh.stalled = true;
+        });
+    realm.skipMs(2);
+
+    assertThat(listedBrokers()).hasSize(2);
   }
 
   private List<Integer> listedBrokers() throws IOException {

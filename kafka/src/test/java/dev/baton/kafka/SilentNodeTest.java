@@ -95,6 +95,23 @@ class SilentNodeTest extends OnFakeRealm {
   }
 
   @Test
+  void librdkafkaIsFreedOnlyOnceTheNodeIsNotExpectedBack() throws IOException {
+    realm.stopClock();
+    introduce(client, "librdkafka", "2.14.1");
+    write(client, 0, idempotentBatch(0));
+    realm.run(() -> realm.fresh.stalled = true);
+    failOver(true);
+
+    assertThat(write(client, 0, idempotentBatch(1)).errorCode()).isZero();
+    assertThat(view(client)).isEqualTo("brokers [1, 2], leaders [1, 1]");
+
+    realm.run(() -> realm.fresh.stalled = false);
+
+    assertThat(write(client, 0, idempotentBatch(2)).errorCode()).isEqualTo((short) 6);
+    assertThat(view(client)).isEqualTo("brokers [1], leaders [1, 1]");
+  }
+
+  @Test
   void librdkafkaIsNotToldOfAGapThatTheRefusalHasMade() throws IOException {
     realm.stopClock();
     introduce(client, "librdkafka", "2.14.1");

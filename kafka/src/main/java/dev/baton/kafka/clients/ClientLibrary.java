@@ -30,6 +30,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.READS_ON_WHILE_VALIDAT
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_BEFORE_SENDING;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REJOINS_TO_FOLLOW;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.RENUMBERS_UNANSWERED_BATCHES;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_BY_FIRST_PARTITION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_LOOKUPS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
@@ -87,6 +88,7 @@ public enum ClientLibrary {
       KEEPS_LEADERS,
       COMMITS_LIKE_ADMIN,
       LEAVES_GAPS,
+      RENUMBERS_UNANSWERED_BATCHES,
       PIPELINES_COMMITS,
       FETCHES_PAST_SILENT_BROKER,
       DROPS_UNLISTED_BROKERS,
@@ -271,6 +273,11 @@ public enum ClientLibrary {
     /** Two failed batches can leave a gap in its new epoch, which it closes only when told. */
     LEAVES_GAPS,
 
+    /**
+     * After a failed send or an abort, it renumbers the batches of all its partitions, also those
+     * that were stored and whose answers it lacks.
+     */
+    RENUMBERS_UNANSWERED_BATCHES,
     /** One of its threads can take a login's answer, for which another waits until the close. */
     HANGS_IN_LOGIN,
 

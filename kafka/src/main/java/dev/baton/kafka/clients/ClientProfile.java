@@ -76,6 +76,7 @@ public final class ClientProfile {
   private boolean awaitsMemberId;
   private boolean rejoined;
 
+  private boolean transacts;
   private boolean commitsInTransactions;
   private long endedTransactionAtMs = NEVER;
 
@@ -256,6 +257,7 @@ public final class ClientProfile {
   /** It has looked up a transaction's coordinator, or sent it a request. */
   public void sentTransactionRequest(ApiKeys key, short version, long nowMs) {
     identity.sentTransactionRequest(key, version);
+    transacts = true;
     commitsInTransactions |= key == ApiKeys.TXN_OFFSET_COMMIT;
     if (key == ApiKeys.END_TXN) {
       endedTransactionAtMs = nowMs;
@@ -344,6 +346,25 @@ public final class ClientProfile {
 
   public boolean isIdempotentProducer() {
     return produceVersion() >= 0 && !hasProducedWithoutIdempotence();
+  }
+
+  /**
+   * Whether any retry, even after a refusal, can make this producer lose, repeat or reorder
+   * messages. kafkajs and old Sarama can do so even with idempotence.
+   */
+  public boolean isHarmedByRetry() {
+    return hasProducedWithoutIdempotence()
+        || has(Trait.RETRIES_PARTLY)
+        || has(Trait.BREAKS_AT_RETRY);
+  }
+
+  /**
+   * Whether it can if it never hears what became of a batch. Such a producer waits out a stall or a
+   * short cut: it is not closed, its batches are held, and the node that has them stays listed.
+   */
+  public boolean isHarmedByUnknownOutcome() {
+    return isHarmedByRetry()
+        || (has(Trait.RENUMBERS_UNANSWERED_BATCHES) && (produceVersion() >= 0 || transacts));
   }
 
   public boolean isMisdirected() {

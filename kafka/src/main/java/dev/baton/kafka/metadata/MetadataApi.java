@@ -176,11 +176,15 @@ public final class MetadataApi {
     return profile.hasProducedWithoutIdempotence() || !profile.hasDoneWork();
   }
 
-  /** A producer refreshes over any connection, also one on which it has only listed offsets. */
-  private static boolean gainsByUnlisting(Client client) {
+  /**
+   * Most libraries drop their connection to a broker that is no longer listed, and send again what
+   * they had in flight there. A producer refreshes over any connection, also one that has carried
+   * no batch, so only a connection that has shown its client to be unharmed counts as that.
+   */
+  private static boolean mayBeHarmedByUnlisting(Client client) {
     ClientProfile profile = client.profile();
-    return !profile.hasProducedWithoutIdempotence()
-        && (profile.isIdempotentProducer() || client.resident() != null || profile.usesGroups());
+    return profile.isHarmedByUnknownOutcome()
+        || !(profile.isIdempotentProducer() || client.resident() != null || profile.usesGroups());
   }
 
   private void goOn(Exchange exchange, Runnable step) {
@@ -204,14 +208,13 @@ public final class MetadataApi {
     ListenerInfo listener = exchange.client().usedListener();
     Endpoints endpoints = metadataCache.endpoints(listener);
     Map<Integer, Endpoint> serving = endpoints.serving();
-    // librdkafka, from 2.10, drops its connection to a broker that is no longer listed, and sends
-    // again what it had in flight there. Java keeps it, and is better off not knowing.
+    // Java keeps its connection to a broker that is not listed, and is better off not knowing.
     var alsoListed = new HashSet<Endpoint>();
     if (!profile.has(Trait.KEEPS_UNLISTED_BROKERS)) {
       metadataCache.shedding().forEach(node -> alsoListed.add(endpoints.of(node)));
-    }
-    if (profile.has(Trait.DROPS_UNLISTED_BROKERS) && !gainsByUnlisting(exchange.client())) {
-      mirror.stalledBrokers().forEach(node -> alsoListed.add(endpoints.of(node)));
+      if (mayBeHarmedByUnlisting(exchange.client())) {
+        mirror.stalledBrokers().forEach(node -> alsoListed.add(endpoints.of(node)));
+      }
     }
     if (wantsAll) {
       mirror

@@ -416,7 +416,7 @@ public final class ProduceApi {
     private void call(PartitionWrite write, PartitionId partition, Request request) {
       mirror.call(
           partition,
-          write.records().hasProducerId() && exchange.client().isHarmedByRetry()
+          write.records().hasProducerId() && exchange.client().profile().isHarmedByUnknownOutcome()
               ? request.toBuilder().setRetryHarms(true).build()
               : request,
           reply -> {

@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * would then go to the silent node, whose connection is still open.
  *
  * <p>That frees consumers, and producers that drop a broker once it is unlisted. Java's producer
- * needs a {@link Rebootstrap} too. Producers without idempotence are left alone, since a refusal
- * can reorder their batches.
+ * needs a {@link Rebootstrap} too. Producers that a retry harms are left alone, and those that need
+ * the node's answers are freed only once it is no longer expected back.
  *
  * <p>Every node does this at once, so to refuse all clients is a retry storm in the whole realm. In
  * a large one that chokes further nodes, each of which would set off the next storm. So after one,
@@ -78,7 +78,10 @@ public final class ForcedRefresh {
 
   /** Whether to refuse this producer's batch. */
   public boolean refusesBatch(Client client) {
-    if (!isDue(client) || client.profile().hasProducedWithoutIdempotence()) {
+    ClientProfile profile = client.profile();
+    if (!isDue(client)
+        || profile.isHarmedByRetry()
+        || (profile.isHarmedByUnknownOutcome() && isAnyExpectedBack())) {
       return false;
     }
     long nowMs = scheduler.nowMs();
@@ -154,6 +157,10 @@ public final class ForcedRefresh {
       refusedAllAtMs = nowMs;
     }
     return nowMs - refusedAllAtMs < TOGETHER_MS;
+  }
+
+  private boolean isAnyExpectedBack() {
+    return mirror.stalledBrokers().stream().anyMatch(node -> silentNodes.contains(node.getId()));
   }
 
   private boolean isDue(Client client) {

@@ -78,7 +78,7 @@ public final class TransactionApi {
 
   /** A Sarama whose batches are refused now, as the node stops, has nothing more to lose. */
   private boolean isSpared(Client client) {
-    return client.isHarmedByRetry()
+    return client.profile().isHarmedByRetry()
         && !(client.profile().redirection() == Redirection.REFUSE_IN_LULL
             && mirror.isAboutToStop());
   }

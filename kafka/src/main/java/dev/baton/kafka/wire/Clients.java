@@ -86,7 +86,9 @@ public final class Clients {
     }
     ClientProfile profile = client.profile();
     if (profile.produceVersion() >= 0) {
-      return client.isHarmedByRetry() ? isShort : isolatedMs <= RELINK_MS && !losesOnlyTime(client);
+      return profile.isHarmedByUnknownOutcome()
+          ? isShort
+          : isolatedMs <= RELINK_MS && !losesOnlyTime(client);
     }
     // Any producer's first batches on this connection may have lain through a stall.
     return (isShort && mayBeWithinSend(profile))
@@ -113,7 +115,7 @@ public final class Clients {
     ClientProfile profile = client.profile();
     return profile.produceVersion() < 0
         ? !mayBeWithinSend(profile)
-        : profile.isIdempotentProducer() && profile.has(Trait.SURVIVES_CLOSE);
+        : !profile.isHarmedByUnknownOutcome() && profile.has(Trait.SURVIVES_CLOSE);
   }
 
   /**
@@ -190,6 +192,10 @@ public final class Clients {
 
   void soon(Runnable action) {
     scheduler.soon(action);
+  }
+
+  void after(long delayMs, Runnable action) {
+    scheduler.after(delayMs, action);
   }
 
   int topics() {
