@@ -296,6 +296,88 @@ class UnreadWritesTest extends OnFakeRealm {
     }
   }
 
+  @Test
+  void aBacklogOfThePartitionsTopicIsAwaitedLongAfterThatOfAnother() throws Exception {
+    realm.stopClock();
+    realm.createTopic("other", 1);
+    try (var own = new RawClient(realm.old, "own");
+        var namesake = new RawClient(realm.old, "namesake")) {
+      beginUpload(own, Samples.TOPIC);
+      beginUpload(namesake, "other");
+
+      var confirmed = ask(realm.old, "own", 0, 5);
+      Thread.sleep(500);
+      ask(realm.old, "namesake", 0, 5).get();
+      assertThat(confirmed).isNotDone();
+
+      realm.skipMs(60_000);
+      assertThat(confirmed.get()).as("though not for ever").isOne();
+    }
+  }
+
+  private static void beginUpload(RawClient producer, String topic) throws IOException {
+    producer.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    var request = Samples.produce(0, Samples.batch(1));
+    request.topicData().forEach(it -> it.setName(topic));
+    producer.call(request, 8, ProduceResponseData.class);
+    producer.sendBytes(ByteBuffer.allocate(3).array());
+  }
+
+  /** It would send the unread batches again, behind those that it has sent to the new leader. */
+  @Test
+  void librdkafkaIsNotClosedWithABacklog() throws Exception {
+    realm.stopClock();
+    realm.move(Samples.TOPIC, 0);
+    realm.connections(realm.old);
+    realm.skipMs(2_100);
+    beginUpload(client, Samples.TOPIC);
+    ask(realm.old, "another", 0, 5).get();
+
+    realm.skipMs(5_000);
+    Thread.sleep(600);
+
+    var confirmed = ask(realm.old, "test", 0, 5);
+    Thread.sleep(600);
+    assertThat(confirmed).isNotDone();
+  }
+
+  @Test
+  void norOnceItHasTurnedToTheNewLeaderWhileItsCloseAwaitsAnswers() throws Exception {
+    realm.stopClock();
+    client.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    realm.move(Samples.TOPIC, 0);
+    realm.connections(realm.old);
+    realm.skipMs(2_100);
+    realm.run(() -> realm.old.heldReplies = questions);
+    client.send(Samples.produce(0, Samples.batch(1)), 8);
+    realm.await(() -> questions.size() == 1);
+    realm.run(() -> realm.old.heldReplies = null);
+    realm.skipMs(5_000);
+    Thread.sleep(600);
+    client.send(Samples.produce(0, Samples.batch(1)), 8);
+
+    assertThat(ask(realm.old, "test", 0, 5).get()).isEqualTo(2);
+  }
+
+  @Test
+  void aProducerThatComesAtItsOwnRefreshAwaitsEachLeaderThatItMayHaveUsed() throws Exception {
+    try (var producer = newcomer()) {
+      lead(producer, 3, 6);
+      realm.skipMs(100_000);
+      lead(producer, 2, 7);
+      realm.skipMs(200_000);
+
+      realm.run(() -> realm.fresh.heldReplies = questions);
+      producer.send(Samples.produce(0, Samples.batch(1)), 8);
+      realm.await(() -> !questions.isEmpty());
+
+      assertThat(endOffset(0)).isZero();
+      realm.await(() -> questions.size() == 2);
+      answerQuestions();
+      assertThat(Samples.only(producer.receive(ProduceResponseData.class)).baseOffset()).isZero();
+    }
+  }
+
   /** A producer at the fresh node, which has just taken partition 0 over, at epoch 5. */
   private RawClient newcomer() throws IOException {
     realm.stopClock();

@@ -62,9 +62,11 @@ final class FormerLeaders {
     int node = question.getBehindWritesAt();
     var wait = new Wait(keyOf(node, partition, barrier), done);
     long leftMs = numbered.patienceMs(node) - host.directory().downForMs(node);
-    wait.limit = host.scheduler().after(Math.max(leftMs, 0), () -> wait.end(false));
     if (leftMs > 0) {
+      wait.limit = host.scheduler().after(leftMs, wait::endUnlessUp);
       ask(partition, question, reply -> wait.end(Replies.isOk(reply)));
+    } else {
+      host.scheduler().soon(() -> wait.end(false));
     }
   }
 
@@ -140,6 +142,15 @@ final class FormerLeaders {
     Wait(Key key, Runnable done) {
       this.key = key;
       this.done = done;
+    }
+
+    /** A node that is up is reading its backlog. Should it go down, the question is given up. */
+    void endUnlessUp() {
+      if (host.directory().isUp(key.node())) {
+        limit = host.scheduler().after(UnsequencedWrites.LONGEST_BACKLOG_MS, () -> end(false));
+      } else {
+        end(false);
+      }
     }
 
     void end(boolean confirmed) {

@@ -28,6 +28,9 @@ import java.util.function.Consumer;
  * and answered.
  */
 public final class UnsequencedWrites {
+  /** The longest that the old leader takes to read its backlog. librdkafka waits for 60 s. */
+  public static final long LONGEST_BACKLOG_MS = 50_000;
+
   private static final class Line {
     long started;
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches without sequence numbers, between an old leader and a new one whose link fails. */
 class PlainBatchesTest {
@@ -60,6 +61,26 @@ class PlainBatchesTest {
     assertThat(taken)
         .containsExactly("answered in the silence", "answered after it", "lost", "held");
     assertThat(answers).containsExactly(Status.OK, Status.OK, Status.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the end of a process looks the same, after which writes may stall for only 3 s",
+      withExceptions = AssertionError.class)
+  void andAcrossACutAtAProxyThatClosesItsConnectionsInOrder() {
+    write("first");
+    takeCalls(fresh);
+    realm.setWeather(SILENCE);
+    realm.scheduler.runFor(5);
+    old.host.peers().connectionLost(fresh.host.self());
+    toAnswer.getFirst().accept(Replies.OK);
+    realm.scheduler.runFor(5_000);
+
+    heal();
+    takeCalls(fresh);
+
+    assertThat(taken).containsExactly("first");
+    assertThat(answers).containsExactly(Status.OK);
   }
 
   @Test
@@ -122,6 +143,17 @@ class PlainBatchesTest {
 
     assertThat(released).hasSize(1);
     assertThat(isRefused(WRITER)).isFalse();
+  }
+
+  @Test
+  void anOldLeaderThatRunsMayTakeLongerThanAStall() {
+    awaitOldLeader();
+    realm.scheduler.runFor(2 * NodeDirectory.STALL_MS);
+    assertThat(released).isEmpty();
+
+    confirm();
+
+    assertThat(released).hasSize(1);
   }
 
   @Test

@@ -77,6 +77,13 @@ public final class ClientUsage {
         : topics.size() == MAX_TOPICS || !Collections.disjoint(wanted, topics);
   }
 
+  /** False only if all the topics that it has used are known, and are others. */
+  public boolean mayUse(int topic) {
+    return topics == null
+        ? lastTopic == topic || lastTopic == NO_TOPIC
+        : topics.size() == MAX_TOPICS || topics.contains(topic);
+  }
+
   public void wrote(int topic, int records, long nowMs) {
     uses(topic);
     written.add(records, nowMs);

@@ -33,6 +33,12 @@ final class HeldBatches {
   /** Bounded by the requests that a connection may have in flight. Epochs rise along a line. */
   private final Map<PartitionId, Map<Client, Deque<Hold>>> lines = new HashMap<>();
 
+  private final Map<Client, Integer> holdsByClient = new HashMap<>();
+
+  boolean hasAnyOf(Client client) {
+    return holdsByClient.containsKey(client);
+  }
+
   @Nullable Hold last(Client client, PartitionId partition) {
     Deque<Hold> line = lines.getOrDefault(partition, Map.of()).get(client);
     return line == null ? null : line.peekLast();
@@ -45,10 +51,12 @@ final class HeldBatches {
     var hold = new Hold(epoch);
     hold.actions.add(write);
     line.add(hold);
+    holdsByClient.merge(client, 1, Integer::sum);
     return () -> {
       hold.released = true;
       while (!line.isEmpty() && line.getFirst().released) {
         Hold first = line.removeFirst();
+        holdsByClient.computeIfPresent(client, (_, holds) -> holds == 1 ? null : holds - 1);
         if (line.isEmpty()) {
           ofPartition.remove(client);
           if (ofPartition.isEmpty()) {

@@ -18,9 +18,13 @@ import dev.baton.kafka.shedding.SheddingPolicy.Action;
 import dev.baton.kafka.shedding.SheddingPolicy.Snapshot;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.WeakHashMap;
 
 /**
  * Keeps a producer without sequence numbers in order while it changes nodes. Two things would
@@ -70,8 +74,8 @@ public final class ProducerTraffic {
 
   private final HeldBatches held = new HeldBatches();
 
-  /** Those that have waited. Each is forgotten once no newcomer would wait any more. */
-  private final Set<Admission> admitted = new HashSet<>();
+  /** The epoch at which each connection last waited for each partition. */
+  private final Map<Client, Map<PartitionId, Integer>> admitted = new WeakHashMap<>();
 
   /** Those that were refused in a lull. A later batch must not be stored ahead of the retry. */
   private final Set<Arrival> sentOn = new HashSet<>();
@@ -99,13 +103,16 @@ public final class ProducerTraffic {
   /** Starts the write of a batch without sequence numbers, after the client's earlier ones. */
   public void admit(Client client, PartitionId partition, Runnable write) {
     HeldBatches.Hold last = held.last(client, partition);
-    if (redirects.expectsNewcomers(partition, mirror.route(partition))) {
+    boolean isPrompt = redirects.expectsNewcomers(partition, mirror.route(partition));
+    Set<Integer> earlierLeaders =
+        overtakesItself(client) ? redirects.earlierLeaders(partition) : Set.of();
+    if (isPrompt || !earlierLeaders.isEmpty()) {
       var admission = new Admission(client, partition, redirects.arrivalEpoch(partition));
-      if ((last == null || last.epoch < admission.epoch()) && admitted.add(admission)) {
+      if ((last == null || last.epoch < admission.epoch()) && isFirst(admission)) {
         Runnable release = held.hold(client, partition, admission.epoch(), write);
         scheduler.after(
-            waitsAddUp(client) ? 0 : HEAD_START_MS, () -> afterFormerLeaders(admission, release));
-        scheduler.after(Leaders.NEWCOMERS_MS, () -> admitted.remove(admission));
+            isPrompt && !waitsAddUp(client) ? HEAD_START_MS : 0,
+            () -> afterFormerLeaders(admission, earlierLeaders, isPrompt, release));
         return;
       }
     }
@@ -118,6 +125,22 @@ public final class ProducerTraffic {
     } else {
       write.run();
     }
+  }
+
+  private boolean isFirst(Admission admission) {
+    Integer before =
+        admitted
+            .computeIfAbsent(admission.client(), _ -> new HashMap<>())
+            .put(admission.partition(), admission.epoch());
+    return before == null || before != admission.epoch();
+  }
+
+  boolean holdsAnyOf(Client client) {
+    return held.hasAnyOf(client);
+  }
+
+  boolean hasLeftLongAgo(PartitionId partition) {
+    return redirects.leaderAgeMs(partition) >= Leaders.NEWCOMERS_MS;
   }
 
   /** Runs {@code done} once no batch waits here that the asker's must follow. */
@@ -168,14 +191,19 @@ public final class ProducerTraffic {
     return false;
   }
 
-  private void afterFormerLeaders(Admission admission, Runnable release) {
+  private void afterFormerLeaders(
+      Admission admission, Set<Integer> earlierLeaders, boolean isPrompt, Runnable release) {
     Client client = admission.client();
     PartitionId partition = admission.partition();
     Scheduler.Timer limit =
         overtakesItself(client) ? () -> {} : scheduler.after(CONFIRMATION_MS, release);
-    boolean knownForLong = hasKnownForLong(client, partition);
+    boolean knownForLong = !isPrompt || hasKnownForLong(client, partition);
+    var nodes = new TreeSet<>(earlierLeaders);
+    if (isPrompt) {
+      nodes.addAll(redirects.formerLeaders(partition));
+    }
     var gather = new Gather();
-    for (int node : redirects.formerLeaders(partition)) {
+    for (int node : nodes) {
       var barrier =
           Request.Barrier.newBuilder()
               .setBehindWritesAt(node)

@@ -2,12 +2,14 @@ package dev.baton.kafka.ordering;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
@@ -22,14 +24,25 @@ import java.util.Map;
  * always has bytes unread, so only those are waited for that may be the producer in question.
  *
  * <p>What that producer has sent may also be in the network still, so its connections first get the
- * time for a round trip and a packet that is sent again.
+ * time for a round trip and a packet that is sent again. And it may be far behind, as when its
+ * link, this node's disk or recompression cannot keep up. Its backlog is then awaited for nearly as
+ * long as the producer awaits the new leader's answer.
  */
 public final class UnreadWrites {
   /** Sockets are polled between two timers. Questions that come meanwhile share the next round. */
   private static final long TURN_MS = 2;
 
-  /** A stream never ends. This counts turns, so that a stall of this node does not use it up. */
-  private static final long MAX_CHECKS = ProducerTraffic.CONFIRMATION_MS / TURN_MS;
+  /**
+   * For a stream that is probably another producer's. This counts turns, so that a stall of this
+   * node does not use it up.
+   */
+  private static final long DOUBTFUL_CHECKS = ProducerTraffic.CONFIRMATION_MS / TURN_MS;
+
+  /** Within the 30 s for which libraries other than librdkafka await an answer. */
+  private static final long BACKLOG_MS = 25_000;
+
+  /** No backlog is larger: what may be in flight, and Linux's buffers at both ends. */
+  private static final long BACKLOG_BYTES = Limits.CONNECTION_BYTES_IN_FLIGHT + (40L << 20);
 
   /** Linux sends a lost packet again after 200 ms. */
   static final long RESEND_MS = 250;
@@ -37,7 +50,54 @@ public final class UnreadWrites {
   /** A measurement can be far too high, and writes may stall for only 3 s. */
   private static final long LONGEST_ROUND_TRIP_MS = 500;
 
-  private record Asker(int writer, boolean knownForLong) {}
+  /**
+   * @param isLate whether the partition left so long ago that only a connection which is still
+   *     being forwarded can have a batch for it on its way
+   */
+  private record Asker(int writer, int topic, boolean knownForLong, boolean isLate) {}
+
+  /** What one connection had sent when a question came. */
+  private final class Backlog {
+    final Client client;
+    final int topic;
+    final long finishedBytesAtMost;
+    final long untilMs;
+    long checksLeft = DOUBTFUL_CHECKS;
+    long turnsBehind;
+    long settledAtMs = ClientProfile.NEVER;
+
+    Backlog(Client client, int topic) {
+      this.client = client;
+      this.topic = topic;
+      finishedBytesAtMost = client.finishedBytes() + BACKLOG_BYTES;
+      long longestMs =
+          ProducerTraffic.waitsAddUp(client) ? UnsequencedWrites.LONGEST_BACKLOG_MS : BACKLOG_MS;
+      untilMs = scheduler.nowMs() + longestMs - ProducerTraffic.CONFIRMATION_MS;
+    }
+
+    /** Is asked once in each turn. */
+    boolean isOver() {
+      long nowMs = scheduler.nowMs();
+      if (client.finishedBytes() >= finishedBytesAtMost) {
+        return true;
+      }
+      if (!mayHaveUnread(client)) {
+        turnsBehind = 0;
+        return nowMs >= settledAtMs;
+      }
+      // Behind a long backlog, the producer's own socket may hold more, until it hears of the room.
+      if (++turnsBehind * TURN_MS >= RESEND_MS) {
+        settledAtMs = nowMs + transitMs(client);
+      }
+      // A connection that is held here may be waiting for the asker in turn.
+      boolean isWorthWaiting =
+          ProducerTraffic.overtakesItself(client)
+              && client.profile().usage().mayUse(topic)
+              && !traffic.holdsAnyOf(client)
+              && nowMs < untilMs;
+      return !isWorthWaiting && checksLeft-- == 0;
+    }
+  }
 
   private final Mirror mirror;
   private final Scheduler scheduler;
@@ -65,7 +125,12 @@ public final class UnreadWrites {
     Runnable confirm = () -> mirror.ask((_, _) -> done.run(), _ -> {});
     asked
         .computeIfAbsent(
-            new Asker(question.getWriter(), question.getKnownForLong()), _ -> new ArrayList<>())
+            new Asker(
+                question.getWriter(),
+                partition.topic(),
+                question.getKnownForLong(),
+                traffic.hasLeftLongAgo(partition)),
+            _ -> new ArrayList<>())
         .add(() -> traffic.afterHeld(partition, question, confirm));
   }
 
@@ -85,18 +150,22 @@ public final class UnreadWrites {
   }
 
   private void watch(Asker asker, List<Client> candidates, List<Runnable> round) {
+    candidates.forEach(Client::withdrawClose);
     long transitMs =
-        asker.knownForLong()
-            ? 0
-            : candidates.stream().mapToLong(UnreadWrites::transitMs).max().orElse(0);
+        candidates.stream()
+            .filter(it -> !asker.knownForLong() || (asker.isLate() && it.profile().isMisdirected()))
+            .mapToLong(UnreadWrites::transitMs)
+            .max()
+            .orElse(0);
+    List<Backlog> backlogs =
+        candidates.stream().map(client -> new Backlog(client, asker.topic())).toList();
     // The first check is a turn later, lest this node has stalled and has not polled since.
     Runnable done =
         () -> {
           candidates.forEach(this::closeIfLeft);
           round.forEach(Runnable::run);
         };
-    scheduler.after(
-        transitMs, () -> scheduler.after(TURN_MS, () -> check(candidates, MAX_CHECKS, done)));
+    scheduler.after(transitMs, () -> scheduler.after(TURN_MS, () -> check(backlogs, done)));
   }
 
   /** While its idle connection stays open, each of the producer's partitions waits for it anew. */
@@ -113,13 +182,13 @@ public final class UnreadWrites {
     }
   }
 
-  private void check(List<Client> candidates, long checksLeft, Runnable done) {
-    List<Client> behind = candidates.stream().filter(UnreadWrites::mayHaveUnread).toList();
-    if (behind.isEmpty() || checksLeft == 0) {
+  private void check(List<Backlog> backlogs, Runnable done) {
+    List<Backlog> behind = backlogs.stream().filter(backlog -> !backlog.isOver()).toList();
+    if (behind.isEmpty()) {
       // Requests that have been read are yet to reach their handlers.
       scheduler.after(TURN_MS, done);
     } else {
-      scheduler.after(TURN_MS, () -> check(behind, checksLeft - 1, done));
+      scheduler.after(TURN_MS, () -> check(behind, done));
     }
   }
 

@@ -28,6 +28,9 @@ public final class Leaders implements AutoCloseable {
   /** Covers the time in which the old leader sends on the producers that name their library. */
   public static final long NEWCOMERS_MS = 10_000;
 
+  /** One that is not sent on comes at its own metadata refresh, by default within 5 minutes. */
+  private static final long LATECOMERS_MS = 360_000;
+
   private final Mirror mirror;
   private final int self;
   private final Broker.Watch watch;
@@ -127,6 +130,15 @@ public final class Leaders implements AutoCloseable {
     return partition == null || mirror.scheduler().nowMs() - partition.succeededAtMs >= NEWCOMERS_MS
         ? Set.of()
         : partition.predecessors;
+  }
+
+  /**
+   * The former leaders that may still be forwarding for a producer which now comes to this node.
+   */
+  public Set<Integer> earlierLeaders(PartitionId id) {
+    followCatalog();
+    Followed followed = topics.get(id.topic());
+    return followed == null ? Set.of() : followed.partitions.get(id.index()).earlierLeaders();
   }
 
   /** The epoch at which this node last took it over, or may have without knowing. */
@@ -241,9 +253,33 @@ public final class Leaders implements AutoCloseable {
     long succeededAtMs;
     int ownEpoch;
 
+    /** When each node last lost the lead, until that is long ago. */
+    Map<Integer, Long> lostAtMs = Map.of();
+
+    Set<Integer> earlierLeaders = Set.of();
+    long earlierLeadersAtMs;
+
     Partition(Followed topic, PartitionId id) {
       this.topic = topic;
       this.id = id;
+    }
+
+    Set<Integer> earlierLeaders() {
+      return mirror.scheduler().nowMs() - earlierLeadersAtMs < LATECOMERS_MS
+          ? earlierLeaders
+          : Set.of();
+    }
+
+    private void noteLoss(int node, long nowMs) {
+      var recent = new HashMap<>(lostAtMs);
+      recent.put(node, nowMs);
+      recent.values().removeIf(atMs -> nowMs - atMs >= LATECOMERS_MS);
+      lostAtMs = Map.copyOf(recent);
+      // A former leader's producers have not been to the nodes that led after it.
+      if (recent.remove(self) == null || leads(route)) {
+        earlierLeaders = Set.copyOf(recent.keySet());
+        earlierLeadersAtMs = nowMs;
+      }
     }
 
     void update() {
@@ -262,6 +298,7 @@ public final class Leaders implements AutoCloseable {
             former.addAll(formerLeaders);
           }
           formerLeaders = Set.copyOf(former);
+          noteLoss(before.getLeader(), nowMs);
           // A member that has stalled may have led meanwhile, and never have seen that route.
           boolean wasFormer = former.remove(self);
           if (leads(now) || (!wasFormer && Routes.nodes(now.getLeg()).contains(self))) {

@@ -223,6 +223,11 @@ public final class Redirects {
     return nodes;
   }
 
+  /** See {@link Leaders#earlierLeaders}. */
+  public Set<Integer> earlierLeaders(PartitionId partition) {
+    return leaders.earlierLeaders(partition);
+  }
+
   /** When this node took the partition over. Empty unless it leads, and had not just before. */
   public OptionalLong takenOverAtMs(PartitionId partition) {
     Route route = mirror.route(partition);
@@ -241,7 +246,7 @@ public final class Redirects {
     return mirror.isSlow() ? 0 : GRACE_MS + client.jitterMs(spreadMs);
   }
 
-  private long leaderAgeMs(PartitionId partition) {
+  public long leaderAgeMs(PartitionId partition) {
     long sinceMs = leaders.leaderSinceMs(partition);
     return mirror.scheduler().nowMs() - sinceMs;
   }

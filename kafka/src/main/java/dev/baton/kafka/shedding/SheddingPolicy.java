@@ -18,6 +18,7 @@ public final class SheddingPolicy {
     KEEP,
     PROMPT_IF_QUIET,
     CLOSE_IF_QUIET,
+    CLOSE_UNLESS_BEHIND,
     CLOSE_AFTER_ANSWERS;
 
     public void applyTo(Client client) {
@@ -25,6 +26,7 @@ public final class SheddingPolicy {
         case KEEP -> {}
         case PROMPT_IF_QUIET -> client.promptIfQuiet();
         case CLOSE_IF_QUIET -> client.closeIfQuiet();
+        case CLOSE_UNLESS_BEHIND -> client.closeUnlessBehind();
         case CLOSE_AFTER_ANSWERS -> client.closeAfterAnswers();
       }
     }
@@ -162,6 +164,15 @@ public final class SheddingPolicy {
         && !profile.hasProducedWithoutAcks();
   }
 
+  /**
+   * The close drops its unread batches, which a plain producer could send again behind later ones.
+   */
+  private static Action dismissThoughBusy(ClientProfile profile) {
+    return profile.hasProducedWithoutIdempotence() && !profile.hasProducedWithoutAcks()
+        ? Action.CLOSE_UNLESS_BEHIND
+        : Action.CLOSE_AFTER_ANSWERS;
+  }
+
   private static Action dismissIfQuiet(Snapshot client) {
     if (!needsPrompt(client.profile())) {
       return Action.CLOSE_IF_QUIET;
@@ -205,7 +216,7 @@ public final class SheddingPolicy {
     // Only a producer that takes no answers is misdirected where a refusal would do.
     boolean needsNoPause = redirection == Redirection.CLOSE || redirection == Redirection.REFUSE;
     if (needsNoPause && overdueMs >= BUSY_MS) {
-      return Action.CLOSE_AFTER_ANSWERS;
+      return dismissThoughBusy(client.profile());
     }
     return client.quietMs() > LONG_QUIET_MS ? dismissIfQuiet(client) : Action.KEEP;
   }
@@ -260,7 +271,7 @@ public final class SheddingPolicy {
       return Action.KEEP;
     }
     if (survives && overdueMs >= BUSY_MS) {
-      return Action.CLOSE_AFTER_ANSWERS;
+      return dismissThoughBusy(profile);
     }
     return client.quietMs() >= idleMs || (survives && overdueMs >= 0)
         ? dismissIfQuiet(client)

@@ -6,7 +6,6 @@ import dev.baton.core.model.BrokenInvariant;
 import dev.baton.core.proto.ListenerInfo;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
-import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.listener.Listener;
@@ -62,6 +61,7 @@ public final class Client {
   private long lastBusyMs;
   private long throttledUntilMs = Long.MIN_VALUE;
   private long requestsSeen;
+  private long finishedBytes;
   private int prompts;
   private int requestsInFlight;
 
@@ -72,6 +72,7 @@ public final class Client {
   private @Nullable Login login;
   private Clients.@Nullable Registration registration;
   private long nextSightingMs = Long.MIN_VALUE;
+  private boolean isWatched;
   private @Nullable GroupClient groupClient;
 
   /** No request starts while a change of it is under way. */
@@ -208,16 +209,6 @@ public final class Client {
     return (long) (pace * spanMs);
   }
 
-  /**
-   * Whether a refusal, a close or an unknown outcome can make this producer lose, repeat or reorder
-   * messages. kafkajs and old Sarama can do so even with idempotence.
-   */
-  public boolean isHarmedByRetry() {
-    return profile.hasProducedWithoutIdempotence()
-        || profile.has(Trait.RETRIES_PARTLY)
-        || profile.has(Trait.BREAKS_AT_RETRY);
-  }
-
   public RefusedBatches refusedBatches() {
     return refusedBatches;
   }
@@ -233,6 +224,11 @@ public final class Client {
 
   public int requestsInFlight() {
     return requestsInFlight;
+  }
+
+  /** The size of all its requests that have ended. */
+  public long finishedBytes() {
+    return finishedBytes;
   }
 
   /** Whether a request that has arrived has yet to start. */
@@ -302,6 +298,20 @@ public final class Client {
     toSocket.execute(connection::closeAfterAnswers);
   }
 
+  /**
+   * The same for a producer that must not be left with batches to send again once it has turned to
+   * another node. Nothing happens if it has a backlog, and {@link #withdrawClose} undoes it.
+   */
+  public void closeUnlessBehind() {
+    if (!hasBacklog()) {
+      toSocket.execute(connection::closeRevocably);
+    }
+  }
+
+  public void withdrawClose() {
+    toSocket.execute(connection::withdrawClose);
+  }
+
   public void closeNow() {
     toSocket.execute(connection::closeNow);
   }
@@ -352,6 +362,9 @@ public final class Client {
       profile.sent(key, exchange.version(), exchange.header().clientId());
       noteSighting();
     }
+    if (key == ApiKeys.PRODUCE && !isWatched) {
+      sightWhileWaiting();
+    }
     if (clients.turnsAway(this, key)) {
       barred = true;
       hangUp();
@@ -391,6 +404,15 @@ public final class Client {
     nextSightingMs = nowMs + SIGHTING_MS;
   }
 
+  /** A producer that waits for this node may start no request meanwhile, and is still here. */
+  private void sightWhileWaiting() {
+    isWatched = !closed && (requestsInFlight > 0 || hasBacklog());
+    if (isWatched) {
+      noteSighting();
+      clients.after(SIGHTING_MS, this::sightWhileWaiting);
+    }
+  }
+
   boolean awaits(Exchange exchange) {
     return connection.isAwaited(exchange);
   }
@@ -400,6 +422,7 @@ public final class Client {
       clients.soon(this::startHeld);
     }
     requestsInFlight--;
+    finishedBytes += exchange.wireBytes;
     lastBusyMs = clients.nowMs();
     toSocket.execute(writeAnswers);
   }

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * OPEN      -> FINISHING  asked to close once the started requests are answered
- * FINISHING -> MUTE       they are: our half of the socket is shut
+ * FINISHING -> OPEN       that is withdrawn in time
+ * FINISHING -> MUTE       they are answered: our half of the socket is shut
  * any       -> MUTE       the socket has closed
  * MUTE      -> GONE       it has closed, and no whole request is left to start
  * </pre>
@@ -86,6 +87,7 @@ final class Connection implements ClientStream.Owner {
   private long requestsStarted;
   private boolean resting;
   private boolean hasSpoken;
+  private boolean isCloseRevocable;
 
   /** The size of the next request, once the budget has granted it. */
   private int reservedBytes;
@@ -247,7 +249,22 @@ final class Connection implements ClientStream.Owner {
     return requestsSeen == requestsStarted && answers.isEmpty() && unread == null;
   }
 
+  void closeRevocably() {
+    if (state == State.OPEN) {
+      closeAfterAnswers();
+      isCloseRevocable = true;
+    }
+  }
+
+  void withdrawClose() {
+    if (state == State.FINISHING && isCloseRevocable) {
+      state = State.OPEN;
+      startRequests();
+    }
+  }
+
   void closeAfterAnswers() {
+    isCloseRevocable = false;
     if (state == State.OPEN) {
       state = State.FINISHING;
       if (answers.isEmpty()) {
