@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * never disagree on what is kept, and the only timer is for the moment when the oldest chunk
  * expires. What seems to have expired goes only once the topic's config has been confirmed.
  *
- * <p>Two things hold expired chunks back: an open transaction, whose commit would be partial, and a
- * pass of compaction, which a Trim of its inputs ends. Both give way once a disk needs the room.
+ * <p>Three things hold expired chunks back: an open transaction, whose commit would be partial, the
+ * consumers that have waited for it, and a pass of compaction, which a Trim of its inputs ends. All
+ * give way once a disk needs the room.
  */
 final class Retention {
 
@@ -55,6 +56,7 @@ final class Retention {
   private final MemberClocks clocks;
   private final RetentionChecks checks;
   private final OpenTransactions transactions;
+  private final HeldReaders readers = new HeldReaders();
   private long keepMs = Long.MAX_VALUE;
   private long keepBytes = Long.MAX_VALUE;
   private long chunkMs = RetentionLimits.NONE.chunkMs();
@@ -159,6 +161,7 @@ final class Retention {
       return;
     }
     var now = new Moment(clocks.passedMs(), host.scheduler().nowMs());
+    readers.note(data().stableOffset(), data().endOffset(), keepMs, now.steadyMs());
     Chunk oldest = data().firstChunk();
     boolean expires = keepMs != Long.MAX_VALUE || keepBytes != Long.MAX_VALUE;
     List<Chunk> expired = expiredAt(now);
@@ -205,7 +208,8 @@ final class Retention {
   private long heldFrom() {
     CleaningPass pass = data().cleaned().pass();
     long swappedTo = pass == null ? 0 : pass.getDoneTo();
-    return Math.min(data().stableOffset(), yieldsToPass ? swappedTo : Long.MAX_VALUE);
+    long readTo = Math.min(data().stableOffset(), readers.offset());
+    return Math.min(readTo, yieldsToPass ? swappedTo : Long.MAX_VALUE);
   }
 
   /** The end of those that may go, or zero. */

@@ -40,6 +40,24 @@ class OpenTransactionStoriesTest extends MarkerStories {
   }
 
   @Test
+  void whatATransactionHeldBackCanBeReadBeforeItExpires() {
+    begin(3, 0);
+    configure("retention.bytes", 20_000);
+    write(FIRST, 0, "a");
+    for (int i = 0; i < 10; i++) {
+      call(produce(Samples.records("[b]" + " ".repeat(17_000), 1)));
+      scenario.runFor(1_000);
+    }
+
+    end(FIRST, true);
+    scenario.runFor(8_000);
+
+    assertThat(consume(leader(), 0)).hasSize(11);
+    scenario.runFor(4_000);
+    assertThat(call(Requests.BARRIER).getStartOffset()).isGreaterThan(7);
+  }
+
+  @Test
   void retentionGoesOnAfterAMarkerThatItsLeaderInherited() {
     begin(3, 0);
     configure("retention.ms", 5_000);
