@@ -158,6 +158,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
 
   private void start() {
     membership.start();
+    pendingOffsets.start();
     collector.start();
     takeUpEarlyRequests();
   }

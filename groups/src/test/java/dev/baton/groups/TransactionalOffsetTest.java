@@ -68,8 +68,9 @@ class TransactionalOffsetTest extends TransactionFixture {
     assertThat(state()).isEqualTo("PrepareCommit");
   }
 
-  @Test
-  void aRecoveredShardAsksForTheMarkerThatItHasLost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecoveredShardAsksForTheMarkerThatItHasLost(boolean inALaterTerm) {
     var producer = start(true);
     succeeds(producer.offset(Member.NONE, 10));
     var backup = new LinkedHashMap<>(groups.state);
@@ -82,6 +83,11 @@ class TransactionalOffsetTest extends TransactionFixture {
     groups.state.put(GroupShard.REBUILT_KEY, ByteString.EMPTY);
     realm.partition(new PartitionId(orders.getNumber(), 0)).commits.clear();
     groups.elect(realm.one);
+    if (inALaterTerm) {
+      realm.clock.advance(500);
+      assertThat(groups.state).doesNotContainKey(GroupShard.REBUILT_KEY);
+      groups.handOff(realm.three);
+    }
 
     assertThat(stable(0).committedOffset()).isEqualTo(10);
   }

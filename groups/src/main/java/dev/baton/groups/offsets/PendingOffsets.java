@@ -120,6 +120,22 @@ public final class PendingOffsets {
     clock.onTick(this::askAboutOld);
   }
 
+  /**
+   * Later terms will not know of a recovery, so the rows must. Call it before the commits are
+   * collected.
+   */
+  public void start() {
+    if (isRebuilt) {
+      rows.busyRows()
+          .forEach(
+              (id, row) -> {
+                OffsetsRow.Builder marked = row.toBuilder();
+                marked.getPendingBuilderList().forEach(it -> it.setBeforeLoss(true));
+                rows.put(id, marked.build());
+              });
+    }
+  }
+
   RowTable<OffsetsRow> rows() {
     return rows;
   }
@@ -254,11 +270,17 @@ public final class PendingOffsets {
 
   /** Asks the transaction's coordinator, and carries its decision out if it has made one. */
   void settle(Transaction name, Consumer<Outcome> done) {
+    OffsetsRow row = rows.get(name.getId());
     var question =
         Request.Resolve.newBuilder()
             .setTransaction(name)
             .setPartition(self.packed())
-            .setBeforeLoss(isRebuilt);
+            .setBeforeLoss(
+                isRebuilt
+                    || (row != null
+                        && row.getPendingList().stream()
+                            .anyMatch(
+                                it -> it.getBeforeLoss() && it.getTransaction().equals(name))));
     broker.call(
         PartitionId.shardOf(name.getId()),
         Request.newBuilder().setResolve(question).build(),
