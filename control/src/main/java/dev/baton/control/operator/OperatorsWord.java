@@ -22,6 +22,7 @@ record OperatorsWord(List<Integer> stopped, List<UnheardNode> needed) {
             ("nodes %s may only be cut off, as at %s, and would acknowledge writes that are then"
                     + " lost: stop them, and list their ids in \"stopped\"")
                 .formatted(
-                    missing.stream().map(UnheardNode::id).toList(), missing.getFirst().admin()));
+                    missing.stream().map(UnheardNode::id).distinct().toList(),
+                    missing.getFirst().admin()));
   }
 }

@@ -193,8 +193,9 @@ final class UncleanRecovery {
   }
 
   /**
-   * The members whose disks are given up, as the catalog has them, if they have come back at other
-   * addresses. A node that is back at its own address shows that its former process has ended.
+   * The members whose disks are given up, as the catalog has or had them, if they have come back at
+   * other addresses. A node that is back at its own address shows that its former process has
+   * ended.
    */
   private Stream<NodeInfo> formerProcesses(List<LostPartition> lost) {
     Set<Integer> replaced =
@@ -203,7 +204,8 @@ final class UncleanRecovery {
             .filter(this::isOnAnotherDisk)
             .map(Member::getNode)
             .collect(Collectors.toSet());
-    return catalog.content().nodes().stream()
+    return Stream.concat(
+            catalog.content().nodes().stream(), catalog.content().formerAddresses().stream())
         .filter(former -> replaced.contains(former.getId()))
         .filter(
             former ->

@@ -48,6 +48,9 @@ public final class FeatureLevel {
   /** A recovery can rebuild a compacted partition's chunk from other files. */
   public static final int REBUILT_CHUNKS = 10;
 
+  /** The catalog remembers where a node has run before, for a recovery to ask about. */
+  public static final int FORMER_ADDRESSES = 10;
+
   public static final int LATEST = 10;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

@@ -35,6 +35,7 @@ public final class CatalogContent implements Content {
   private final AccessTable access;
   private final Map<String, Cluster> clusters = new LinkedHashMap<>();
   private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
+  private final FormerAddresses formerAddresses;
   private final RecentChanges recent;
   private long version;
   private String home;
@@ -48,6 +49,7 @@ public final class CatalogContent implements Content {
     audit = new AuditTrail(state.getActionsList());
     access = new AccessTable(state.getAccess());
     state.getClustersList().forEach(cluster -> clusters.put(cluster.getName(), cluster));
+    formerAddresses = new FormerAddresses(state.getFormerAddressesList());
     state.getNodesList().forEach(node -> nodes.put(node.getId(), node));
     version = state.getVersion();
     recent = new RecentChanges(topics, version);
@@ -138,6 +140,11 @@ public final class CatalogContent implements Content {
     return Collections.unmodifiableCollection(nodes.values());
   }
 
+  /** Where nodes have run before. Each has only its id and its admin address. */
+  public List<NodeInfo> formerAddresses() {
+    return formerAddresses.all();
+  }
+
   /** The cluster on which new topics start. */
   public String home() {
     return home;
@@ -224,6 +231,7 @@ public final class CatalogContent implements Content {
             .setVersion(version)
             .addAllClusters(clusters.values())
             .addAllNodes(nodes.values())
+            .addAllFormerAddresses(formerAddresses())
             .setAccess(access.toState())
             .addAllActions(audit.actions())
             .setHome(home)
@@ -276,7 +284,10 @@ public final class CatalogContent implements Content {
     if (objection.isPresent()) {
       return Replies.refused(objection.get());
     }
-    nodes.put(node.getId(), node);
+    NodeInfo before = nodes.put(node.getId(), node);
+    if (before != null && maintenance.featureLevel() >= FeatureLevel.FORMER_ADDRESSES) {
+      formerAddresses.onEnlisted(before, node);
+    }
     return Replies.OK;
   }
 

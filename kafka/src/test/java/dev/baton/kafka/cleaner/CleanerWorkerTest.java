@@ -133,6 +133,18 @@ class CleanerWorkerTest {
   }
 
   @Test
+  void aSliceKeepsTheRecordsOfARangeAtTheirOffsets() {
+    List<Batch> batches = List.of(numbered(0, 10), numbered(0, 10));
+
+    long from = batches.getFirst().getBaseOffset() + 8;
+
+    Rewritten part = await(done -> map.slice(batches, from, from + 4, done));
+
+    assertThat(read(part.batches()).keySet()).containsExactly(from, from + 1, from + 2, from + 3);
+    assertThat(cleaner.endOffsetOf(part.batches().getLast().getPayload())).isEqualTo(from + 4);
+  }
+
+  @Test
   void theFingerprintCoversEveryPartOfARecord() {
     Header[] header = {new RecordHeader("h", new byte[1])};
     byte[] key = "ab".getBytes(UTF_8);

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery keeps every record that some file holds, whichever moments the files are of. */
 class BackupStoriesTest extends MarkerStories {
@@ -162,14 +163,34 @@ class BackupStoriesTest extends MarkerStories {
     recover();
 
     end(OTHER, true);
-    // More than the state lists, so readers must search for the first.
+    abortMany();
+
+    assertThat(keys()).containsExactly("committed");
+  }
+
+  @Test
+  @ExpectedToFail("All that is left is the same if the lost marker was an abort")
+  void norDoesOneThatTakesItsMarkerFromBetweenTwoAborts() {
+    begin(3, 0);
+    write(FIRST, 0, "aborted");
+    write(OTHER, 0, "committed");
+    end(OTHER, true);
+    end(FIRST, false);
+    abortMany();
+
+    onStores(members(), store -> store.remove(partition, 2, 3));
+    recover();
+
+    assertThat(keys()).containsExactly("committed");
+  }
+
+  /** More than the state lists, so readers must search for earlier ones. */
+  private void abortMany() {
     for (int epoch = 1; epoch < 140; epoch++) {
       Transaction later = FIRST.toBuilder().setProducerEpoch(epoch).build();
       write(later, 0, "aborted");
       end(later, false);
     }
-
-    assertThat(keys()).containsExactly("committed");
   }
 
   private void beginWithATable(String cluster) {

@@ -525,6 +525,20 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
+  void soDoesOneWhoseNewAddressTheCatalogHasTaken() {
+    begin(5, 0);
+    List<Machine> lost = List.of(follower(0), follower(1));
+    Machine survivor = leader();
+    lost.getFirst().moveAdminTo("elsewhere:9094");
+    lose(lost);
+    realm.demandAllServing(Scenario.STEP_LIMIT_MS);
+    int moved = lost.getFirst().id();
+
+    assertThat(((RecoveryPlan) scenario.askToRecover(survivor, false)).mustBeStopped())
+        .containsExactly(new UnheardNode(moved, "n" + moved + ":9094"));
+  }
+
+  @Test
   void aPartitionThatStartedWithALeapKeepsStoresThatOutliveItsJournals() {
     begin(5, 0);
     lose(realm.allBut(List.of(realm.machines().getFirst())));
