@@ -26,7 +26,7 @@ Stores from below level 8 have no manifest, so `SlotSurvey` stays for them.
 ## Wrong guess
 
 That a manifest could only keep more. Members take back whole chunks from a store that is set aside, so a chunk with a hole was lost whole, where the slots had kept its parts.
-`PartlyHeldChunks` cuts it at the hole. A chunk with two holes is still given up, and listed.
+Cutting it at the hole mended only one hole, and only once a read had found it. [The leader now gathers the parts](bugs/recover-discards-other-passes.md).
 
 ## Configs that have been switched off
 

@@ -41,4 +41,3 @@ A first try got only those of the first 40. Nothing had made the stores write th
 
 - The list names only transactions that a surviving log has open. Those that began and ended on the lost disks are known by their offsets alone.
 - A shard with no copy knows no zombie. Whichever instance asks first gets the id, as after an id has expired in Kafka.
-- A group shard asks for a lost marker only in the terms that begin before it has collected its commits.

@@ -12,3 +12,8 @@ or if another node or a signpost answers there. Anything else needs `--stopped`.
 is still taken for the node.
 
 **Test.** `OperatingTest.soDoesOneWhoseConnectionsAreOnlyRejected`.
+
+## A change of address
+
+`recover` asked about a replaced node only while the catalog had its old address, which a catalog with a quorum soon overwrote. From level 10 it keeps each node's
+last four (`FormerAddresses`). So a node that moved long ago and then loses its disk needs `--stopped` too. The test is `RecoveryStoriesTest.soDoesOneWhoseNewAddressTheCatalogHasTaken`.
