@@ -47,10 +47,10 @@ class TransactionsTest extends OnFakeRealm {
   }
 
   @Test
-  void acknowledgesNoBatchOrRetryUntilItsPartitionIsEnrolled() throws IOException {
+  void writesNoBatchOrRetryUntilItsPartitionIsEnrolled() throws IOException {
     coordinatorsSay(Errors.COORDINATOR_NOT_AVAILABLE);
     assertThat(write(7, 0, 0, 12)).isEqualTo(Errors.REQUEST_TIMED_OUT);
-    assertThat(endOffset(0)).isOne();
+    assertThat(endOffset(0)).isZero();
     assertThat(write(7, 0, 0, 12)).isEqualTo(Errors.REQUEST_TIMED_OUT);
 
     coordinatorsSay(Errors.NONE);
@@ -65,6 +65,7 @@ class TransactionsTest extends OnFakeRealm {
 
     assertThat(write(7, 0, 1, 12)).isEqualTo(Errors.NONE);
     assertThat(write(7, 1, 0, 12)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+    assertThat(endOffset(0)).as("without the refused batch").isEqualTo(2);
   }
 
   @Test

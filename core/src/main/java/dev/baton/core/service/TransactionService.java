@@ -55,7 +55,7 @@ final class TransactionService {
       return;
     }
     term.propose(
-        entry().setBegin(begin),
+        entryOf(begin),
         reply -> {
           if (reply.getStatus() == Status.AWAITS_MARKER) {
             // The earlier transaction was opened by an entry that had yet to be folded.
@@ -114,6 +114,14 @@ final class TransactionService {
 
   void onOpened() {
     open.watch();
+  }
+
+  private Entry.Builder entryOf(Begin begin) {
+    return !isAtLevel10()
+        ? entry().setBegin(begin)
+        : entry()
+            .setFeatureLevel(FeatureLevel.WHOLE_TRANSACTIONS)
+            .setBegin(begin.toBuilder().setAppendTimeMs(clocks.appendMs()));
   }
 
   private boolean isAtLevel10() {

@@ -7,6 +7,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.AWAITS_VERSIONS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.BREAKS_AT_RETRY;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.COMMITS_LIKE_ADMIN;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.DIALS_WITHIN_SEND;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.DIES_OUT_OF_SEQUENCE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.FOLLOWS_AT_REFRESH;
@@ -88,6 +89,7 @@ public enum ClientLibrary {
       KEEPS_LEADERS,
       COMMITS_LIKE_ADMIN,
       LEAVES_GAPS,
+      DIES_OUT_OF_SEQUENCE,
       RENUMBERS_UNANSWERED_BATCHES,
       PIPELINES_COMMITS,
       FETCHES_PAST_SILENT_BROKER,
@@ -278,6 +280,12 @@ public enum ClientLibrary {
      * that were stored and whose answers it lacks.
      */
     RENUMBERS_UNANSWERED_BATCHES,
+    /**
+     * OUT_OF_ORDER_SEQUENCE_NUMBER for its oldest batch ends its producer. At UNKNOWN_PRODUCER_ID
+     * it aborts, and starts a new epoch.
+     */
+    DIES_OUT_OF_SEQUENCE,
+
     /** One of its threads can take a login's answer, for which another waits until the close. */
     HANGS_IN_LOGIN,
 

@@ -151,6 +151,9 @@ public final class ProduceApi {
     /** Null unless a batch opens its transaction by itself. */
     Enrolments.@Nullable Enrolment enrolment;
 
+    /** Null unless a transaction's batch has been sent on. */
+    @Nullable Vouching vouching;
+
     Production(Exchange exchange, ProduceMessage message) {
       this.exchange = exchange;
       this.message = message;
@@ -285,9 +288,9 @@ public final class ProduceApi {
         traffic.admit(exchange.client(), partition, () -> startInTurn(write, partition));
       } else if (!shed(write, partition)) {
         unfinished++;
-        enrol(write.records(), partition);
         noteEarlierRefusal(write, partition);
-        call(write, partition, withPredecessor(write, topic, partition));
+        Request request = withPredecessor(write, topic, partition);
+        whenEnrolled(write, partition, () -> call(write, partition, request));
       }
     }
 
@@ -323,8 +326,12 @@ public final class ProduceApi {
       if (!leavesGaps(write.records())) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
       }
-      enrol(write.records(), partition);
       unfinished++;
+      whenEnrolled(write, partition, () -> askLeaderToRefuse(write, partition, error, cause));
+    }
+
+    private void askLeaderToRefuse(
+        PartitionWrite write, PartitionId partition, Errors error, @Nullable String cause) {
       mirror.call(
           partition,
           Request.newBuilder().setFindRetry(Requests.headerOf(write.records())).build(),
@@ -406,14 +413,26 @@ public final class ProduceApi {
           && redirects.expectsNewcomers(partition, route);
     }
 
-    private void enrol(Records batch, PartitionId partition) {
-      if (opensTransaction(batch)) {
-        enrolment = enrolment == null ? enrolments.begin(batch) : enrolment;
-        enrolment.add(partition);
+    private void whenEnrolled(PartitionWrite write, PartitionId partition, Runnable step) {
+      if (!opensTransaction(write.records())) {
+        step.run();
+        return;
       }
+      enrolment = enrolment == null ? enrolments.begin(write.records()) : enrolment;
+      enrolment.add(
+          partition,
+          error -> {
+            if (error == Errors.NONE) {
+              step.run();
+            } else {
+              refuseUnenrolled(write, partition, error);
+            }
+          });
     }
 
-    private void call(PartitionWrite write, PartitionId partition, Request request) {
+    private void call(PartitionWrite write, PartitionId partition, Request unvouched) {
+      Request request =
+          write.records().hasTransactional() ? vouching().vouchFor(unvouched) : unvouched;
       mirror.call(
           partition,
           write.records().hasProducerId() && exchange.client().profile().isHarmedByUnknownOutcome()
@@ -422,10 +441,22 @@ public final class ProduceApi {
           reply -> {
             if (reply.getStatus() == Status.SEQUENCE_GAP && isRealGap(partition, write.records())) {
               refuseForGap(write, partition, request.getWrite().getRecords());
+            } else if (reply.getDoubtedInSerial() > 0) {
+              vouching()
+                  .onDoubt(
+                      write.records(),
+                      reply,
+                      () -> call(write, partition, unvouched),
+                      () -> answer(write, partition, reply));
             } else {
               written(write, partition, reply);
             }
           });
+    }
+
+    private Vouching vouching() {
+      vouching = vouching == null ? new Vouching(exchange, mirror.scheduler()) : vouching;
+      return vouching;
     }
 
     /** The producer will renumber the batch, so the leader must first bar its other copies. */
@@ -501,27 +532,18 @@ public final class ProduceApi {
     }
 
     private void answer(PartitionWrite write, PartitionId partition, Reply reply) {
-      if (triesLaterEpoch(write, partition, reply)) {
-        return;
-      }
-      if (enrolment == null || !opensTransaction(write.records())) {
+      if (!triesLaterEpoch(write, partition, reply)) {
         settle(write, partition, reply);
-        return;
       }
-      enrolment.whenSettled(error -> settleEnrolled(write, partition, reply, error));
     }
 
-    private void settleEnrolled(
-        PartitionWrite write, PartitionId partition, Reply reply, Errors enrolled) {
-      if (enrolled == Errors.NONE) {
-        settle(write, partition, reply);
-      } else if (enrolled.exception() instanceof RetriableException) {
+    private void refuseUnenrolled(PartitionWrite write, PartitionId partition, Errors enrolled) {
+      if (enrolled.exception() instanceof RetriableException) {
         settle(
             write,
             partition,
             Replies.of(Status.OUTCOME_UNKNOWN, "the transaction's coordinator is out of reach"));
       } else {
-        // If the batch is stored, its partition will ask the coordinator, and abort it.
         write.fail(
             enrolled == Errors.PRODUCER_FENCED ? Errors.INVALID_PRODUCER_EPOCH : enrolled, null);
         partDone();
@@ -557,7 +579,11 @@ public final class ProduceApi {
         if (reply.getStatus() == Status.SEQUENCE_GAP) {
           refresh.sawGap(exchange.client(), partition);
         }
-        Errors error = errorOf(reply.getStatus());
+        Errors error =
+            reply.getOfEarlierTransaction()
+                    && exchange.client().profile().has(Trait.DIES_OUT_OF_SEQUENCE)
+                ? Errors.UNKNOWN_PRODUCER_ID
+                : errorOf(reply.getStatus());
         write.fail(error, reply.getReason().isEmpty() ? null : reply.getReason());
         Redirect redirect = redirects.of(exchange.client(), mirror.route(partition));
         if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null) {

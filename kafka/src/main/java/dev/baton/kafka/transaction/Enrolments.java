@@ -10,12 +10,11 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Adds partitions to transactions for producers that leave that to the broker, as in KIP-890's
- * second version. Their batches are written at the same time. None may be acknowledged before its
- * partition is enrolled, not even a retry, or the commit could leave that partition out.
+ * second version. No batch goes to a partition before that is enrolled. The commit could leave it
+ * out, and only the coordinator knows whether the batch's producer id and epoch are its sender's.
  */
 public final class Enrolments {
   /** Producers use a later Produce only with {@code transaction.version=2}. */
@@ -24,7 +23,7 @@ public final class Enrolments {
   /** One that is forgotten is only enrolled again. */
   private static final int MAX_REMEMBERED = 4_096;
 
-  private record Enrolled(long producerId, int epoch, PartitionId partition) {}
+  private record Enrolled(String id, long producerId, int epoch, PartitionId partition) {}
 
   private final Mirror mirror;
   private final GroupApi coordinators;
@@ -54,8 +53,7 @@ public final class Enrolments {
     private final long producerId;
     private final short epoch;
     private final List<PartitionId> partitions = new ArrayList<>();
-    private final List<Runnable> waiting = new ArrayList<>();
-    private @Nullable Errors outcome;
+    private final List<Consumer<Errors>> waiting = new ArrayList<>();
 
     private Enrolment(Records batch) {
       transactionalId = batch.getTransactional().getId();
@@ -63,38 +61,34 @@ public final class Enrolments {
       epoch = (short) batch.getProducerEpoch();
     }
 
-    public void add(PartitionId partition) {
-      if (!committed.contains(new Enrolled(producerId, epoch, partition))) {
+    /** Gives the outcome of {@link GroupApi#enrol}, at once if the partition is enrolled. */
+    public void add(PartitionId partition, Consumer<Errors> done) {
+      if (committed.contains(enrolled(partition))) {
+        done.accept(Errors.NONE);
+      } else {
         partitions.add(partition);
+        waiting.add(done);
       }
     }
 
     public void send() {
-      if (partitions.isEmpty()) {
-        settle(Errors.NONE);
-      } else {
+      if (!partitions.isEmpty()) {
         ask(this);
       }
     }
 
-    /** See {@link GroupApi#enrol}. */
-    public void whenSettled(Consumer<Errors> action) {
-      if (outcome == null) {
-        waiting.add(() -> whenSettled(action));
-      } else {
-        action.accept(outcome);
-      }
+    private Enrolled enrolled(PartitionId partition) {
+      return new Enrolled(transactionalId, producerId, epoch, partition);
     }
 
     private void settle(Errors error) {
-      outcome = error;
       if (error == Errors.NONE) {
-        partitions.forEach(partition -> committed.add(new Enrolled(producerId, epoch, partition)));
+        partitions.forEach(partition -> committed.add(enrolled(partition)));
       }
       while (committed.size() > MAX_REMEMBERED) {
         committed.removeFirst();
       }
-      waiting.forEach(Runnable::run);
+      waiting.forEach(done -> done.accept(error));
     }
   }
 }

@@ -35,6 +35,10 @@ final class Arrivals {
     return afterMs;
   }
 
+  long nowMs() {
+    return stalls.nowMs();
+  }
+
   /** Any thread may ask. */
   boolean hasStalledSince(long timeMs) {
     return stalls.anySince(timeMs);

@@ -3,6 +3,7 @@ package dev.baton.kafka.wire;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.BrokenInvariant;
+import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.ListenerInfo;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
@@ -56,6 +57,7 @@ public final class Client {
   private final double pace;
   private final ClientProfile profile = new ClientProfile();
   private final RefusedBatches refusedBatches = new RefusedBatches();
+  private @Nullable DoubtedBatches doubtedBatches;
   private long connectedAtWallMs;
   private Moment accepted = Moment.EARLIEST;
   private long lastBusyMs;
@@ -211,6 +213,14 @@ public final class Client {
 
   public RefusedBatches refusedBatches() {
     return refusedBatches;
+  }
+
+  /** Few connections ever need one. */
+  public DoubtedBatches doubtedBatches(Scheduler scheduler) {
+    if (doubtedBatches == null) {
+      doubtedBatches = new DoubtedBatches(scheduler);
+    }
+    return doubtedBatches;
   }
 
   public long ageMs() {
@@ -415,6 +425,10 @@ public final class Client {
 
   boolean awaits(Exchange exchange) {
     return connection.isAwaited(exchange);
+  }
+
+  long maxAgeMs(Exchange exchange) {
+    return connection.maxAgeMs(exchange);
   }
 
   void finished(Exchange exchange) {

@@ -228,6 +228,10 @@ final class Connection implements ClientStream.Owner {
     return socket.isEstablished() && !arrivals.hasStalledSince(exchange.arrivedAfterMs);
   }
 
+  long maxAgeMs(Exchange exchange) {
+    return arrivals.nowMs() - exchange.arrivedAfterMs;
+  }
+
   ClientLivenessCheck newProbe(Exchange exchange, Runnable done) {
     return new ClientLivenessCheck(
         socket, loop.events(), () -> answers.begin(exchange), () -> toHandlers.execute(done));

@@ -37,6 +37,7 @@ public final class Exchange implements Sender {
   int requestBytes;
   int fetchQuotaBytes = Integer.MAX_VALUE;
   boolean isCharged;
+  boolean hasVouched;
   long expandedBytes;
   int partitionBytes;
   int writingWork;
@@ -213,6 +214,11 @@ public final class Exchange implements Sender {
   public boolean isWaiting() {
     ClientLivenessCheck last = probe;
     return client.awaits(this) && (last == null || !last.hasFailed());
+  }
+
+  /** The longest that it can have been on this machine. That errs by up to half a second. */
+  public long maxAgeMs() {
+    return client.maxAgeMs(this);
   }
 
   @Override

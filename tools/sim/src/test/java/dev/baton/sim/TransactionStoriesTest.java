@@ -60,7 +60,7 @@ class TransactionStoriesTest extends TransactionStories {
   }
 
   @Test
-  void aBatchWhosePortAndProducerDieBeforeItsEnrolmentIsAborted() {
+  void aBatchWhosePortAndProducerDieBeforeItsEnrolmentIsNotStored() {
     startWithPorts(0);
     id =
         IntStream.range(0, PartitionId.GROUP_SHARDS)
@@ -75,14 +75,14 @@ class TransactionStoriesTest extends TransactionStories {
     var answers = new ArrayList<Errors>();
 
     producer.send(LEDGER, ONE_RECORD, answers::add);
-    scenario.runUntil("the batch is stored", () -> kafka.clients().checks().firstOpen() != null);
-    scenario.runFor(20);
+    scenario.runFor(500);
     producer.die();
     depose(Machine::kill);
 
     assertThat(answers).isEmpty();
     scenario.realm().heal();
     assertThat(committedRecords()).isEmpty();
+    assertThat(kafka.clients().checks().end(LEDGER)).isZero();
   }
 
   @ParameterizedTest

@@ -182,8 +182,12 @@ final class Application {
       }
     }
 
-    /** An old client that kept its epoch could find those writes in its next transaction. */
     private void abortAmidWrites() {
+      if ((library == Library.LIBRDKAFKA || library == Library.KAFKAJS) && producer.awaitsWrite()) {
+        clients.realm.trace().count("client: aborts that purge writes");
+        producer.purgeAndAbort(orQuit(this::rewind));
+        return;
+      }
       switch (library) {
         case JAVA_4 -> producer.end(Outcome.ABORT, orQuit(this::rewind));
         case JAVA_2, LIBRDKAFKA -> producer.init(orQuit(this::rewind));

@@ -88,7 +88,11 @@ final class KafkaClient {
   /** Closes its connections, and calls nobody back. What it has sent may still arrive. */
   void die() {
     dead = true;
-    connections.values().forEach(KafkaConnection::close);
+    hangUp();
+  }
+
+  void hangUp() {
+    List.copyOf(connections.values()).forEach(KafkaConnection::close);
   }
 
   /** The next request is given up at once, and arrives after this time. Its close comes later. */

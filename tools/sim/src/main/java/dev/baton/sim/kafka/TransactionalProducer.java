@@ -58,6 +58,13 @@ public final class TransactionalProducer {
   private final Map<TopicPartition, Integer> sequences = new HashMap<>();
   private final Set<TopicPartition> enrolled = new HashSet<>();
   private final Map<Destination, Write> lastWrites = new HashMap<>();
+
+  /** The first sequences of the batches that have yet to be acknowledged. */
+  private final Map<TopicPartition, TreeSet<Integer>> unacknowledged = new HashMap<>();
+
+  /** Where this epoch has given the sequences of such batches to others. */
+  private final Set<Destination> renumbered = new HashSet<>();
+
   private KafkaClient client;
   private BooleanSupplier mayBeFenced = () -> true;
   private long producerId = -1;
@@ -105,8 +112,21 @@ public final class TransactionalProducer {
 
   /** Sends a record for each delay. Those of zero are not scheduled. */
   public void send(TopicPartition partition, List<Integer> delaysMs, Consumer<Errors> done) {
+    add(
+        partition,
+        error -> {
+          if (error == Errors.NONE) {
+            produceAll(partition, delaysMs, done);
+          } else {
+            done.accept(error);
+          }
+        });
+  }
+
+  /** Adds the partition to the transaction, if the library must and has not. */
+  public void add(TopicPartition partition, Consumer<Errors> done) {
     if (!library.enrols() || !enrolled.add(partition)) {
-      produceAll(partition, delaysMs, done);
+      done.accept(Errors.NONE);
       return;
     }
     var request =
@@ -120,7 +140,7 @@ public final class TransactionalProducer {
             new AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic()
                 .setName(partition.topic())
                 .setPartitions(List.of(partition.partition())));
-    within(coordinator, request, () -> true, _ -> produceAll(partition, delaysMs, done), done);
+    within(coordinator, request, () -> true, _ -> done.accept(Errors.NONE), done);
   }
 
   /** Commits the end of the input in the transaction, as a member of its group or from outside. */
@@ -189,6 +209,25 @@ public final class TransactionalProducer {
     } else {
       client.insist(coordinator, request, next);
     }
+  }
+
+  /** Aborts as librdkafka and kafkajs do once a connection has broken under their writes. */
+  public void purgeAndAbort(Consumer<Errors> done) {
+    unacknowledged.forEach(
+        (partition, batches) -> {
+          if (!batches.isEmpty()) {
+            sequences.put(partition, batches.first());
+            renumbered.add(new Leader(partition));
+          }
+        });
+    unacknowledged.clear();
+    client.hangUp();
+    end(Outcome.ABORT, done);
+  }
+
+  /** Whether the coordinator surely has the transaction, and the producer awaits a write in it. */
+  boolean awaitsWrite() {
+    return unacknowledged.values().stream().anyMatch(batches -> !batches.isEmpty());
   }
 
   /** Carries on in a new process with no InitProducerId, as Flink does from a checkpoint. */
@@ -261,6 +300,8 @@ public final class TransactionalProducer {
             .map(ms -> clients.newRecord(partition, ms == 0 ? 0 : nowMs + ms, transaction))
             .toList();
     int sequence = sequences.merge(partition, records.size(), Integer::sum) - records.size();
+    Set<Integer> inFlight = unacknowledged.computeIfAbsent(partition, _ -> new TreeSet<>());
+    inFlight.add(sequence);
     var batch =
         MemoryRecords.withTransactionalRecords(
             Compression.NONE, producerId, epoch, sequence, clients.encode(records));
@@ -269,6 +310,7 @@ public final class TransactionalProducer {
         produceRequest(partition, batch).setTransactionalId(id.name()),
         inTurn,
         answer -> {
+          inFlight.remove(sequence);
           if (records.stream().noneMatch(SentRecord::isScheduled)) {
             checks.acknowledged(records.getFirst(), baseOffsetIn(answer));
           }
@@ -308,8 +350,9 @@ public final class TransactionalProducer {
                   }
                 });
           } else {
-            boolean forgotten = outOfOrder && mayBeForgottenBy(to);
-            if (!forgotten && !LOST_MEMBERSHIP.contains(answer.error())) {
+            boolean isOfSequence = outOfOrder || answer.error() == Errors.UNKNOWN_PRODUCER_ID;
+            boolean isExplained = isOfSequence && (mayBeForgottenBy(to) || renumbered.contains(to));
+            if (!isExplained && !LOST_MEMBERSHIP.contains(answer.error())) {
               checks.failed(current, answer.error() + " in " + ApiKeys.forId(request.apiKey()));
             }
             clients.realm.trace().count("client: " + answer.error());
@@ -336,5 +379,7 @@ public final class TransactionalProducer {
     producerId = newId;
     epoch = newEpoch;
     sequences.clear();
+    unacknowledged.clear();
+    renumbered.clear();
   }
 }

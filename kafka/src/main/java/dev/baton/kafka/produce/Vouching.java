@@ -1,0 +1,67 @@
+package dev.baton.kafka.produce;
+
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
+import dev.baton.kafka.wire.DoubtedBatches;
+import dev.baton.kafka.wire.Exchange;
+
+/** Shows partitions that one request's batches do not belong to a transaction that has ended. */
+final class Vouching {
+  /** Below this, a request's age on arrival may be only the error in measuring it. */
+  private static final long SURELY_DELAYED_MS = 1_000;
+
+  /** So long a way to the leader and back is no sign that a transaction has overtaken a batch. */
+  private static final long USUAL_TRIP_MS = 100;
+
+  private final Exchange exchange;
+  private final Scheduler scheduler;
+  private final DoubtedBatches doubted;
+  private final long arrivedAtMs;
+
+  Vouching(Exchange exchange, Scheduler scheduler) {
+    this.exchange = exchange;
+    this.scheduler = scheduler;
+    doubted = exchange.client().doubtedBatches(scheduler);
+    long ageMs = exchange.maxAgeMs();
+    arrivedAtMs = scheduler.nowMs() - (ageMs < SURELY_DELAYED_MS ? 0 : ageMs);
+  }
+
+  /** Adds what earlier probes have shown of the connection. */
+  Request vouchFor(Request write) {
+    long serial = doubted.awaitedInSerial(write.getWrite().getRecords());
+    if (serial == 0) {
+      return write;
+    }
+    Request.Builder vouched = write.toBuilder();
+    vouched
+        .getWriteBuilder()
+        .getRecordsBuilder()
+        .getTransactionalBuilder()
+        .setAwaitedInSerial(serial);
+    return vouched.build();
+  }
+
+  void onDoubt(Records batch, Reply doubt, Runnable sendAgain, Runnable refuse) {
+    if (mayPrecedeTransaction(doubt)) {
+      refuse.run();
+    } else {
+      doubted.confirm(
+          exchange,
+          batch,
+          doubt.getDoubtedInSerial(),
+          awaited -> (awaited ? sendAgain : refuse).run());
+    }
+  }
+
+  /**
+   * kafkajs can abort with a send unanswered and its connection open, so that a probe proves
+   * nothing. Sarama cannot, and a needless retry could hang it.
+   */
+  private boolean mayPrecedeTransaction(Reply doubt) {
+    return scheduler.nowMs() - arrivedAtMs > Math.max(doubt.getOpenForMs(), USUAL_TRIP_MS)
+        && !exchange.client().profile().has(Trait.BREAKS_AT_RETRY);
+  }
+}

@@ -1,0 +1,51 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.check.transaction.SentTransaction.Outcome.COMMIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.sim.kafka.Library;
+import dev.baton.sim.kafka.TransactionalProducer;
+import dev.baton.sim.world.Layout;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Producers without KIP-890, whose batches do not say which transaction they belong to. */
+class LateBatchStoriesTest extends TransactionStories {
+  /** It arrives before the next transaction's own batch, and its connection still looks open. */
+  @ParameterizedTest
+  @EnumSource(names = {"LIBRDKAFKA", "KAFKAJS"})
+  void aBatchThatWasGivenUpBeforeAnAbortDoesNotJoinTheNext(Library library) {
+    startWithPorts(0);
+    TransactionalProducer producer = begin(library);
+    succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
+    producer.delayNextRequest(1_000);
+    producer.send(LEDGER, ONE_RECORD, _ -> {});
+    succeeds(producer::purgeAndAbort);
+
+    producer.begin();
+    succeeds(done -> producer.add(LEDGER, done));
+    scenario.runFor(2_000);
+    succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
+    succeeds(done -> producer.end(COMMIT, done));
+
+    assertThat(committedRecords()).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.TRANSACTIONS, FeatureLevel.WHOLE_TRANSACTIONS})
+  void anAbortedBatchDoesNotVouchForTheNextWithItsSequence(int level) {
+    startWithPorts(Layout.of(3, 0), it -> it.foundAt(level));
+    TransactionalProducer producer = begin(Library.LIBRDKAFKA);
+    succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
+    producer.send(LEDGER, ONE_RECORD, _ -> {});
+    scenario.runUntil("it is stored", () -> kafka.clients().checks().end(LEDGER) == 2);
+    succeeds(producer::purgeAndAbort);
+
+    producer.begin();
+    assertThat(kafka.<Errors>await("a send", done -> producer.send(LEDGER, ONE_RECORD, done)))
+        .isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+  }
+}
