@@ -6,13 +6,12 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Upstream.Phase;
 import dev.baton.core.proto.UpstreamChange;
-import dev.baton.kafka.wire.OutgoingRecords;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.ReplicaState;
@@ -45,6 +44,7 @@ final class StandbyRead {
   private State state = State.UNCHECKED;
   private boolean isCatchingUp;
   private boolean writesAreClosed;
+  private long adoptedOffset;
   private Reply epochEnd = Replies.OK;
 
   StandbyRead(
@@ -86,8 +86,10 @@ final class StandbyRead {
 
   void check() {
     Route route = broker.route(id);
-    long end = broker.endOffset(id);
-    answer.setHighWatermark(end).setLastStableOffset(end).setLogStartOffset(broker.startOffset(id));
+    long end = route == null ? -1 : Standbys.logEnd(route.getUpstream(), broker.endOffset(id));
+    answer.setHighWatermark(end).setLastStableOffset(end);
+    // A broker cannot take a start that lies past its end.
+    answer.setLogStartOffset(Math.min(broker.startOffset(id), wanted.fetchOffset()));
     writesAreClosed = route != null && route.getUpstream().getPhase() == Phase.RETURNED;
     if (route == null || !route.hasUpstream() || end < 0) {
       refuse(Errors.NOT_LEADER_OR_FOLLOWER);
@@ -96,23 +98,52 @@ final class StandbyRead {
     } else if (wanted.currentLeaderEpoch() == route.getLeaderEpoch()
         && hasWholeLog(route)
         && state != State.MATCHES) {
-      compareLogs();
+      compareLogs(route);
     }
   }
 
   void read(int maxBytes, Runnable done) {
+    int limit = Math.clamp(wanted.partitionMaxBytes(), 1, maxBytes);
+    long from = Math.max(wanted.fetchOffset(), broker.startOffset(id));
+    if (from >= broker.endOffset(id)) {
+      long end = answer.highWatermark();
+      StandbyRecords records =
+          records(broker.emptyBatches(id, wanted.fetchOffset(), end), limit, 0);
+      records.addEmpty(end, broker.scheduler().wallClockMs());
+      answer.setRecords(records.finish());
+      done.run();
+      return;
+    }
     broker.read(
         id,
-        wanted.fetchOffset(),
-        Math.clamp(wanted.partitionMaxBytes(), 1, maxBytes),
+        from,
+        limit,
         reading -> {
-          List<Batch> batches = reading.batches();
-          var bytes =
-              ByteBuffer.allocate(batches.stream().mapToInt(it -> it.getPayload().size()).sum());
-          batches.forEach(batch -> OutgoingRecords.write(batch, bytes));
-          answer.setRecords(MemoryRecords.readableRecords(bytes.flip()));
+          if (!reading.batches().isEmpty()) {
+            answer.setRecords(recordsOf(reading, limit));
+          }
           done.run();
         });
+  }
+
+  private MemoryRecords recordsOf(Broker.Reading reading, int limit) {
+    List<Batch> stored = reading.batches();
+    long from = wanted.fetchOffset();
+    long to = stored.getLast().getBaseOffset() + stored.getLast().getCount();
+    boolean mayLackSome =
+        from < reading.startOffset() || from < reading.cleanedTo() || from < adoptedOffset;
+    StandbyRecords records =
+        records(
+            mayLackSome ? broker.emptyBatches(id, from, to) : List.of(),
+            limit,
+            stored.stream().mapToInt(it -> it.getPayload().size()).sum());
+    stored.forEach(records::add);
+    return records.finish();
+  }
+
+  private StandbyRecords records(List<KafkaBatch> headers, int limit, int storedBytes) {
+    return new StandbyRecords(
+        wanted.fetchOffset(), wanted.lastFetchedEpoch(), limit, headers, storedBytes);
   }
 
   private static boolean hasWholeLog(Route route) {
@@ -120,7 +151,7 @@ final class StandbyRead {
     return phase == Phase.ADOPTED || phase == Phase.RETURNED;
   }
 
-  private void compareLogs() {
+  private void compareLogs(Route route) {
     if (state == State.UNCHECKED && isKnownToMatch()) {
       state = State.MATCHES;
     } else if (state == State.UNCHECKED) {
@@ -140,7 +171,11 @@ final class StandbyRead {
             .setEndOffset(epochEnd.getEpochEndOffset());
       }
     }
-    if (state == State.MATCHES && wanted.fetchOffset() < answer.logStartOffset()) {
+    // That error makes a broker forget all producers, so it gets the headers of Baton's own
+    // batches.
+    adoptedOffset = route.getUpstream().getAdoptedOffset();
+    if (state == State.MATCHES
+        && wanted.fetchOffset() < Math.min(broker.startOffset(id), adoptedOffset)) {
       refuse(Errors.OFFSET_OUT_OF_RANGE);
     } else if (state == State.MATCHES) {
       Standbys.Progress last = standbys.of(id, follower.replicaId());

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -35,13 +37,13 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** What a real Apache Kafka has made of its logs over time comes through an adoption. */
-@EnabledIfSystemProperty(named = "baton.adoption", matches = "true")
 @Execution(ExecutionMode.SAME_THREAD)
 class AdoptedLogsIT {
   private static final TopicPartition COMPACTED = new TopicPartition("compacted", 0);
   private static final TopicPartition TRIMMED = new TopicPartition("trimmed", 0);
   private static final TopicPartition EMPTIED = new TopicPartition("emptied", 0);
   private static final TopicPartition LEDGER = new TopicPartition("ledger", 0);
+  private static final String ROLL = "rolls the segment";
   private static final long PRODUCER = 900_000;
 
   /** Of 10 KB each. */
@@ -51,7 +53,81 @@ class AdoptedLogsIT {
   @RegisterExtension final TestKafka kafka = new TestKafka();
   private final AdoptedKafka both = new AdoptedKafka(kafka, realm);
 
+  /** The one adoption of the default test run. */
   @Test
+  void cleanedLogsAndOldTransactionsMeanTheSameOnBothSides() throws Exception {
+    kafka.up(
+        "log.cleaner.backoff.ms=200",
+        "transaction.state.log.num.partitions=1",
+        "producer.id.expiration.check.interval.ms=200");
+    create(LEDGER, cleanedAtOnce("86400000"));
+    create(COMPACTED, cleanedAtOnce("0"));
+    create(EMPTIED, Map.of("segment.ms", "100"));
+    create(TRIMMED, Map.of());
+    writeSpentTransactions(List.of(LEDGER, COMPACTED));
+    awaitCleaned(
+        LEDGER, log -> log.anyMatch(it -> it.isControlBatch() && it.deleteHorizonMs().isPresent()));
+    awaitCleaned(
+        LEDGER,
+        log -> log.anyMatch(it -> it.countOrNull() == 1 && it.lastOffset() > it.baseOffset()));
+    awaitCleaned(COMPACTED, log -> log.allMatch(it -> it.baseOffset() >= 2));
+    send(EMPTIED, 0);
+    set(
+        new ConfigResource(ConfigResource.Type.TOPIC, EMPTIED.topic()),
+        "cleanup.policy",
+        "compact");
+    Program.await(
+        "a log ends in an empty batch",
+        // A retry rolls the segment, and the cleaner then drops the records without keys.
+        () ->
+            send(EMPTIED, 0, "deleted") == 0
+                && both.fetchFromLeader(EMPTIED, 0, 3).getLast().countOrNull() == 0);
+    keepProducersFor("1000");
+    kafka.adoptBy(realm, 3);
+    Program.await(
+        "Kafka forgets the producers",
+        () ->
+            kafka
+                .admin()
+                .describeProducers(List.of(LEDGER, COMPACTED))
+                .all()
+                .get()
+                .values()
+                .stream()
+                .allMatch(it -> it.activeProducers().isEmpty()));
+    keepProducersFor("86400000");
+
+    both.move("start", "--from", "kafka", "--to", "new", "--hold");
+    assertThat(both.ledByBaton()).isEqualTo(4);
+    assertThat(readCommitted(EMPTIED)).isEmpty();
+    assertTablesAreWhole();
+    assertThat(List.of(send(TRIMMED, 0), send(TRIMMED, 3))).containsExactly(0L, 3L);
+    kafka.admin().deleteRecords(Map.of(TRIMMED, RecordsToDelete.beforeOffset(6))).all().get();
+    realm.baton("move", "report");
+
+    both.move("back");
+    assertTablesAreWhole();
+    assertThat(send(TRIMMED, 3)).as("the retry of a deleted batch").isEqualTo(3);
+    assertThat(readCommitted(TRIMMED)).isEmpty();
+
+    both.move("start", "--from", "kafka", "--to", "new", "--hold");
+    assertThat(send(EMPTIED, 3, "deleted")).isEqualTo(3);
+    both.move("release", "--accept", "clients");
+    try (var producer = producer(Map.of())) {
+      for (String value : List.of("replaced", "last")) {
+        producer.send(new ProducerRecord<>(LEDGER.topic(), ROLL, value)).get();
+      }
+    }
+    Program.await(
+        "Baton compacts what Kafka has",
+        () -> readCommitted(LEDGER).stream().noneMatch(it -> it.endsWith("replaced")));
+    assertTablesAreWhole();
+    realm.baton("verify");
+    realm.assertUnharmed();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "baton.adoption", matches = "true")
   void compactedTrimmedAndTransactionalLogsReadAsTheyDidOnKafka() throws Exception {
     kafka.up(
         "log.cleaner.backoff.ms=200",
@@ -96,6 +172,7 @@ class AdoptedLogsIT {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "baton.adoption", matches = "true")
   void aBatchThatOneSideHasStoredGetsItsFirstOffsetFromTheOther() throws Exception {
     kafka.up();
     create(TRIMMED, Map.of());
@@ -128,6 +205,7 @@ class AdoptedLogsIT {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "baton.adoption", matches = "true")
   void aLongHistoryAndManyPartitionsMoveUnderLiveWrites() throws Exception {
     kafka.up();
     create(TRIMMED, Map.of());
@@ -180,6 +258,67 @@ class AdoptedLogsIT {
         .get();
   }
 
+  private static Map<String, String> cleanedAtOnce(String tombstoneMs) {
+    return Map.of(
+        "cleanup.policy", "compact",
+        "segment.ms", "100",
+        "min.cleanable.dirty.ratio", "0",
+        "delete.retention.ms", tombstoneMs);
+  }
+
+  private void keepProducersFor(String ms) throws Exception {
+    set(new ConfigResource(ConfigResource.Type.BROKER, ""), "producer.id.expiration.ms", ms);
+  }
+
+  private void set(ConfigResource resource, String config, String value) throws Exception {
+    var change = new AlterConfigOp(new ConfigEntry(config, value), AlterConfigOp.OpType.SET);
+    kafka.admin().incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+  }
+
+  /** A commit is replaced whole, another loses its last record, and the last transaction aborts. */
+  private void writeSpentTransactions(List<TopicPartition> tables) throws Exception {
+    try (var producer = producer(Map.of("transactional.id", "job", "linger.ms", "10000"))) {
+      producer.initTransactions();
+      for (String rows : List.of("a=replaced", "a=kept b=replaced", "b=kept", "a=aborted")) {
+        producer.beginTransaction();
+        for (TopicPartition table : tables) {
+          for (String row : rows.split(" ", -1)) {
+            var _ =
+                producer.send(
+                    new ProducerRecord<>(table.topic(), row.substring(0, 1), row.substring(2)));
+          }
+        }
+        producer.flush();
+        if (rows.endsWith("aborted")) {
+          producer.abortTransaction();
+        } else {
+          producer.commitTransaction();
+        }
+      }
+    }
+  }
+
+  private void awaitCleaned(TopicPartition table, Predicate<Stream<RecordBatch>> isCleaned)
+      throws Exception {
+    try (var producer = producer(Map.of())) {
+      Program.await(
+          "Kafka has cleaned " + table,
+          () -> {
+            long last = producer.send(new ProducerRecord<>(table.topic(), ROLL, "")).get().offset();
+            return isCleaned.test(both.fetchFromLeader(table, 0, last).stream());
+          });
+    }
+  }
+
+  private void assertTablesAreWhole() throws Exception {
+    for (TopicPartition table : List.of(LEDGER, COMPACTED)) {
+      assertThat(AdoptedKafka.readCommitted(kafka.bootstrap(), table))
+          .filteredOn(it -> !it.key().equals(ROLL))
+          .extracting(it -> it.offset() + " " + it.key() + "=" + it.value())
+          .containsExactly("2 a=kept", "5 b=kept");
+    }
+  }
+
   /** Two producers' transactions overlap, and every second one aborts. */
   private void writeTransactions() throws Exception {
     try (var one = producer(Map.of("transactional.id", "one"));
@@ -212,18 +351,13 @@ class AdoptedLogsIT {
         producer.flush();
       }
       Thread.sleep(300);
-      var _ = producer.send(new ProducerRecord<>(COMPACTED.topic(), "last", "rolls the segment"));
+      var _ = producer.send(new ProducerRecord<>(COMPACTED.topic(), "last", ROLL));
     }
     Program.await("Kafka has compacted", () -> readCommitted(COMPACTED).size() == 12);
-    var lag =
-        new AlterConfigOp(
-            new ConfigEntry("min.compaction.lag.ms", "86400000"), AlterConfigOp.OpType.SET);
-    kafka
-        .admin()
-        .incrementalAlterConfigs(
-            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, COMPACTED.topic()), List.of(lag)))
-        .all()
-        .get();
+    set(
+        new ConfigResource(ConfigResource.Type.TOPIC, COMPACTED.topic()),
+        "min.compaction.lag.ms",
+        "86400000");
     List<RecordBatch> log = kafka.log(0, COMPACTED);
     assertThat(log)
         .anyMatch(it -> it.countOrNull() == 0)
@@ -249,9 +383,19 @@ class AdoptedLogsIT {
 
   /** Sends three records from this sequence on to whoever leads, and gives their offset. */
   private long send(TopicPartition partition, int sequence) throws Exception {
+    return send(partition, sequence, null);
+  }
+
+  /** With a key, they are its tombstones. */
+  private long send(TopicPartition partition, int sequence, String key) throws Exception {
+    long nowMs = System.currentTimeMillis();
     SimpleRecord[] three =
         IntStream.range(sequence, sequence + 3)
-            .mapToObj(it -> new SimpleRecord(System.currentTimeMillis(), ("" + it).getBytes(UTF_8)))
+            .mapToObj(
+                it ->
+                    key == null
+                        ? new SimpleRecord(nowMs, ("" + it).getBytes(UTF_8))
+                        : new SimpleRecord(nowMs, key.getBytes(UTF_8), null))
             .toArray(SimpleRecord[]::new);
     var batch =
         new ProduceRequestData.PartitionProduceData()
