@@ -46,10 +46,8 @@ goes out with its own base offset. An empty batch only updates its producer. A `
 **Producers come from batch headers, corrected by DescribeProducers.** That answer includes batches above the high watermark. Seeding from it at once would
 acknowledge the retry of a batch that Kafka then loses. So the seed waits until the copy has passed the log's end as of that answer, in the same epoch.
 
-**A copy that may have missed a tombstone is read again.** Kafka drops a tombstone `delete.retention.ms` after it drops the key's old value. A copy that has
-been behind for longer, and then meets a cleaned batch, is in doubt. If a second reading gives the same sum of checksums, Kafka has removed nothing that was
-copied. Otherwise the copy is discarded (`CutReadiness`). The first version broke such a copy at once, and so had to ignore settings under ten minutes, which
-revived keys. Comparing keys would also keep copies that Kafka has cleaned harmlessly, but needs decompression and a key map. It was not built.
+**A copy that may have missed a tombstone is compared with Kafka.** Any cleaned batch puts it in doubt, and it is discarded if it gives another table (`CutReadiness`).
+Two earlier versions went by `delete.retention.ms`, and [revived keys](bugs/raised-tombstone-time-revives-key.md).
 
 **Before `Adopt`, Kafka's followers get an empty answer.** An error makes them pause for a second, and the true end would make the old leader cut off its tail.
 
