@@ -36,6 +36,7 @@ import dev.baton.kafka.stranding.SentClients;
 import dev.baton.kafka.transaction.Enrolments;
 import dev.baton.kafka.transaction.MarkersApi;
 import dev.baton.kafka.transaction.TransactionApi;
+import dev.baton.kafka.transaction.WakeUps;
 import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
@@ -79,6 +80,7 @@ final class ClientServices implements AutoCloseable {
       FetchPauses pauses,
       Roster roster,
       SentClients sent,
+      WakeUps wakeUps,
       TokenBuckets buckets,
       LongSupplier nanos,
       AtomicLong sessionPartitions) {}
@@ -221,7 +223,7 @@ final class ClientServices implements AutoCloseable {
 
   private void addCoordinatorApis() {
     var groups = new GroupHandler(mirror, rejoins, detours, shared.groups(), shared.answerRooms());
-    var transactions = new TransactionApi(mirror, groups, detours);
+    var transactions = new TransactionApi(mirror, groups, detours, shared.wakeUps());
     var ids = new ProducerIdApi(mirror);
     var markers = new MarkersApi(mirror, metadataCache, shared.groups());
     addAll(

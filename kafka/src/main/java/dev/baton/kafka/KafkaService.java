@@ -22,6 +22,7 @@ import dev.baton.kafka.socket.Platform;
 import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.stranding.ArrivalWatch;
 import dev.baton.kafka.stranding.SentClients;
+import dev.baton.kafka.transaction.WakeUps;
 import dev.baton.kafka.wire.Acceptor;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -83,6 +84,7 @@ public final class KafkaService implements AutoCloseable {
             new FetchPauses(broker.scheduler()::nowMs),
             new Roster(Runtime.getRuntime().maxMemory()),
             on(protocolLoop, () -> new SentClients(broker.self().getCluster())),
+            new WakeUps(),
             new TokenBuckets(),
             platform.nanos(),
             new AtomicLong());

@@ -60,6 +60,11 @@ final class ClientIdentity {
               UNKNOWN,
               it -> it.apiVersionsVersion < 0 || it.apiVersionsVersion == 2,
               Trait.DIALS_WITHIN_SEND),
+          // kafka-python names itself on its first connection only.
+          rule(
+              UNKNOWN,
+              it -> it.apiVersionsVersion < 0 && !it.hasOldSaramasVersions,
+              Trait.HANGS_AT_OFFSETS_ERROR),
           rule(UNKNOWN, it -> it.apiVersionsVersion == 0, Trait.GREETS_IN_OLDEST_VERSION),
           // Too weak a sign of old Sarama to decide how a producer is sent on. These harm no other.
           rule(

@@ -8,6 +8,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.BREAKS_AT_RETRY;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.COMMITS_LIKE_ADMIN;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.DIALS_WITHIN_SEND;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.DIES_OUT_OF_SEQUENCE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.DROPS_READDRESSED_BROKERS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.FOLLOWS_AT_REFRESH;
@@ -15,8 +16,10 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.FOLLOWS_BY_COMMITS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.FRAGILE_COMMITS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.FRAGILE_PRODUCER;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.GREETS_IN_OLDEST_VERSION;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.HANGS_AT_OFFSETS_ERROR;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.HANGS_IN_LOGIN;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_COORDINATOR;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_COORDINATORS_ADDRESS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_EPOCH_OF_DELETED_TOPIC;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_LEADERS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_NO_OFFSET;
@@ -31,6 +34,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.READS_ON_WHILE_VALIDAT
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_BEFORE_SENDING;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REJOINS_TO_FOLLOW;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.RENUMBERS_IN_FLIGHT;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RENUMBERS_UNANSWERED_BATCHES;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_BY_FIRST_PARTITION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_LOOKUPS;
@@ -69,6 +73,7 @@ public enum ClientLibrary {
       RETRIES_LOOKUPS,
       VALIDATES_POSITIONS,
       RACES_WITH_VALIDATION,
+      RENUMBERS_IN_FLIGHT,
       KEEPS_UNLISTED_BROKERS,
       FRAGILE_COMMITS,
       PIPELINES_COMMITS,
@@ -94,6 +99,8 @@ public enum ClientLibrary {
       PIPELINES_COMMITS,
       FETCHES_PAST_SILENT_BROKER,
       DROPS_UNLISTED_BROKERS,
+      KEEPS_COORDINATORS_ADDRESS,
+      DROPS_READDRESSED_BROKERS,
       AWAITS_FORMER_COORDINATOR),
   KAFKA_PYTHON(
       Redirection.LONG_THROTTLE,
@@ -102,6 +109,7 @@ public enum ClientLibrary {
       SURVIVES_CLOSE_IN_PAUSE,
       PIPELINES_COMMITS,
       REUSES_COORDINATOR_CONNECTION,
+      HANGS_AT_OFFSETS_ERROR,
       HANGS_IN_LOGIN),
 
   /** It has one batch of a partition in flight, and refreshes as soon as it reads a close. */
@@ -286,6 +294,17 @@ public enum ClientLibrary {
      */
     DIES_OUT_OF_SEQUENCE,
 
+    /**
+     * Outside transactions, a failed send starts a new epoch for its partition's batches in flight.
+     * One that is then stored under its old numbers leaves a gap, which it closes only when told.
+     */
+    RENUMBERS_IN_FLIGHT,
+    /** Any error in the answer to TxnOffsetCommit hangs it for good. After a close it retries. */
+    HANGS_AT_OFFSETS_ERROR,
+    /** It dials its coordinator at the same address until it is given one with another id. */
+    KEEPS_COORDINATORS_ADDRESS,
+    /** A leader's change of address ends its connection there, and doubles its backoff. */
+    DROPS_READDRESSED_BROKERS,
     /** One of its threads can take a login's answer, for which another waits until the close. */
     HANGS_IN_LOGIN,
 

@@ -7,7 +7,11 @@ import dev.baton.kafka.clients.ClientLibrary.Redirection;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import java.util.EnumSet;
 import java.util.Set;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,7 @@ public final class ClientProfile {
           ApiKeys.CONSUMER_GROUP_DESCRIBE);
 
   private static final short KAFKAJS_FETCH_VERSION = 11;
+  private static final short KAFKA_PYTHON_OFFSETS_VERSION = 2;
 
   /**
    * Longer than a stock client waits for a connection, and far shorter than its routine refresh.
@@ -365,6 +370,17 @@ public final class ClientProfile {
   public boolean isHarmedByUnknownOutcome() {
     return isHarmedByRetry()
         || (has(Trait.RENUMBERS_UNANSWERED_BATCHES) && (produceVersion() >= 0 || transacts));
+  }
+
+  /** Whether it would take a close for what this answer says, and would not survive the answer. */
+  public boolean needsCloseFor(ApiMessage response, short version) {
+    return response instanceof TxnOffsetCommitResponseData offsets
+        && version == KAFKA_PYTHON_OFFSETS_VERSION
+        && has(Trait.HANGS_AT_OFFSETS_ERROR)
+        && offsets.topics().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .anyMatch(
+                it -> Errors.forCode(it.errorCode()).exception() instanceof RetriableException);
   }
 
   public boolean isMisdirected() {

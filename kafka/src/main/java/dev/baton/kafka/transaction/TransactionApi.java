@@ -37,8 +37,11 @@ public final class TransactionApi {
   private final GroupHandler coordinators;
   private final Detours detours;
   private final TransactionGate gate;
+  private final WakeUps wakeUps;
 
-  public TransactionApi(Mirror mirror, GroupHandler coordinators, Detours detours) {
+  public TransactionApi(
+      Mirror mirror, GroupHandler coordinators, Detours detours, WakeUps wakeUps) {
+    this.wakeUps = wakeUps;
     this.mirror = mirror;
     this.coordinators = coordinators;
     this.detours = detours;
@@ -63,9 +66,9 @@ public final class TransactionApi {
         .profile()
         .sentTransactionRequest(
             exchange.header().apiKey(), exchange.version(), mirror.scheduler().nowMs());
-    if (request instanceof AddOffsetsToTxnRequestData
+    if (request instanceof AddOffsetsToTxnRequestData offsets
         && mayAwaitFormerCoordinator(client.profile())) {
-      wakeIfStuck(client, client.profile().endedTransactionAtMs());
+      wakeIfStuck(client, offsets.transactionalId(), client.profile().endedTransactionAtMs());
     }
     Route successor = routeToSuccessor(request);
     if (successor == null || isSpared(client) || detours.keeps(client, successor)) {
@@ -90,16 +93,16 @@ public final class TransactionApi {
             || endedAtMs - REFRESH_MS < mirror.brokersChangedAtMs());
   }
 
-  /** A producer that is only slow loses nothing by the close. */
-  private void wakeIfStuck(Client client, long lastEndedAtMs) {
+  private void wakeIfStuck(Client client, String transactionalId, long lastEndedAtMs) {
     if (client.isClosed() || client.profile().endedTransactionAtMs() != lastEndedAtMs) {
       return;
     }
     long leftMs = STUCK_MS - client.quietMs();
-    if (leftMs > 0) {
-      mirror.scheduler().after(leftMs, () -> wakeIfStuck(client, lastEndedAtMs));
-    } else {
+    if (leftMs <= 0 && wakeUps.allow(transactionalId, mirror.scheduler().nowMs())) {
       client.closeIfQuiet();
+    } else {
+      Runnable again = () -> wakeIfStuck(client, transactionalId, lastEndedAtMs);
+      mirror.scheduler().after(leftMs > 0 ? leftMs : STUCK_MS, again);
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -432,6 +433,10 @@ public final class Client {
   }
 
   void finished(Exchange exchange) {
+    if (exchange.response() instanceof ApiMessage answer
+        && profile.needsCloseFor(answer, exchange.version())) {
+      bar();
+    }
     if (exchange.isChange()) {
       clients.soon(this::startHeld);
     }
