@@ -15,4 +15,4 @@ never sends that batch again.
 
 Since [refusals are logged](../refusals-in-the-fold.md), it is told at once after a change of leader too, if its connection awaits no earlier answer.
 
-**Test.** `LibrariesTest.tellsLibrdkafkaAtOnceOfAGapThatNothingCanFill`.
+**Test.** `LibrariesTest.tellsAtOnceOfAGapThatNothingCanFill`.

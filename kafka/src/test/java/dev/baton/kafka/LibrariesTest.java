@@ -288,15 +288,29 @@ class LibrariesTest extends OnFakeRealm {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 45", "true, 6"})
-  void tellsLibrdkafkaAtOnceOfAGapThatNothingCanFill(boolean afterRefusal, short code)
+  @CsvSource({
+    "librdkafka, false, 45",
+    "librdkafka, true, 6",
+    "apache-kafka-java, false, 45",
+    "apache-kafka-java, true, 6"
+  })
+  void tellsAtOnceOfAGapThatNothingCanFill(String library, boolean afterRefusal, short code)
       throws IOException {
-    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    client.call(hello(library), 3, ApiVersionsResponseData.class);
     if (afterRefusal) {
       realm.run(() -> realm.old.callStatus = Status.OVERLOADED);
       write(client, 0, inSecondEpoch(1));
     }
     realm.run(() -> realm.old.callStatus = Status.OK);
+
+    assertThat(write(client, 0, inSecondEpoch(2)).errorCode()).isEqualTo(code);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"apache-kafka-java, 6", "librdkafka, 47"})
+  void javaRetriesACopyFromAnEpochThatItHasLeft(String library, short code) throws IOException {
+    client.call(hello(library), 3, ApiVersionsResponseData.class);
+    realm.run(() -> realm.old.callStatus = Status.STALE_PRODUCER_EPOCH);
 
     assertThat(write(client, 0, inSecondEpoch(2)).errorCode()).isEqualTo(code);
   }

@@ -395,11 +395,16 @@ public final class ProduceApi {
       return batch.getProducerEpoch() > 0 && exchange.client().profile().has(Trait.LEAVES_GAPS);
     }
 
+    private boolean renumbersInFlight(Records batch) {
+      return !batch.hasTransactional()
+          && exchange.client().profile().has(Trait.RENUMBERS_IN_FLIGHT);
+    }
+
     /** A producer sends its oldest batch first, so nothing can fill a gap before that one. */
     private boolean isRealGap(PartitionId partition, Records batch) {
       Route route = mirror.route(partition);
       return skipsSequences(batch)
-          || (leavesGaps(batch)
+          || ((leavesGaps(batch) || (renumbersInFlight(batch) && batch.getProducerEpoch() > 0))
               && route != null
               && redirects.isLedHere(route)
               && !mayHaveUnbarredCopy(partition, route)
@@ -579,11 +584,7 @@ public final class ProduceApi {
         if (reply.getStatus() == Status.SEQUENCE_GAP) {
           refresh.sawGap(exchange.client(), partition);
         }
-        Errors error =
-            reply.getOfEarlierTransaction()
-                    && exchange.client().profile().has(Trait.DIES_OUT_OF_SEQUENCE)
-                ? Errors.UNKNOWN_PRODUCER_ID
-                : errorOf(reply.getStatus());
+        Errors error = errorFor(write.records(), reply);
         write.fail(error, reply.getReason().isEmpty() ? null : reply.getReason());
         Redirect redirect = redirects.of(exchange.client(), mirror.route(partition));
         if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null) {
@@ -596,6 +597,17 @@ public final class ProduceApi {
         }
       }
       partDone();
+    }
+
+    private Errors errorFor(Records batch, Reply reply) {
+      if (reply.getStatus() == Status.STALE_PRODUCER_EPOCH && renumbersInFlight(batch)) {
+        // Only this copy is stale: its producer has the batch under new numbers, and must send it.
+        return Errors.NOT_LEADER_OR_FOLLOWER;
+      }
+      return reply.getOfEarlierTransaction()
+              && exchange.client().profile().has(Trait.DIES_OUT_OF_SEQUENCE)
+          ? Errors.UNKNOWN_PRODUCER_ID
+          : errorOf(reply.getStatus());
     }
 
     /** A retry gets the time of its first copy, which only the log has. */
