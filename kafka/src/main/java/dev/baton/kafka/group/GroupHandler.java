@@ -198,19 +198,27 @@ public final class GroupHandler {
       }
       return;
     }
-    readdress(found, standIns);
+    boolean needsOwnId = client.profile().has(Trait.KEEPS_COORDINATORS_ADDRESS);
+    readdress(
+        found,
+        id -> {
+          Endpoint standIn = standIns.apply(id);
+          return standIn != null && needsOwnId
+              ? detours.endpointsFor(client).ownerOf(standIn)
+              : standIn;
+        });
   }
 
   private static void readdress(
       FindCoordinatorResponseData found, IntFunction<@Nullable Endpoint> addresses) {
     Endpoint sole = addresses.apply(found.nodeId());
     if (sole != null) {
-      found.setHost(sole.host()).setPort(sole.port());
+      found.setNodeId(sole.id()).setHost(sole.host()).setPort(sole.port());
     }
     for (var coordinator : found.coordinators()) {
       Endpoint node = addresses.apply(coordinator.nodeId());
       if (node != null) {
-        coordinator.setHost(node.host()).setPort(node.port());
+        coordinator.setNodeId(node.id()).setHost(node.host()).setPort(node.port());
       }
     }
   }

@@ -57,6 +57,15 @@ public final class Endpoints {
     return node == null ? null : of(node);
   }
 
+  /** The serving node whose own address this is. It differs for a stand-in's. */
+  public Endpoint ownerOf(Endpoint shown) {
+    return offering.stream()
+        .map(node -> requireNonNull(serving.get(node.getId())))
+        .filter(own -> own.port() == shown.port() && own.host().equals(shown.host()))
+        .findFirst()
+        .orElse(shown);
+  }
+
   /** The nodes that serve clients, by id. */
   public Map<Integer, Endpoint> serving() {
     return serving;

@@ -8,6 +8,7 @@ import dev.baton.core.proto.Detour;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import dev.baton.kafka.clients.ClientLibrary.Redirection;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.mirror.Mirror;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class Detours {
   /** For a refused client to refresh its metadata before its connection closes. */
   private static final long REFRESH_MS = 600;
+
+  /** For every node to hear of a probe. See {@link ArrivalWatch}. */
+  private static final long SPREAD_MS = 500;
 
   private final Mirror mirror;
   private final MetadataCache metadataCache;
@@ -71,11 +75,20 @@ public final class Detours {
         profile.redirection() != Redirection.NONE
             && profile.redirection() != Redirection.REFUSE_IN_LULL;
     profile.kept(nowMs);
-    boolean isFetch =
-        profile.produceVersion() < 0 && PartitionId.unpack(route.getPartition()).isData();
-    return sent.worksByDetour(name, heard, route, canBeDismissed, isFetch, nowMs)
-        && !mirror.isDraining()
-        && !mirror.isAboutToStop();
+    boolean isData = PartitionId.unpack(route.getPartition()).isData();
+    boolean isFetch = profile.produceVersion() < 0 && isData;
+    boolean stays =
+        sent.worksByDetour(name, heard, route, canBeDismissed, isFetch, nowMs)
+            || (isData && profile.has(Trait.DROPS_READDRESSED_BROKERS) && isNews(name, nowMs));
+    return stays && !mirror.isDraining() && !mirror.isAboutToStop();
+  }
+
+  /**
+   * A refused client refreshes at any node, which must not give it the stand-in's address again.
+   */
+  private boolean isNews(KnownClient name, long nowMs) {
+    Heard heard = sent.detourOf(name);
+    return heard != null && nowMs - heard.atMs() < SPREAD_MS;
   }
 
   /** Whether this node may be standing in for another on this connection. */
@@ -167,7 +180,12 @@ public final class Detours {
     if (heard != null && heard.firstOnAtMs() != NEVER) {
       // The node that gave the address may have heard of the detour a moment sooner.
       long openedAtMs = mirror.scheduler().nowMs() - client.ageMs();
-      if (openedAtMs >= heard.firstOnAtMs() - Client.SIGHTING_MS) {
+      // One that is given this node's own id for its coordinator's stand-in does not dial anew.
+      boolean staysOn =
+          heard.isTaken()
+              && client.profile().has(Trait.KEEPS_COORDINATORS_ADDRESS)
+              && client.profile().usesGroups();
+      if (staysOn || openedAtMs >= heard.firstOnAtMs() - Client.SIGHTING_MS) {
         toStandIn.add(client);
       }
     }
