@@ -76,21 +76,30 @@ final class BatchCleaner implements AutoCloseable {
     var left = new ArrayList<Batch>();
     Tally sum = Tally.NONE;
     for (Batch old : batches) {
-      RecordBatch batch = load(old);
-      try (kept) {
-        kept.start(batch, bytes);
-        Tally tally = select(batch, bounds, kept);
-        if (tally.kept() > 0) {
-          // Kafka's cleaner leaves a batch's end where it was, which may be past its last record.
-          left.add(
-              tally.dropped() == 0 && batch.nextOffset() <= bounds.to()
-                  ? inPlaceOf(old, bytes, batch.nextOffset())
-                  : inPlaceOf(old, kept.finish(), kept.endOffset()));
-        }
-        sum = sum.plus(tally);
+      try {
+        sum = sum.plus(rewrite(old, bounds, /* triesHard= */ false, left));
+      } catch (KeptRecords.Overgrown atTheDefaultLevel) {
+        sum = sum.plus(rewrite(old, bounds, /* triesHard= */ true, left));
       }
     }
     return new Rewritten(left, sum);
+  }
+
+  private Tally rewrite(Batch old, Bounds bounds, boolean triesHard, List<Batch> into)
+      throws IOException {
+    RecordBatch batch = load(old);
+    try (kept) {
+      kept.start(batch, bytes, triesHard);
+      Tally tally = select(batch, bounds, kept);
+      if (tally.kept() > 0) {
+        // Kafka's cleaner leaves a batch's end where it was, which may be past its last record.
+        into.add(
+            tally.dropped() == 0 && batch.nextOffset() <= bounds.to()
+                ? inPlaceOf(old, bytes, batch.nextOffset())
+                : inPlaceOf(old, kept.finish(), kept.endOffset()));
+      }
+      return tally;
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.baton.kafka.cleaner;
 
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.produce.BatchHeader;
 import dev.baton.kafka.produce.ZstdFrames;
@@ -19,6 +20,21 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps its array from the start.
 final class KeptRecords implements AutoCloseable {
+  /** The new batch is far larger than the old. */
+  static final class Overgrown extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Overgrown(int oldBytes, int newBytes) {
+      super("compressed again, its %d bytes would be over %d".formatted(oldBytes, newBytes));
+    }
+  }
+
+  /** Up to Kafka's default limit on a batch, growth is not worth a second try. */
+  private static final int HARMLESS_BYTES = 1 << 20;
+
+  /** The levels above differ mainly in their windows, and take several times the memory. */
+  private static final int HARD_ZSTD_LEVEL = 19;
+
   /** Less than this gains too little to pay for starting a codec. */
   private static final int MIN_COMPRESSED_BYTES = 1 << 10;
 
@@ -32,6 +48,8 @@ final class KeptRecords implements AutoCloseable {
       new ByteBufferOutputStream(MIN_COMPRESSED_BYTES);
   private CompressionType codec = CompressionType.NONE;
   private @Nullable OutputStream compressor;
+  private boolean triesHard;
+  private int oldWindowLog;
   private int oldBytes;
   private int expandedBytes;
   private int count;
@@ -39,8 +57,11 @@ final class KeptRecords implements AutoCloseable {
   private long lastOffset;
   private long maxTimestamp;
 
-  void start(RecordBatch batch, ByteBuffer bytes) {
+  /** To try hard is to compress as well as any producer can have, which is slow. */
+  void start(RecordBatch batch, ByteBuffer bytes, boolean triesHard) {
+    this.triesHard = triesHard;
     codec = batch.compressionType();
+    oldWindowLog = triesHard && codec == CompressionType.ZSTD ? ZstdFrames.windowLog(bytes) : 0;
     baseOffset = batch.baseOffset();
     oldBytes = bytes.limit();
     expandedBytes = 0;
@@ -78,6 +99,7 @@ final class KeptRecords implements AutoCloseable {
     if (!staysPlain) {
       compressGathered();
       close();
+      checkGrowth();
     }
     ByteBuffer bytes = (staysPlain ? plain : compressed).buffer().flip();
     var header = new BatchHeader(bytes);
@@ -106,18 +128,37 @@ final class KeptRecords implements AutoCloseable {
     if (compressor == null) {
       compressed.buffer().clear();
       compressed.write(plain.buffer().array(), 0, BatchHeader.BYTES);
-      compressor =
-          Compression.of(codec).build().wrapForOutput(compressed, RecordBatch.MAGIC_VALUE_V2);
+      compressor = openCodec();
     }
-    // The producer may have compressed far harder than the codec's default level does.
-    if (compressed.position() > Math.max(Limits.BATCH_BYTES, 2L * oldBytes)) {
-      throw new IOException(
-          "compressed again, its %d bytes would be over %d"
-              .formatted(oldBytes, compressed.position()));
-    }
+    checkGrowth();
     compressor.write(
         plain.buffer().array(), BatchHeader.BYTES, plain.position() - BatchHeader.BYTES);
     plain.position(BatchHeader.BYTES);
     return compressor;
+  }
+
+  private OutputStream openCodec() throws IOException {
+    if (triesHard && codec == CompressionType.ZSTD) {
+      // Consumers need no more memory for the producer's window than they did before.
+      return new ZstdOutputStreamNoFinalizer(compressed, HARD_ZSTD_LEVEL).setLong(oldWindowLog);
+    }
+    Compression.Builder<? extends Compression> compression =
+        switch (codec) {
+          case GZIP -> Compression.gzip().level(level());
+          case LZ4 -> Compression.lz4().level(level());
+          default -> Compression.of(codec);
+        };
+    return compression.build().wrapForOutput(compressed, RecordBatch.MAGIC_VALUE_V2);
+  }
+
+  private int level() {
+    return triesHard ? codec.maxLevel() : codec.defaultLevel();
+  }
+
+  private void checkGrowth() throws Overgrown {
+    if (compressed.position()
+        > Math.max(triesHard ? Limits.BATCH_BYTES : HARMLESS_BYTES, 2L * oldBytes)) {
+      throw new Overgrown(oldBytes, compressed.position());
+    }
   }
 }

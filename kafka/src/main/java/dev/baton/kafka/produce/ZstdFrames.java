@@ -1,5 +1,6 @@
 package dev.baton.kafka.produce;
 
+import com.github.luben.zstd.Zstd;
 import java.nio.ByteBuffer;
 
 /**
@@ -19,7 +20,28 @@ public final class ZstdFrames {
 
   private static final int SIZE_OF_FOUR_BYTES = 0x80;
 
+  /** Such a frame states no window, and is its own. */
+  private static final int SINGLE_SEGMENT_BIT = 0x20;
+
+  private static final int MIN_WINDOW_LOG = 10;
+
+  /** Decoders refuse a larger one by default. */
+  private static final int MAX_WINDOW_LOG = 27;
+
   private ZstdFrames() {}
+
+  /** How far back a batch's frame may look for repeats, rounded up to a power of two. */
+  public static int windowLog(ByteBuffer batch) {
+    int log;
+    if ((batch.get(DESCRIPTOR) & SINGLE_SEGMENT_BIT) == 0) {
+      log = MIN_WINDOW_LOG + Math.ceilDiv(Byte.toUnsignedInt(batch.get(DESCRIPTOR + 1)), 8);
+    } else {
+      var frame = new byte[batch.limit() - BatchHeader.BYTES];
+      batch.get(BatchHeader.BYTES, frame);
+      log = Long.SIZE - Long.numberOfLeadingZeros(Zstd.getFrameContentSize(frame));
+    }
+    return Math.clamp(log, MIN_WINDOW_LOG, MAX_WINDOW_LOG);
+  }
 
   /** For a whole batch whose records are one frame. */
   public static ByteBuffer withSize(ByteBuffer batch, int expandedBytes) {

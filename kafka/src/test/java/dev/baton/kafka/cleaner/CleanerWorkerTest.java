@@ -124,6 +124,23 @@ class CleanerWorkerTest {
   }
 
   @Test
+  void aBatchThatItsProducerCompressedHardStaysSmall() {
+    var document = new byte[3 << 20];
+    random.nextBytes(document);
+    List<Batch> batch =
+        List.of(
+            batch(
+                Compression.zstd().level(19).build(),
+                IntStream.range(0, 15).mapToObj(i -> record("k" + i % 14, document))));
+    map.note(batch, _ -> {});
+
+    List<Batch> left = this.<Rewritten>await(done -> map.rewrite(batch, 0, done)).batches();
+
+    assertThat(read(left)).hasSize(14).isEqualTo(compacted(read(batch), 0));
+    assertThat(left.getFirst().getPayload().size()).isLessThan(2 * document.length);
+  }
+
+  @Test
   void aFullMapEndsAtABatchAndForgetsNoKey() {
     List<Batch> batches = List.of(numbered(0, 1 << 20), numbered(0, 50_000), numbered(0, 60_000));
 
@@ -264,9 +281,12 @@ class CleanerWorkerTest {
   }
 
   private Batch batch(CompressionType codec, Stream<SimpleRecord> records) {
+    return batch(Compression.of(codec).build(), records);
+  }
+
+  private Batch batch(Compression compression, Stream<SimpleRecord> records) {
     MemoryRecords sent =
-        MemoryRecords.withRecords(
-            Compression.of(codec).build(), records.toArray(SimpleRecord[]::new));
+        MemoryRecords.withRecords(compression, records.toArray(SimpleRecord[]::new));
     int count = sent.firstBatch().countOrNull();
     endOffset += count;
     return Batch.newBuilder()
