@@ -63,6 +63,7 @@ final class DataService implements Service {
   @Hot private final MinInSync minInSync;
   @Hot private final UnnotedRests unnoted;
   private final TransactionService transactions;
+  private final OtherReaders otherReaders;
 
   /** The catalog knows of a deleted topic of this name only by its idempotent producers. */
   private boolean isKnownAsRecreated;
@@ -72,7 +73,6 @@ final class DataService implements Service {
   private long maxMessageBytes = Long.MAX_VALUE;
 
   private long lastUnparkedIndex;
-  private long lastAppendTimeMs;
 
   DataService(
       Host host,
@@ -110,6 +110,7 @@ final class DataService implements Service {
     this.term = term;
     this.clocks = clocks;
     this.retention = retention;
+    this.otherReaders = new OtherReaders(host.scheduler());
     this.log = new LogService(term);
     this.loadMeter = new LoadMeter(host, replica, term);
     this.outOfOrder =
@@ -139,10 +140,16 @@ final class DataService implements Service {
       transactions.mark(request.getWrite().getMarker(), done);
     } else if (request.getWrite().hasBegin()) {
       transactions.begin(request.getWrite().getBegin(), done);
+    } else if (request.getWrite().getTrim().getBeforeOffset() > 0) {
+      log.handle(
+          request, Replies.then(reply -> otherReaders.outlast(() -> done.accept(reply)), done));
     } else if (request.getBarrier().hasPendingCommit()) {
       promise(request.getBarrier().getPendingCommit(), done);
     } else if (request.hasBarrier()) {
-      term.noteReadReplica(request.getBarrier().getReadReplica());
+      if (request.getBarrier().getReadReplica() != 0) {
+        term.noteReadReplica(request.getBarrier().getReadReplica());
+        otherReaders.onLeaseAsked();
+      }
       term.barrier(
           reply ->
               done.accept(Replies.isOk(reply) ? withBounds(reply, request.getBarrier()) : reply));
@@ -214,6 +221,7 @@ final class DataService implements Service {
     } else {
       writes.whenRoomFor(
           records.getSerializedSize(),
+          scheduledDelivery.waitForClocks(records),
           () -> appendOrRefuse(records, done),
           () -> done.accept(Replies.of(Status.NO_LEADER)));
     }
@@ -301,6 +309,8 @@ final class DataService implements Service {
       done.accept(Replies.of(Status.OVERLOADED, "the batch was damaged on its way to the leader"));
     } else if (records.hasTooFar()) {
       refuse(records, Replies.refused(records.getTooFar().getRefusal()), done);
+    } else if (sent.hasPast() && clocks.passedMs() == 0) {
+      done.accept(Replies.of(Status.NOT_YET, "too few members are up to tell the time"));
     } else if (isOverTopicLimit(records)) {
       done.accept(Replies.of(Status.NOT_YET, "the batch is over its leader's max.message.bytes"));
     } else if (tooFew != null) {
@@ -357,7 +367,7 @@ final class DataService implements Service {
     Records records = scheduledDelivery.settleTimes(sent);
     writes.take(records.getSerializedSize());
     term.propose(
-        records.hasSentTimestamp() ? withAppendTime(records) : records,
+        records.hasSentTimestamp() ? AppendTimes.stamp(records, clocks.timestampMs()) : records,
         stamp(records),
         reply -> {
           writes.giveBack(records.getSerializedSize());
@@ -411,12 +421,6 @@ final class DataService implements Service {
         .setNewAfterMs(Math.max(aheadUntilMs, clocks.appendMs() - StampedAhead.SURELY_NEW_MS))
         .setRetainedSinceMs(oldest == null || aheadUntilMs > 0 ? 0 : oldest.getLastAppendMs())
         .build();
-  }
-
-  /** Within a term these times never fall, though the members' clocks may. */
-  private Records withAppendTime(Records records) {
-    lastAppendTimeMs = Math.max(lastAppendTimeMs, clocks.appendMs());
-    return AppendTimes.stamp(records, lastAppendTimeMs);
   }
 
   private Stamp stamp(Records records) {

@@ -13,8 +13,12 @@ final class MemberClocks {
   /** A peer's time is known only as of its last envelope, which may have been long on its way. */
   private static final long MAX_DELAY_MS = 120_000;
 
+  /** Timestamps wait for a clock that is set back by no more than this, as for a leap second. */
+  private static final long MAX_STANDSTILL_MS = 1_000;
+
   private final Host host;
   private final Quorum members;
+  private long lastTimestampMs;
 
   MemberClocks(Host host, Quorum members) {
     this.host = host;
@@ -22,7 +26,8 @@ final class MemberClocks {
   }
 
   /**
-   * The time to give a batch that is appended now. Of two members that are up, the later counts.
+   * The date from which a batch that is appended now ages. Of two members that are up, the later
+   * counts.
    */
   long appendMs() {
     return appendMs(host.scheduler().nowMs());
@@ -32,12 +37,24 @@ final class MemberClocks {
   long appendMs(long nowMs) {
     long ownMs = host.scheduler().wallClockMs();
     long[] timesMs = read(ownMs, nowMs);
-    int unknown = 0;
-    while (timesMs[unknown] == NodeDirectory.UNKNOWN_TIME) {
-      unknown++;
-    }
+    int unknown = countUnknown(timesMs);
     long mostMs = timesMs[Math.min(unknown + timesMs.length / 2, timesMs.length - 1)];
     return Math.clamp(ownMs, mostMs, mostMs + MAX_DELAY_MS);
+  }
+
+  /**
+   * The timestamp that clients see on what is appended now: the leader's time, unless most of the
+   * members that are up contradict it. Within a term it falls only if clocks are set far back.
+   */
+  long timestampMs() {
+    long ownMs = host.scheduler().wallClockMs();
+    long[] timesMs = read(ownMs, host.scheduler().nowMs());
+    int ends = countUnknown(timesMs) + timesMs.length;
+    long nowMs = Math.clamp(ownMs, timesMs[(ends - 1) / 2], timesMs[ends / 2] + MAX_DELAY_MS);
+    if (nowMs > lastTimestampMs || lastTimestampMs - nowMs > MAX_STANDSTILL_MS) {
+      lastTimestampMs = nowMs;
+    }
+    return lastTimestampMs;
   }
 
   /** A time that has passed by this node's clock and by most members'. Zero if too few are up. */
@@ -46,6 +63,14 @@ final class MemberClocks {
     long ownMs = host.scheduler().wallClockMs();
     long[] timesMs = read(ownMs, nowMs);
     return Math.max(0, Math.min(ownMs, timesMs[(timesMs.length - 1) / 2]));
+  }
+
+  private static int countUnknown(long[] timesMs) {
+    int unknown = 0;
+    while (timesMs[unknown] == NodeDirectory.UNKNOWN_TIME) {
+      unknown++;
+    }
+    return unknown;
   }
 
   /** The members' times in order. Unknown ones come first, and the leader's own is known. */

@@ -36,6 +36,11 @@ final class ScheduledDelivery {
   /** Long waits are taken in steps, in case the wall clock is set meanwhile. */
   private static final long MAX_WAIT_MS = 10_000;
 
+  /** A time that the other members' clocks do not show within this has not passed by them. */
+  private static final long MAX_CLOCK_LAG_MS = 1_000;
+
+  private static final long CLOCK_POLL_MS = 10;
+
   /** An entry with scheduled messages that the state does not show yet. */
   private record Unfolded(long index, long soonestMs) {}
 
@@ -51,6 +56,8 @@ final class ScheduledDelivery {
   private long timerDueMs = Long.MAX_VALUE;
   private long lastAppendMs;
   private boolean knowsInherited;
+  private long latestPassedMs;
+  private long latestPassedAtMs;
 
   /** One delivery at a time, and none until the inherited entries have committed. */
   private boolean busy = true;
@@ -98,6 +105,35 @@ final class ScheduledDelivery {
   }
 
   /**
+   * The other members' clocks are known only as of their last envelopes. A record whose time has
+   * just passed waits for them, or it would be scheduled, and fall behind its producer's next.
+   */
+  WriteBudget.Wait waitForClocks(Records sent) {
+    if (!sent.hasPast()) {
+      return WriteBudget.Wait.NONE;
+    }
+    long dueMs = sent.getPast().getDueMs();
+    long untilMs = host.scheduler().nowMs() + MAX_CLOCK_LAG_MS;
+    return () -> {
+      long leftMs = untilMs - host.scheduler().nowMs();
+      return leftMs > Math.max(dueMs - host.scheduler().wallClockMs(), 0)
+          ? Math.min(Math.max(dueMs, 0) - latestPassedMs(), CLOCK_POLL_MS)
+          : 0;
+    };
+  }
+
+  /** A slow envelope does not take back what a faster one has just shown. */
+  private long latestPassedMs() {
+    long nowMs = host.scheduler().nowMs();
+    long passedMs = clocks.passedMs();
+    if (passedMs >= latestPassedMs || nowMs - latestPassedAtMs > MAX_CLOCK_LAG_MS) {
+      latestPassedMs = passedMs;
+      latestPassedAtMs = nowMs;
+    }
+    return latestPassedMs;
+  }
+
+  /**
    * Gives the batch as it is to be appended now. Records whose time is past stay in their places
    * among their producer's others, unless that would put them ahead of one that is due no later. It
    * is still marked as too far ahead only if most members' clocks find it so.
@@ -111,7 +147,7 @@ final class ScheduledDelivery {
       records.clearTooFar();
     }
     Records.Past past = sent.getPast();
-    if (sent.hasPast() && past.getDueMs() <= clocks.passedMs() && !wouldOvertake(sent)) {
+    if (sent.hasPast() && past.getDueMs() <= latestPassedMs() && !wouldOvertake(sent)) {
       records
           .setPayload(past.getPayload())
           .setChecksum(past.getChecksum())

@@ -71,7 +71,8 @@ final class TransactionService {
    * No limit applies. A marker that is refused leaves its consumers stopped, or a commit partial.
    */
   void mark(Marker sent, Consumer<Reply> done) {
-    Marker.Builder marker = sent.toBuilder().setAppendTimeMs(clocks.appendMs());
+    // Clients see it. As a date it may be early, since a chunk ages from its latest.
+    Marker.Builder marker = sent.toBuilder().setAppendTimeMs(clocks.timestampMs());
     long chunk = retention.chunkToClose(marker.getAppendTimeMs());
     if (chunk >= 0) {
       marker.setClosesChunk(chunk);

@@ -20,7 +20,15 @@ final class WriteBudget {
   /** So that a quiet partition never waits behind the busy ones. */
   private static final int SMALL_BYTES = 8 << 10;
 
-  private record Waiter(long bytes, Runnable start, Runnable abandoned) {}
+  /** What a write waits for besides room. It must end by itself, as later writes wait behind it. */
+  interface Wait {
+    Wait NONE = () -> 0;
+
+    /** When to ask again. Unless that is positive, the wait is over. */
+    long leftMs();
+  }
+
+  private record Waiter(long bytes, Wait first, Runnable start, Runnable abandoned) {}
 
   private final Host host;
   private final long limitBytes;
@@ -58,6 +66,11 @@ final class WriteBudget {
     turnsDue = false;
     while (!turns.isEmpty()) {
       Account next = turns.getFirst();
+      long waitMs = next.waiters.getFirst().first().leftMs();
+      if (waitMs > 0) {
+        turns.removeFirst().rest(waitMs);
+        continue;
+      }
       long bytes = next.waiters.getFirst().bytes();
       if (next.hasShareFor(bytes) && !next.fits(bytes)) {
         return;
@@ -79,6 +92,7 @@ final class WriteBudget {
     @Hot private final Deque<Waiter> waiters = new ArrayDeque<>(0);
     private long bytesHeld;
     private boolean closed;
+    private boolean rests;
 
     Account(Quorum members) {
       this.members = members;
@@ -86,14 +100,19 @@ final class WriteBudget {
 
     /** Runs the first action, which then calls {@link #take}, or the second if the term ends. */
     void whenRoomFor(long bytes, Runnable start, Runnable abandoned) {
+      whenRoomFor(bytes, Wait.NONE, start, abandoned);
+    }
+
+    void whenRoomFor(long bytes, Wait first, Runnable start, Runnable abandoned) {
       boolean small = bytesHeld + bytes <= SMALL_BYTES;
       if (closed) {
         abandoned.run();
       } else if (waiters.isEmpty()
+          && first.leftMs() <= 0
           && (small || (turns.isEmpty() && hasShareFor(bytes) && fits(bytes)))) {
         start.run();
       } else {
-        waiters.add(new Waiter(bytes, start, abandoned));
+        waiters.add(new Waiter(bytes, first, start, abandoned));
         waitingBytes.add(bytes);
         reviewTurns();
       }
@@ -149,8 +168,19 @@ final class WriteBudget {
       }
     }
 
+    private void rest(long forMs) {
+      rests = true;
+      host.scheduler()
+          .after(
+              forMs,
+              () -> {
+                rests = false;
+                reviewTurns();
+              });
+    }
+
     private void queueUp() {
-      if (!waiters.isEmpty()) {
+      if (!waiters.isEmpty() && !rests) {
         turns.add(this);
       }
     }

@@ -3,8 +3,11 @@ package dev.baton.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.TopicSetting;
+import dev.baton.core.proto.Entry;
+import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.world.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +16,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Wall clocks that are wrong by more than a topic's retention. */
 class ClockStoriesTest extends Stories {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
+
+  @Test
+  void aFollowersClockStampsNothingWhileTheOtherIsDown() {
+    start(3, 0);
+    Machine absent = follower(0);
+    follower(1).skewWallClock(DAY_MS);
+    absent.kill();
+    scenario.runFor(1_000);
+
+    assertThat(nextAppendTime() - realm.wallClockMs()).isBetween(-100L, 0L);
+  }
+
+  @Test
+  void timestampsFollowClocksThatAreSetRight() {
+    start(3, 0);
+    realm.machines().forEach(it -> it.skewWallClock(DAY_MS));
+    scenario.runFor(1_000);
+    assertThat(nextAppendTime()).isGreaterThan(realm.wallClockMs());
+    realm.machines().forEach(it -> it.skewWallClock(0));
+    scenario.runFor(300);
+
+    assertThat(nextAppendTime() - realm.wallClockMs()).isBetween(-100L, 0L);
+  }
 
   @Test
   void aLeaderWhoseClockIsAheadExpiresNothingEarly() {
@@ -113,5 +139,17 @@ class ClockStoriesTest extends Stories {
     scenario.runFor(1_000);
 
     assertThat(scenario.readAll(partition)).isEmpty();
+  }
+
+  /** The batch is kept from committing, as the checks know only payloads as they were sent. */
+  private long nextAppendTime() {
+    realm.machines().forEach(machine -> machine.drive().slowDownEvenly(2_000));
+    var producer = new ScriptedProducer(scenario, partition);
+    var seen = new ArrayList<Entry>();
+    var proposed =
+        sent(appending(it -> it.getRecords().getProducerId() == producer.id() && seen.add(it)));
+    producer.post(0, records -> records.clearPayload().clearChecksum().setSentTimestamp(1));
+    scenario.runUntil("it is proposed", proposed);
+    return seen.getFirst().getRecords().getMaxTimestamp();
   }
 }

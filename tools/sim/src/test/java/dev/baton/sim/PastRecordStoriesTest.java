@@ -26,6 +26,16 @@ class PastRecordStoriesTest extends Stories {
   }
 
   @Test
+  void itKeepsItsPlaceThoughTheOtherClocksHaveYetToShowItsTime() {
+    realm.allBut(List.of(leader())).forEach(machine -> machine.skewWallClock(-50));
+    scenario.runFor(1_000);
+
+    producer.post(0, dueAt(realm.wallClockMs()));
+
+    assertThat(producer.store(1)).isOne();
+  }
+
+  @Test
   void itKeepsItsPlaceAmongItsProducersOthers() {
     assertThat(offsetOf(dueAt(realm.wallClockMs() - 60_000))).isZero();
     assertThat(producer.store(1)).isOne();

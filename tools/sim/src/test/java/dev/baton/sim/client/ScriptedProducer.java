@@ -56,8 +56,12 @@ public final class ScriptedProducer {
 
   /** Sends to the leader, and does not wait for the answer. */
   public void post(int sequence) {
+    post(sequence, _ -> {});
+  }
+
+  public void post(int sequence, Consumer<Records.Builder> change) {
     Connection leader = scenario.clients().connectTo(scenario.leader(partition).process());
-    sending(sequence, _ -> {}).accept(leader, _ -> {});
+    sending(sequence, change).accept(leader, _ -> {});
   }
 
   /** Hands the batch to that node without its id, behind those that it was handed before. */
