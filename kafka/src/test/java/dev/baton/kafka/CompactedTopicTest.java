@@ -31,6 +31,24 @@ import org.junit.jupiter.api.Test;
 
 class CompactedTopicTest extends OnFakeRealm {
   @Test
+  void theCacheServesNoLongerThanTheReplicasLease() throws IOException {
+    setPolicy("compact");
+    write(client, 0, keyed(1, 1, "first"));
+    fetchFrom(0);
+    write(client, 0, keyed(2, 1, "second"));
+    int reads = realm.get(() -> realm.old.reads);
+
+    assertThat(fetchFrom(1)).containsExactly("0@1");
+    assertThat(realm.get(() -> realm.old.reads)).isEqualTo(reads);
+
+    configure("delete.retention.ms", "8000");
+    realm.skipMs(1_000);
+
+    assertThat(fetchFrom(1)).containsExactly("0@1");
+    assertThat(realm.get(() -> realm.old.reads)).isGreaterThan(reads);
+  }
+
+  @Test
   void aRecordWithNoKeyIsRefusedUnlessItsBatchWasStoredBefore() throws IOException {
     write(client, 0, idempotentBatch(0));
     setPolicy("compact");

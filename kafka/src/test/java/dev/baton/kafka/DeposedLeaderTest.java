@@ -9,8 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Status;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -18,6 +22,25 @@ import org.junit.jupiter.api.Test;
 
 /** The old node's route still names it, but it has stepped down and cannot reach the other. */
 class DeposedLeaderTest extends OnFakeRealm {
+  @Test
+  void describesNoProducersFromItsOldReplica() throws IOException {
+    var request = new DescribeProducersRequestData();
+    request
+        .topics()
+        .add(
+            new DescribeProducersRequestData.TopicRequest()
+                .setName(TOPIC)
+                .setPartitionIndexes(List.of(0)));
+    realm.run(() -> realm.old.callStatus = Status.NO_LEADER);
+
+    var response = client.call(request, 0, DescribeProducersResponseData.class);
+
+    assertThat(response.topics())
+        .flatMap(it -> it.partitions())
+        .map(it -> it.errorCode())
+        .containsExactly(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
   @Test
   void endsAWaitingFetchWithAnError() throws Exception {
     client.send(fetch(0), BY_NAME);

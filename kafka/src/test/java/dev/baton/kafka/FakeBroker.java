@@ -3,6 +3,7 @@ package dev.baton.kafka;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.DiskUsage;
+import dev.baton.core.api.ReadLease;
 import dev.baton.core.api.Reassignments;
 import dev.baton.core.api.Sender;
 import dev.baton.core.model.DiskSpace;
@@ -547,6 +548,17 @@ final class FakeBroker implements Broker, Broker.Topics {
         refused.accept(refusal);
       }
     };
+  }
+
+  @Override
+  public void confirmReplica(PartitionId partition, Consumer<Boolean> done) {
+    done.accept(callStatus == Status.OK);
+  }
+
+  @Override
+  public ReadLease readLease(PartitionId partition) {
+    Topic topic = realm.topic(partition.topic());
+    return topic == null ? ReadLease.NONE : ReadLease.fromNow(topic, realm);
   }
 
   @Override

@@ -71,6 +71,23 @@ class ZoneReadsTest extends OnFakeRealm {
   }
 
   @Test
+  void aFollowerServesNoRecordThatItsLeaderHasDeleted() throws IOException {
+    assertSentToLeader(read(atFollower, "north", 1));
+    write(client, 0, batch(10));
+    // The follower's replica shows nothing of it.
+    realm.get(() -> realm.log(TOPIC, 0).startOffset = 2);
+
+    assertSentToLeader(read(atFollower, "east", 1));
+  }
+
+  @Test
+  void aFollowerServesNothingBeforeItsLeadersFirstAnswer() throws IOException {
+    realm.run(() -> realm.fresh.heldReplies = new ArrayList<>());
+
+    assertSentToLeader(read(atFollower, "east", 0));
+  }
+
+  @Test
   void aLeaderRefersAConsumerOnceAMinuteAndServesItInBetween() throws IOException {
     FetchResponseData referral = read(atLeader, "east", 0);
     assertThat(records(referral)).isEmpty();

@@ -10,6 +10,7 @@ import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.api.ReadLease;
 import dev.baton.core.api.Reassignments;
 import dev.baton.core.api.Sender;
 import dev.baton.core.call.Calls;
@@ -195,6 +196,21 @@ record NodeBroker(
   @Override
   public Reassignments reassignments(Sender sender) {
     return new ReassignmentAdmin(host, catalog.onBehalfOf(sender), inquiries::disks);
+  }
+
+  @Override
+  public void confirmReplica(PartitionId partition, Consumer<Boolean> done) {
+    Replica replica = replicas.get(partition);
+    if (replica == null) {
+      done.accept(false);
+    } else {
+      reader.leases().confirm(replica, done);
+    }
+  }
+
+  @Override
+  public ReadLease readLease(PartitionId partition) {
+    return reader.leases().of(partition);
   }
 
   @Override

@@ -123,6 +123,19 @@ public interface Broker extends RealmView {
   /** For one request, whose changes are made only while the sender waits for them. */
   Reassignments reassignments(Sender sender);
 
+  /**
+   * Tells whether this node's replica has come to show all that had committed at the time of the
+   * call.
+   */
+  default void confirmReplica(PartitionId partition, Consumer<Boolean> done) {
+    done.accept(false);
+  }
+
+  /** That of this node's replica, which a {@link #read} renews if it must. */
+  default ReadLease readLease(PartitionId partition) {
+    return ReadLease.NONE;
+  }
+
   /** As this node's replica knows them, if the node is a member. */
   Optional<List<ProducerPosition>> producers(PartitionId partition);
 

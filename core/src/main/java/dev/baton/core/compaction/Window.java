@@ -1,6 +1,6 @@
 package dev.baton.core.compaction;
 
-import dev.baton.core.history.ReadLeases;
+import dev.baton.core.api.ReadLease;
 import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Compact;
@@ -67,7 +67,7 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages, boolean feedsKa
    * consumer that waits to reach the end never would.
    */
   long tombstonesBefore() {
-    long leaseMs = ReadLeases.lengthMs(policy);
+    long leaseMs = ReadLease.lengthUnder(policy);
     return data.cleaned().marks().stream()
         .filter(mark -> !feedsKafka && ages.ofMs(mark) - leaseMs >= policy.tombstoneMs())
         .mapToLong(mark -> Math.min(mark.getOffset(), data.stableOffset() - 1))

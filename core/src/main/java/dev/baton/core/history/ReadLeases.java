@@ -2,9 +2,9 @@ package dev.baton.core.history;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.api.ReadLease;
 import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Replica;
-import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -12,6 +12,7 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Topic;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,26 +26,17 @@ import org.jspecify.annotations.Nullable;
  * can turn up at any time.
  */
 public final class ReadLeases {
-  private static final long MIN_MS = 1_000;
-  private static final long MAX_MS = 60_000;
-
   /** A sound replica hears of a commit a moment after its leader. */
   private static final long CATCH_UP_MS = 100;
 
   private static final long POLL_MS = 2;
-
-  /**
-   * When a replica was last known to be up to date. A higher {@code delete.retention.ms} does not
-   * lengthen a lease, as tombstones may have gone under the lower one.
-   */
-  private record Lease(long atMs, long lengthMs) {}
 
   private final Scheduler scheduler;
   private final Calls calls;
   private final IntFunction<@Nullable Topic> topics;
 
   /** Oldest first. */
-  private final SequencedMap<PartitionId, Lease> leases = new LinkedHashMap<>();
+  private final SequencedMap<PartitionId, ReadLease> leases = new LinkedHashMap<>();
 
   public ReadLeases(Scheduler scheduler, Calls calls, IntFunction<@Nullable Topic> topics) {
     this.scheduler = scheduler;
@@ -52,26 +44,34 @@ public final class ReadLeases {
     this.topics = topics;
   }
 
-  public static long lengthMs(CleanupPolicy policy) {
-    return Math.clamp(policy.tombstoneMs() / 8, MIN_MS, MAX_MS);
-  }
-
   boolean appliesTo(PartitionId partition) {
     Topic topic = topics.apply(partition.topic());
-    return topic != null && (topic.getWasCompacted() || CleanupPolicy.compacts(topic));
+    return topic != null && ReadLease.isNeededFor(topic);
+  }
+
+  public ReadLease of(PartitionId partition) {
+    return leases.getOrDefault(partition, ReadLease.NONE);
   }
 
   boolean needsRenewal(Replica replica) {
-    if (!appliesTo(replica.id())) {
-      return false;
-    }
-    Lease lease = leases.get(replica.id());
-    return lease == null
-        || nowMs() - lease.atMs() >= Math.min(lease.lengthMs(), presentLengthMs(replica.id()));
+    Topic topic = topics.apply(replica.id().topic());
+    return topic != null && !of(replica.id()).allows(topic, scheduler);
   }
 
   void renew(Replica replica, Runnable renewed, Runnable refused) {
-    var lease = new Lease(nowMs(), presentLengthMs(replica.id()));
+    var lease = ReadLease.fromNow(requireNonNull(topics.apply(replica.id().topic())), scheduler);
+    confirm(
+        replica,
+        isCurrent -> {
+          if (isCurrent) {
+            grant(replica.id(), lease);
+          }
+          (needsRenewal(replica) ? refused : renewed).run();
+        });
+  }
+
+  /** Tells whether the replica has come to show all that had committed at the time of the call. */
+  public void confirm(Replica replica, Consumer<Boolean> done) {
     calls.call(
         replica.id(),
         Requests.BARRIER,
@@ -80,12 +80,9 @@ public final class ReadLeases {
                 replica,
                 reply.getIndex(),
                 CATCH_UP_MS,
-                () -> {
-                  if (Replies.isOk(reply) && replica.state().index() >= reply.getIndex()) {
-                    grant(replica.id(), lease);
-                  }
-                  (needsRenewal(replica) ? refused : renewed).run();
-                }));
+                () ->
+                    done.accept(
+                        Replies.isOk(reply) && replica.state().index() >= reply.getIndex())));
   }
 
   private void whenCaughtUp(Replica replica, long index, long patienceMs, Runnable orGivenUp) {
@@ -96,18 +93,10 @@ public final class ReadLeases {
     }
   }
 
-  private void grant(PartitionId partition, Lease lease) {
+  private void grant(PartitionId partition, ReadLease lease) {
     leases.putLast(partition, lease);
-    while (lease.atMs() - leases.firstEntry().getValue().atMs() > MAX_MS) {
+    while (lease.atMs() - leases.firstEntry().getValue().atMs() > ReadLease.MAX_MS) {
       leases.pollFirstEntry();
     }
-  }
-
-  private long presentLengthMs(PartitionId partition) {
-    return lengthMs(CleanupPolicy.of(requireNonNull(topics.apply(partition.topic()))));
-  }
-
-  private long nowMs() {
-    return scheduler.nowMs() + scheduler.lostMs();
   }
 }

@@ -166,6 +166,10 @@ public final class Reader {
         aborted);
   }
 
+  public ReadLeases leases() {
+    return leases;
+  }
+
   public AbortSearch aborts() {
     return aborts;
   }

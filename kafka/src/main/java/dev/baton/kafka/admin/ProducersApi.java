@@ -7,9 +7,12 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Exchange;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
@@ -19,8 +22,8 @@ import org.apache.kafka.common.message.DescribeProducersResponseData.TopicRespon
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * DescribeProducers. As in Kafka, any member answers from its own replica. Producers age by a
- * steady clock here, so their last timestamps are not known.
+ * DescribeProducers. As in Kafka, any member answers from its own replica, once that is known to be
+ * current. Producers age by a steady clock here, so their last timestamps are not known.
  */
 public final class ProducersApi {
   /** Once an answer has this many, its further partitions are refused. */
@@ -61,11 +64,33 @@ public final class ProducersApi {
         }
       }
     }
-    askInTurn(questions, MAX_PRODUCERS, () -> exchange.answer(response));
+    confirmReplicas(
+        questions.stream().map(Question::partition).distinct().toList(),
+        current -> askInTurn(questions, current, MAX_PRODUCERS, () -> exchange.answer(response)));
+  }
+
+  /** All at once, as each may wait for a leader. */
+  private void confirmReplicas(
+      List<PartitionId> partitions, Consumer<Map<PartitionId, Boolean>> done) {
+    var current = new HashMap<PartitionId, Boolean>();
+    if (partitions.isEmpty()) {
+      done.accept(current);
+    }
+    for (PartitionId partition : partitions) {
+      mirror.<Boolean>ask(
+          (core, answer) -> core.confirmReplica(partition, answer),
+          isCurrent -> {
+            current.put(partition, isCurrent);
+            if (current.size() == partitions.size()) {
+              done.accept(current);
+            }
+          });
+    }
   }
 
   /** One partition in each turn of the protocol loop, so that writes pass in between. */
-  private void askInTurn(Queue<Question> questions, int room, Runnable done) {
+  private void askInTurn(
+      Queue<Question> questions, Map<PartitionId, Boolean> current, int room, Runnable done) {
     if (questions.isEmpty() || room <= 0) {
       for (Question unasked : questions) {
         unasked.result.setErrorCode(Errors.MESSAGE_TOO_LARGE.code());
@@ -78,13 +103,13 @@ public final class ProducersApi {
     mirror.<Optional<List<ProducerPosition>>>ask(
         (core, answer) -> answer.accept(core.producers(next.partition)),
         found -> {
-          if (found.isPresent()) {
+          if (found.isPresent() && current.getOrDefault(next.partition, false)) {
             next.result.setActiveProducers(
                 found.get().stream().map(ProducersApi::stateOf).toList());
           } else {
             next.result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
           }
-          askInTurn(questions, room - next.result.activeProducers().size(), done);
+          askInTurn(questions, current, room - next.result.activeProducers().size(), done);
         });
   }
 

@@ -86,8 +86,16 @@ final class FetchRouting {
     if (!zone.isEmpty() && refers(cursor, tail, route)) {
       return false;
     }
+    FollowerLease.State lease =
+        zone.isEmpty() || redirects.isLedHere(route)
+            ? FollowerLease.State.NONE
+            : context.readReplicas().leaseHere(zone, tail, route);
+    if (lease == FollowerLease.State.AWAITED) {
+      session.revisit(cursor, RETRY_MS);
+      return false;
+    }
     if (!redirects.isLedHere(route)
-        && (zone.isEmpty() || !context.readReplicas().servesHere(zone, tail, route))
+        && lease == FollowerLease.State.NONE
         && (isForwarded(cursor, tail, route)
             ? awaitsRecords(cursor, tail)
             : shed(cursor, partition, route, endOffset >= 0))) {

@@ -1,6 +1,7 @@
 package dev.baton.kafka.fetch;
 
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.StaleReads;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.kafka.mirror.Mirror;
@@ -9,13 +10,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whether a follower keeps up well enough to serve its zone's consumers. It cannot tell a quiet
  * partition from a leader that no longer feeds it. So while it has such consumers it keeps asking
- * where the partition ends, and serves them only if it has reached a recent answer.
+ * where the partition ends, and serves them only if it has reached a recent answer. A deletion of
+ * records is acknowledged only once the earlier answers have run out.
  */
 final class FollowerLease {
-  private static final long CHECK_MS = 700;
+  enum State {
+    HELD,
+    /** The first answer is not due yet. */
+    AWAITED,
+    NONE
+  }
 
   /** A record waits this long at worst, and then for its consumer to turn to the leader. */
-  private static final long LEASE_MS = 2 * CHECK_MS;
+  private static final long LEASE_MS = StaleReads.FOLLOWER_MS;
+
+  private static final long CHECK_MS = LEASE_MS / 2;
 
   private final Mirror mirror;
   private final Tail tail;
@@ -24,6 +33,7 @@ final class FollowerLease {
   private long wantedAtMs;
   private long askedAtMs;
   private long heldUntilMs;
+  private long awaitedUntilMs;
 
   /** The answer to the latest question, until this replica has reached it. */
   private @Nullable Reply bounds;
@@ -35,16 +45,18 @@ final class FollowerLease {
     this.tail = tail;
   }
 
-  boolean isHeld() {
+  State state() {
     wantedAtMs = mirror.scheduler().nowMs();
     renewIfReached();
     if (!checking) {
       checking = true;
-      // A consumer that has just been sent here is served until the first answer is due.
-      heldUntilMs = reachedLatest ? wantedAtMs + CHECK_MS : wantedAtMs;
+      awaitedUntilMs = reachedLatest ? wantedAtMs + CHECK_MS : wantedAtMs;
       check();
     }
-    return wantedAtMs < heldUntilMs;
+    if (wantedAtMs < heldUntilMs) {
+      return State.HELD;
+    }
+    return wantedAtMs < awaitedUntilMs ? State.AWAITED : State.NONE;
   }
 
   private void check() {
@@ -75,10 +87,12 @@ final class FollowerLease {
   private void onAnswer(Reply answer) {
     asking = false;
     bounds = Replies.isOk(answer) ? answer : null;
+    tail.wakeCursors();
   }
 
   private void renewIfReached() {
     if (bounds != null
+        && tail.startOffset() >= bounds.getStartOffset()
         && tail.endOffset() >= bounds.getOffset()
         && tail.stableOffset() >= LeaderEnd.stableOffsetOf(bounds)) {
       bounds = null;

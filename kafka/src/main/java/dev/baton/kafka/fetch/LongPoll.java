@@ -1,6 +1,7 @@
 package dev.baton.kafka.fetch;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.ReadLease;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Batch;
@@ -40,6 +41,8 @@ final class LongPoll {
       Rejoins rejoins,
       FetchSpacing spacing,
       ReadReplicas readReplicas) {}
+
+  private record Leased(Broker.Reading reading, ReadLease lease) {}
 
   private interface Read {
     void start(
@@ -373,9 +376,18 @@ final class LongPoll {
         atLeader
             ? (readCommitted ? Broker::readCommittedAtLeader : Broker::readAtLeader)
             : (readCommitted ? Broker::readCommitted : Broker::read);
-    mirror.<Broker.Reading>ask(
-        (core, done) -> read.start(core, tail.partition, offset, limit, loan, done),
-        reading -> {
+    mirror.<Leased>ask(
+        (core, done) ->
+            read.start(
+                core,
+                tail.partition,
+                offset,
+                limit,
+                loan,
+                got -> done.accept(new Leased(got, core.readLease(tail.partition)))),
+        leased -> {
+          Broker.Reading reading = leased.reading();
+          tail.readLease = leased.lease();
           cursor.failedAtLeader |= atLeader && reading.status() != Status.OK;
           share.reading = false;
           readsInProgress--;

@@ -101,13 +101,14 @@ final class ReadReplicas {
   }
 
   /** For a partition that is led elsewhere. */
-  boolean servesHere(String zone, Tail tail, Route route) {
+  FollowerLease.State leaseHere(String zone, Tail tail, Route route) {
     int self = mirror.self().getId();
     return isBrokerIn(zone, self)
-        && !mirror.isDraining()
-        && Routes.nodes(route.getLeg()).contains(self)
-        && tail.endOffset() >= 0
-        && tail.lease().isHeld();
+            && !mirror.isDraining()
+            && Routes.nodes(route.getLeg()).contains(self)
+            && tail.endOffset() >= 0
+        ? tail.lease().state()
+        : FollowerLease.State.NONE;
   }
 
   /** Around a handoff, a consumer would only change nodes twice, or not know the follower yet. */

@@ -3,11 +3,13 @@ package dev.baton.kafka.fetch;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.ReadLease;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Stability;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +31,9 @@ final class Tail implements Broker.Watcher {
 
   /** The room that one batch took in the last read from the store, as a guess for the next. */
   long batchCost;
+
+  /** The replica's, as of that read. The batches here are its copies, and no fresher. */
+  ReadLease readLease = ReadLease.NONE;
 
   private final ObjIntConsumer<Tail> whenCached;
   private final Broker.Watch watch;
@@ -65,6 +70,11 @@ final class Tail implements Broker.Watcher {
 
   @Nullable Route route() {
     return route;
+  }
+
+  /** Of this node's replica. */
+  long startOffset() {
+    return startOffset;
   }
 
   /** -1 if this node has no replica, and does not follow the leader's end. */
@@ -120,7 +130,7 @@ final class Tail implements Broker.Watcher {
     }
     // Only the core knows which transactions were aborted.
     boolean mayMeetAborted = readCommitted && offset < stability.abortedBefore();
-    return atLeader || offset < cachedFrom || mayMeetAborted
+    return atLeader || offset < cachedFrom || mayMeetAborted || !isLeased()
         ? null
         : reading(cached(offset, ownReadableEnd(readCommitted), maxBytes), start);
   }
@@ -201,6 +211,11 @@ final class Tail implements Broker.Watcher {
       watch.cancel();
     }
     return unused;
+  }
+
+  private boolean isLeased() {
+    Topic topic = mirror.catalog().topic(partition.topic());
+    return topic != null && readLease.allows(topic, mirror.scheduler());
   }
 
   /** The leader may have ended a transaction of whose abort this replica has yet to hear. */

@@ -37,6 +37,11 @@ final class LoopScheduler implements Scheduler {
   }
 
   @Override
+  public long lostMs() {
+    return clock.lostMs();
+  }
+
+  @Override
   public long wallClockMs() {
     return clock.wallClockMs();
   }
