@@ -86,6 +86,30 @@ class UpgradeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void itDrainsNoNodeDuringAnOverloadAndThenGoesOn() {
+    start(3, 3, 12);
+    // The catalog stays on the other cluster, so the command itself is answered in time.
+    var move = new Operator.MoveRequest(OLD, Layout.NEW, List.of("orders"), 0, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(move, done));
+    scenario.runFor(10_000);
+    scenario
+        .clients()
+        .partitions()
+        .forEach(it -> writeSteadily(new Producer(scenario.clients(), it)));
+    order((core, done) -> core.startUpgrade(request("a", Layout.NEW, "v2", false), done));
+    realm.cluster(Layout.NEW).forEach(it -> it.drive().slowDownEvenly(1_100));
+    scenario.runFor(5_000);
+    long untilMs = realm.wallClockMs() + 20_000;
+
+    UpgradeStatus waiting = drive("a", this::installV2, _ -> realm.wallClockMs() > untilMs);
+
+    assertThat(waiting.step()).isEqualTo("checking");
+    assertThat(waiting.reason()).contains("wait longer than");
+    realm.heal();
+    assertThat(drive("a", this::installV2, this::hasEnded).state()).isEqualTo("finished");
+  }
+
+  @Test
   void standInsCopyNoHistoryAndEverySeatGoesBack() {
     start(6, 0, 12);
     List<PartitionId> all = List.copyOf(scenario.clients().partitions());
