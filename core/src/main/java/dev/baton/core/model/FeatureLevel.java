@@ -51,6 +51,9 @@ public final class FeatureLevel {
   /** The catalog remembers where a node has run before, for a recovery to ask about. */
   public static final int FORMER_ADDRESSES = 10;
 
+  /** The catalog remembers where the clocks jumped forward, so that no record ages by it. */
+  public static final int CLOCK_STEPS = 10;
+
   public static final int LATEST = 10;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

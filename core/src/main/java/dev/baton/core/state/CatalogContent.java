@@ -1,6 +1,7 @@
 package dev.baton.core.state;
 
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.ClockSteps;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -40,6 +41,7 @@ public final class CatalogContent implements Content {
   private long version;
   private String home;
   private Move move;
+  private ClockSteps clockSteps;
   private AdoptedKafka kafka;
 
   CatalogContent(CatalogState state) {
@@ -55,6 +57,7 @@ public final class CatalogContent implements Content {
     recent = new RecentChanges(topics, version);
     home = state.getHome();
     move = state.getMove();
+    clockSteps = new ClockSteps(state.getClockStepsList());
     kafka = state.getAdoptedKafka();
   }
 
@@ -145,6 +148,10 @@ public final class CatalogContent implements Content {
     return formerAddresses.all();
   }
 
+  public ClockSteps clockSteps() {
+    return clockSteps;
+  }
+
   /** The cluster on which new topics start. */
   public String home() {
     return home;
@@ -208,6 +215,10 @@ public final class CatalogContent implements Content {
         }
         yield Replies.OK;
       }
+      case CLOCK_STEP -> {
+        clockSteps = clockSteps.with(change.getClockStep());
+        yield Replies.OK;
+      }
       case JOIN -> join(change.getJoin());
       case ENLIST -> enlist(change.getEnlist());
       case SET_MOVE -> setMove(change.getSetMove());
@@ -234,6 +245,7 @@ public final class CatalogContent implements Content {
             .addAllFormerAddresses(formerAddresses())
             .setAccess(access.toState())
             .addAllActions(audit.actions())
+            .addAllClockSteps(clockSteps.all())
             .setHome(home)
             .setMaintenance(maintenance.state())
             .setMove(move);

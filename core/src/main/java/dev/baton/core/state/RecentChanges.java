@@ -105,6 +105,7 @@ public final class RecentChanges {
               ADOPTION,
               ACCESS,
               ACTION,
+              CLOCK_STEP,
               CHANGE_NOT_SET ->
               List.of();
         });
@@ -178,7 +179,7 @@ public final class RecentChanges {
               change.getMaintenance().getAssign().getNodesList().stream()
                   .map(node -> "duty " + node)
                   .toList();
-          case PURGE_TOPIC, JOIN, RETIRE, ABANDON, ACTION, CHANGE_NOT_SET -> List.of();
+          case PURGE_TOPIC, JOIN, RETIRE, ABANDON, ACTION, CLOCK_STEP, CHANGE_NOT_SET -> List.of();
         };
     return new ArrayList<>(names.stream().map(String::hashCode).toList());
   }

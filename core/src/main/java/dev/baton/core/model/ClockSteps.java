@@ -1,0 +1,61 @@
+package dev.baton.core.model;
+
+import dev.baton.core.proto.ClockStep;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Spans of wall time that the clocks have jumped over. Nothing shows whether they were behind
+ * before or are ahead since, and either way no record has aged by it.
+ *
+ * @param all they do not overlap, and the earliest is first
+ */
+public record ClockSteps(List<ClockStep> all) {
+  static final int MAX_STEPS = 16;
+
+  /** The catalog folds with this. Past the limit, the step that is shortest for its age goes. */
+  public ClockSteps with(ClockStep added) {
+    ClockStep.Builder merged = added.toBuilder();
+    var others = new ArrayList<ClockStep>();
+    for (ClockStep step : all) {
+      if (step.getToMs() < added.getFromMs() || added.getToMs() < step.getFromMs()) {
+        others.add(step);
+      } else {
+        merged.setFromMs(Math.min(merged.getFromMs(), step.getFromMs()));
+        merged.setToMs(Math.max(merged.getToMs(), step.getToMs()));
+      }
+    }
+    if (others.size() >= MAX_STEPS) {
+      others.remove(
+          Collections.min(
+              others,
+              Comparator.comparingDouble(
+                  it -> (double) lengthMs(it) / Math.abs(added.getToMs() - it.getToMs()))));
+    }
+    others.add(merged.build());
+    others.sort(Comparator.comparingLong(ClockStep::getFromMs));
+    return new ClockSteps(List.copyOf(others));
+  }
+
+  public boolean covers(ClockStep step) {
+    return all.stream()
+        .anyMatch(it -> it.getFromMs() <= step.getFromMs() && step.getToMs() <= it.getToMs());
+  }
+
+  /** The latest time, by the clocks as they now run, at which they can have shown this date. */
+  public long redate(long dateMs) {
+    long latestMs = dateMs;
+    for (ClockStep step : all) {
+      if (latestMs < step.getToMs()) {
+        latestMs = Math.min(latestMs + lengthMs(step), step.getToMs());
+      }
+    }
+    return latestMs;
+  }
+
+  private static long lengthMs(ClockStep step) {
+    return step.getToMs() - step.getFromMs();
+  }
+}
