@@ -27,7 +27,7 @@ Committed offsets are in [the data partitions](commits-in-the-partition.md), and
 | A rebalance races an offset | Two logs, ordered by a fence | One log |
 | A deposed coordinator's offset | May arrive superseded, and must be stamped again | Fails to commit |
 | The data partition's fold | A table of pending offsets | One flag, `Commit.decided`, which passes the fence |
-| A partition with no room for a new group | Refuses before the commit | Refuses after it, so the offset stays pending until there is room |
+| A partition with no room for a new group | Refuses before the commit | [Must be asked first](bugs/committed-offset-silently-dropped.md) |
 | The group's shard is lost for good | Pending offsets survive | They are lost |
 
 ## Late requests
@@ -76,10 +76,10 @@ shapes gave 237, 249, 201 and 150 a second, then 239, 198, 164 and 171, and 113,
 
 | Rule | Otherwise |
 |---|---|
-| No write is acknowledged before its enrolment commits | The commit omits that partition |
+| No batch is written before its enrolment commits | The commit omits that partition, or a forged batch fences a producer |
 | Markers go once the decision has committed, and it is kept until they all have | The next coordinator aborts the other half |
 | A marker ends only the transaction that it names, and the next waits for it (`MarkerWaits`) | A repeat ends the next one, or a batch joins the last |
-| A participant asks about what stays open. It is enrolled if that is current, and else aborts unless a marker is owed (`NodeRequests`) | A port's crash stops `read_committed` readers for good |
+| A participant asks about what stays open. It is enrolled if that is current, and else aborts unless a marker is owed (`NodeRequests`) | A coordinator's crash stops `read_committed` readers for good |
 | "Abort" and "fenced" need a quorum's proof | A deposed coordinator aborts what its successor has committed |
 | A request must be known to be newer than the last, unless its epoch shows that (`RequestOrder`) | A paused node's old EndTxn commits half of the next transaction |
 | A group member is validated in the step that logs its offset. OffsetFetch asks the coordinator about pending ones | Two members process the same input |

@@ -8,7 +8,7 @@ libraries and frameworks get through a move, an upgrade and faults with each inp
 | Question | Choice | Rejected |
 |---|---|---|
 | When is a producer sent to a new coordinator? | Only once its node is to go, at EndTxn or TxnOffsetCommit | At once, as members are. Forwarding costs a hop, where a refusal costs a backoff, and an old client a proof that its request is new. Sarama closes its connection at a refusal, so none may come while batches are on it |
-| When is a KIP-890 batch's partition enrolled? | While the batch is written, in one call for the request. Each client loop remembers 4,096 enrolments | Before the write, as in Kafka: one more fsync round |
+| When is a KIP-890 batch's partition enrolled? | Before the batch is written, in one call for the request. Each client loop remembers 4,096 enrolments | While it is written, which saves an fsync round but [stores refused batches](bugs/refused-batch-fences-other-transaction.md) |
 | What does ApiVersions offer below level 8? | The APIs, but not `transaction.version` | Neither. Clients keep a connection's versions, so they could not use it once the level is raised |
 | In which order does a fetch list aborted transactions? | As they first appear in its batches | By first offset. By its source, kafkajs takes up one item at each record, and would deliver aborted ones |
 | Where does a rejoined member with no commit start? | As before. It is given a position only where its partition was empty, and there the stable offset is the end | |

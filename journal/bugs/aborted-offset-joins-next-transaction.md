@@ -36,8 +36,6 @@ The pipelines of `scripts/clients moves --transactions` abort before every fifth
 **What remains**, by reasoning alone.
 
 - A probe sees only whether the connection is open. kafkajs keeps it when a request times out, so that offset can still join the next transaction.
-- A late Produce can too. The rule does not carry over: an old client's batch causes no enrolment, has no connection or token in its partition's log, and is pipelined.
-  The abort's marker could instead bar the producer's next sequences until a retry brings its index, as [a final refusal](../refusals-in-the-fold.md) does.
-  That was not tried: it costs a retry in each partition after each abort, and [a retry can hang Sarama](../transactional-clients.md).
+- A late Produce has [its own rule](aborted-write-joins-next-transaction.md).
 
 **Tests.** `LateTransactionRequestTest`, from `anOffsetThatWasGivenUpBeforeAnAbortDoesNotJoinTheNext` on.

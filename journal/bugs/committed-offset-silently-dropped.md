@@ -1,6 +1,6 @@
 # A committed transaction's offset was dropped, or stayed pending
 
-**Found by** a model tester of transactions. The second form had an expected failure in `TransactionalOffsetTest`.
+**Found by** a model tester. The second form had an expected failure in `TransactionalOffsetTest`.
 
 **How it showed.** On a recreated topic, a librdkafka job committed the position of its end-of-partition event, whose leader epoch is 0. Every call succeeded and the group had
 no offset, so the job's next run doubled its output. On a partition with no room for another group, the offset stayed pending instead, and the group could not read it.

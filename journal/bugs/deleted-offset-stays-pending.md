@@ -1,6 +1,6 @@
 # A deleted offset stayed pending, and its group could not start
 
-**Found by** a model tester of transactions.
+**Found by** a model tester.
 
 **How it showed.** A job sent an offset and was killed. An operator deleted that offset. The group's next consumer read nothing until the transaction timed out. On Kafka 4.4 it read within 3 s.
 

@@ -1,6 +1,6 @@
 # Idle transactional ids stopped every transaction and every new consumer
 
-**Found by** a model tester of transactions.
+**Found by** a model tester.
 
 **How it showed.** With no fault, 74,100 ids on heaps of 256 MiB, as Flink leaves them within an hour. New consumers got `GROUP_MAX_SIZE_REACHED`, and a running producer could not commit. Restarts did not help.
 

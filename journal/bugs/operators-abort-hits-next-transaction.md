@@ -1,6 +1,6 @@
 # An operator's abort could hit an old client's next transaction
 
-**Found by** a model tester of transactions, by reading.
+**Found by** a model tester, by reading.
 
 **Cause.** The port told the coordinator only the producer's id and epoch, which a client without KIP-890 keeps. A call that was held up or repeated aborted whichever transaction was open by then, and fenced its producer.
 

@@ -18,9 +18,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How transactions begin and end, whatever becomes of their coordinators. */
 class TransactionTest extends TransactionFixture {
+  @Test
+  @ExpectedToFail("its Begin may have arrived, and then only a marker can end it")
+  void aFailedAddPartitionsOpensNoTransaction() {
+    var producer = start(false);
+    realm.downIndex = 0;
+
+    assertThat(producer.add(orders, 0)).isNotEqualTo(Errors.NONE);
+    assertThat(state()).isNotEqualTo("Ongoing");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void eachParticipantGetsItsTransactionsMarker(boolean isKip890) {

@@ -1,5 +1,6 @@
 package dev.baton.sim;
 
+import static dev.baton.sim.check.transaction.SentTransaction.Outcome.ABORT;
 import static dev.baton.sim.check.transaction.SentTransaction.Outcome.COMMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,10 +8,13 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.sim.kafka.Library;
 import dev.baton.sim.kafka.TransactionalProducer;
 import dev.baton.sim.world.Layout;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Producers without KIP-890, whose batches do not say which transaction they belong to. */
 class LateBatchStoriesTest extends TransactionStories {
@@ -32,6 +36,38 @@ class LateBatchStoriesTest extends TransactionStories {
     succeeds(done -> producer.end(COMMIT, done));
 
     assertThat(committedRecords()).containsExactly(2);
+  }
+
+  @Test
+  void norDoesOneThatLayAtAPausedNodeWhileItsConnectionStayedOpen() {
+    abortWithoutHangingUp(
+        _ -> {
+          var port = leader();
+          port.pause();
+          realm.timeline().afterMs(1_800, port::resume);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("only a retry could tell it from a new batch, and that harms kafkajs")
+  void norDoesOneThatTheNetworkHeldWhileItsConnectionStayedOpen() {
+    abortWithoutHangingUp(producer -> producer.stallWritesTo(LEDGER, 1_000));
+  }
+
+  private void abortWithoutHangingUp(Consumer<TransactionalProducer> delay) {
+    startWithPorts(0);
+    useIdCoordinatedElsewhere();
+    TransactionalProducer producer = begin(Library.KAFKAJS);
+    succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
+    delay.accept(producer);
+    producer.send(LEDGER, ONE_RECORD, _ -> {});
+    succeeds(done -> producer.end(ABORT, done));
+
+    producer.begin();
+    succeeds(done -> producer.add(LEDGER, done));
+    scenario.runFor(3_000);
+
+    assertThat(kafka.clients().checks().end(LEDGER)).as("a record and its marker").isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -153,6 +153,15 @@ class MarkerStoriesTest extends MarkerStories {
   }
 
   @Test
+  void aLeaderThatMayHaveMissedAnAbortAcknowledgesNoRetry() {
+    begin(3, 0);
+    write(FIRST, 0, "a");
+    isolate(leader());
+
+    assertThat(call(produce(FIRST, 0, "a")).getStatus()).isNotEqualTo(Status.OK);
+  }
+
+  @Test
   void aMarkerPassesFullDisks() {
     begin(3, 0);
     write(FIRST, 0, "a");

@@ -2,6 +2,7 @@ package dev.baton.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.sim.check.transaction.SentRecord;
 import dev.baton.sim.kafka.Library;
 import dev.baton.sim.kafka.TransactionalId;
@@ -12,6 +13,7 @@ import dev.baton.sim.world.Realm;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -34,6 +36,15 @@ abstract class TransactionStories extends Stories {
     wires = realm.wires();
     kafka = new KafkaScenario(scenario, new Dice(1));
     partition = kafka.createTopic(LEDGER.topic(), 1, Map.of());
+  }
+
+  void useIdCoordinatedElsewhere() {
+    id =
+        IntStream.range(0, PartitionId.GROUP_SHARDS)
+            .mapToObj(i -> new TransactionalId("billing" + i))
+            .filter(it -> !scenario.leader(PartitionId.shardOf(it.name())).equals(leader()))
+            .findFirst()
+            .orElseThrow();
   }
 
   TransactionalProducer begin(Library library) {

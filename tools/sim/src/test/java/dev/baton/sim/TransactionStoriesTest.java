@@ -15,7 +15,6 @@ import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,12 +61,7 @@ class TransactionStoriesTest extends TransactionStories {
   @Test
   void aBatchWhosePortAndProducerDieBeforeItsEnrolmentIsNotStored() {
     startWithPorts(0);
-    id =
-        IntStream.range(0, PartitionId.GROUP_SHARDS)
-            .mapToObj(i -> new TransactionalId("billing" + i))
-            .filter(it -> !scenario.leader(PartitionId.shardOf(it.name())).equals(leader()))
-            .findFirst()
-            .orElseThrow();
+    useIdCoordinatedElsewhere();
     TransactionalProducer producer = begin(Library.JAVA_4);
     long shard = PartitionId.shardOf(id.name()).packed();
     int port = leader().id();

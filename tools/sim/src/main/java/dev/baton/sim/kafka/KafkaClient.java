@@ -100,6 +100,11 @@ final class KafkaClient {
     nextStallMs = ms;
   }
 
+  /** Holds back what is sent there for so long, and keeps the connection. */
+  void stall(Destination to, int ms) {
+    Objects.requireNonNull(connections.get(Objects.requireNonNull(nodes.get(to)))).stall(ms);
+  }
+
   /** Repeats a request until it succeeds, or gets an error that is not to be retried. */
   void insist(Destination to, ApiMessage request, Consumer<Answer> done) {
     ask(

@@ -241,6 +241,11 @@ public final class TransactionalProducer {
     client.delayNextRequest(ms);
   }
 
+  /** See {@link KafkaClient#stall}. */
+  public void stallWritesTo(TopicPartition partition, int ms) {
+    client.stall(new Leader(partition), ms);
+  }
+
   public void die() {
     client.die();
   }

@@ -1,0 +1,29 @@
+# An aborted transaction's late write committed with the next one
+
+**Found by** a model's reasoning about [the same bug in offsets](aborted-offset-joins-next-transaction.md). A raw client then showed it on real nodes, in 2 of 2 tries.
+
+**How it showed.** It sent a batch to a paused node, hung up, aborted through another node, and began again. The node woke, and the batch committed with that transaction.
+A forgotten producer's old copy could be stored again in the same way, with no abort.
+
+**Cause.** Before KIP-890 a batch names only an epoch, and joins whichever transaction is open.
+
+**Fix.** From level 10, a `Begin` names the epoch's latest abort. The partition then takes a batch only if its connection has been seen alive since that abort, and a forgotten producer's only if since the `Begin` (`LateBatches`).
+For any other, the port probes the connection and sends the batch again (`DoubtedBatches`), so the client sees no error. If the probe fails, the answer is retriable.
+So it is if the request reached the node before the transaction began (`Vouching`), which covers most requests whose client never hung up.
+
+**Rejected.** Barring each partition's next batch until it is retried. That is proof even on an open connection, but a retry can hang Sarama and make kafkajs lose records, and it would follow every abort.
+
+**Cost.** After an abort, an old client waits 0.2 s once on each connection, as a proxy's close can lag by that much. KIP-890's producers pay nothing. The pipelines of `scripts/clients moves --transactions`
+abort before every fifth commit, and kafkajs fell behind. These are their worst waits in seconds, from one run each on four cores of a busy machine.
+
+| Pipelines | Steady, before | After | Move, before | After |
+|---|---|---|---|---|
+| Java 2.8 | 0.3 | 0.8 | 1.1 | 2.2 |
+| librdkafka | 0.4 | 0.6 | 1.8 | 1.8 |
+| kafkajs | 0.8 | 4.1 | 2.6 | 5.4 |
+| Sarama | 0.5 | 1.9 | 4.8 | 4.6 |
+
+**What remains.** A client that aborts with a request unanswered and its connection open, as kafkajs can. If the network holds that request until the next transaction, it is byte for byte a new one.
+A node's own pause hides in the error of its measure if it is short: the batch was kept out after pauses of 1.2 and 3 s, and stored after one of 0.3 s.
+
+**Tests.** `LateBatchStoriesTest`, where what remains is expected to fail, and in `TransactionFoldTest`, `afterAnAbortEveryBatchMustHaveBeenAwaitedSince` and `aForgottenProducersOldCopyIsNotStoredAgain`.

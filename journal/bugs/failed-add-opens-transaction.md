@@ -1,0 +1,13 @@
+# A failed AddPartitionsToTxn still opens a transaction
+
+**Open. Found by** a model tester, by reading.
+
+**How it shows.** While a partition has no leader, AddPartitionsToTxn gets a retriable error, and the transaction is open all the same. By its source, kafkajs then sends no EndTxn.
+If it begins no other transaction within the timeout, it is fenced. No record is at risk.
+
+**Cause.** The coordinator logs the enrolment while it sends `Begin`. That may have arrived though its answer has not, so the partition is owed a marker.
+
+**Weighed, and not built.** An abort in the same epoch after each failed try. A node repeats the request every 10 ms, and each abort owes the unreachable partition a marker.
+After 16 of those the producer could not use other partitions either. Writing `Begin` before the enrolment would cost every old client's transaction another sync.
+
+**Test.** `TransactionTest.aFailedAddPartitionsOpensNoTransaction`, expected to fail.
