@@ -188,7 +188,7 @@ final class FakeNode implements Broker {
   }
 
   @Override
-  public Optional<List<ProducerPosition>> producers(PartitionId partition) {
+  public void producers(PartitionId partition, Consumer<Optional<List<ProducerPosition>>> done) {
     throw unused();
   }
 

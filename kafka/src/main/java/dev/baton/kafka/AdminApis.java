@@ -15,11 +15,13 @@ import dev.baton.kafka.admin.UsersApi;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.stranding.Detours;
 import dev.baton.kafka.wire.Api;
 import java.util.Map;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -45,7 +47,11 @@ final class AdminApis {
   private AdminApis() {}
 
   static void addTo(
-      Map<ApiKeys, Api> apis, Mirror mirror, MetadataCache metadataCache, Redirects redirects) {
+      Map<ApiKeys, Api> apis,
+      Mirror mirror,
+      MetadataCache metadataCache,
+      Redirects redirects,
+      Detours detours) {
     var topics = new TopicsApi(mirror, metadataCache);
     var records = new DeleteRecordsApi(mirror, metadataCache, redirects);
     var configs = new ConfigsApi(mirror, metadataCache);
@@ -60,9 +66,12 @@ final class AdminApis {
     apis.put(
         ApiKeys.INCREMENTAL_ALTER_CONFIGS,
         Api.of(0, 1, IncrementalAlterConfigsRequestData.class, configs::alter));
+    var logDirs = new LogDirsApi(mirror, metadataCache, detours);
     apis.put(
-        ApiKeys.DESCRIBE_LOG_DIRS,
-        Api.of(1, 5, DescribeLogDirsRequestData.class, new LogDirsApi(mirror)::serve));
+        ApiKeys.ALTER_REPLICA_LOG_DIRS,
+        Api.of(1, 2, AlterReplicaLogDirsRequestData.class, logDirs::alter));
+    apis.put(
+        ApiKeys.DESCRIBE_LOG_DIRS, Api.of(1, 5, DescribeLogDirsRequestData.class, logDirs::serve));
     apis.put(ApiKeys.ALTER_CONFIGS, Api.of(0, 2, AlterConfigsRequestData.class, configs::replace));
     var reassignments = new ReassignmentsApi(mirror, metadataCache);
     apis.put(

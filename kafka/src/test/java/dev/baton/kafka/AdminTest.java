@@ -31,6 +31,7 @@ import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData.AlterConfigsResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData.AlterableConfig;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.AlterReplicaLogDirsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdminTest extends OnFakeRealm {
   @AutoClose
@@ -231,6 +233,40 @@ class AdminTest extends OnFakeRealm {
     assertThat(answer.results().getFirst().topics().getFirst().partitions())
         .extracting(partition -> partition.partitionSize())
         .containsExactly(5L);
+  }
+
+  @Test
+  void aStandInPassesNoDiskOffAsAnotherNodes() throws Exception {
+    realm.run(realm.fresh::dropDefaultListener);
+
+    var answer =
+        client.call(new DescribeLogDirsRequestData(), 1, DescribeLogDirsResponseData.class);
+
+    assertThat(answer.results().getFirst().errorCode())
+        .isEqualTo(Errors.BROKER_NOT_AVAILABLE.code());
+  }
+
+  @Test
+  @ExpectedToFail("an admin client does not say which node it has dialled")
+  void aStandInDescribesTheDiskOfTheNodeThatWasDialled() throws Exception {
+    realm.run(realm.fresh::dropDefaultListener);
+
+    try (var late =
+        Admin.create(Map.<String, Object>of("bootstrap.servers", realm.old.bootstrap()))) {
+      var folders = late.describeLogDirs(List.of(2)).allDescriptions().get().get(2);
+      assertThat(folders.get("data.dir").error()).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"data.dir, NONE", "/other, LOG_DIR_NOT_FOUND"})
+  void aReplicaCanBeSentOnlyToTheFolderThatItIsIn(String path, Errors error) throws Exception {
+    var answer =
+        client.call(Samples.moveToFolder(path, TOPIC), 2, AlterReplicaLogDirsResponseData.class);
+
+    assertThat(answer.results().getFirst().partitions())
+        .map(it -> Errors.forCode(it.errorCode()))
+        .containsExactly(error, Errors.REPLICA_NOT_AVAILABLE);
   }
 
   @Test

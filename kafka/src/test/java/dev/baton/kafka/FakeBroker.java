@@ -16,6 +16,7 @@ import dev.baton.core.model.Stability;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.ListenerInfo;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
@@ -112,6 +113,13 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   void setZone(String zone) {
     self = self.toBuilder().setZone(zone).build();
+  }
+
+  void dropDefaultListener() {
+    self =
+        self.toBuilder()
+            .addListeners(ListenerInfo.newBuilder().setName("other").setAddress(bootstrap()))
+            .build();
   }
 
   void listenOn(InetSocketAddress bound) {
@@ -266,10 +274,14 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   @Override
   public void diskUsage(Consumer<DiskUsage> done) {
+    answerOrHold(() -> done.accept(diskUsage));
+  }
+
+  private void answerOrHold(Runnable answer) {
     if (heldReplies == null) {
-      done.accept(diskUsage);
+      answer.run();
     } else {
-      heldReplies.add(() -> done.accept(diskUsage));
+      heldReplies.add(answer);
     }
   }
 
@@ -562,11 +574,12 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
-  public Optional<List<ProducerPosition>> producers(PartitionId partition) {
-    return Optional.of(
+  public void producers(PartitionId partition, Consumer<Optional<List<ProducerPosition>>> done) {
+    var producers =
         realm.logs.get(partition).nextSequences.entrySet().stream()
             .map(it -> new ProducerPosition(it.getKey(), 0, it.getValue() - 1))
-            .toList());
+            .toList();
+    answerOrHold(() -> done.accept(Optional.of(producers)));
   }
 
   @Override

@@ -26,8 +26,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -41,6 +44,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads that together want more than the node's room for them take turns, and all end well. */
@@ -142,13 +147,29 @@ class ReadRoomTest extends OnFakeRealm {
     assertThat(errors).containsExactly(Errors.NONE, Errors.NONE, Errors.FETCH_SESSION_ID_NOT_FOUND);
   }
 
-  @Test
-  void listingsTakeTurns() throws Exception {
+  static Stream<Arguments> listingsTakeTurns() {
+    var producers = new DescribeProducersRequestData();
+    producers
+        .topics()
+        .add(
+            new DescribeProducersRequestData.TopicRequest()
+                .setName(TOPIC)
+                .setPartitionIndexes(List.of(0)));
+    return Stream.of(
+        Arguments.of(
+            new DescribeLogDirsRequestData().setTopics(null), 4, DescribeLogDirsResponseData.class),
+        Arguments.of(producers, 0, DescribeProducersResponseData.class));
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void listingsTakeTurns(ApiMessage request, int version, Class<? extends ApiMessage> answer)
+      throws Exception {
     int fit = Math.ceilDiv(Limits.NODE_PARTITION_BYTES, Limits.LISTING_BYTES);
     List<Runnable> held = new ArrayList<>();
     realm.run(() -> realm.old.heldReplies = held);
     for (int i = 0; i < fit + 10; i++) {
-      join().send(new DescribeLogDirsRequestData().setTopics(null), 4);
+      join().send(request, version);
     }
     realm.await(() -> held.size() >= fit);
     Thread.sleep(300);
@@ -160,7 +181,7 @@ class ReadRoomTest extends OnFakeRealm {
           realm.old.heldReplies = null;
           held.forEach(Runnable::run);
         });
-    assertThat(receiveAll(DescribeLogDirsResponseData.class)).hasSize(fit + 10);
+    assertThat(receiveAll(answer)).hasSize(fit + 10);
   }
 
   @Test

@@ -228,6 +228,7 @@ final class RuleCases {
         of(new ElectLeadersRequestData(), ALTER, CLUSTER, 1, 2),
         of(new DescribeQuorumRequestData(), DESCRIBE, CLUSTER, 0, 2),
         of(new ListConfigResourcesRequestData(), DESCRIBE_CONFIGS, CLUSTER, 0, 1),
+        of(Samples.moveToFolder("data.dir", "orders"), ALTER, CLUSTER, 1, 2),
         of(new DescribeLogDirsRequestData(), DESCRIBE, CLUSTER, 3, 5),
         of(new DescribeClientQuotasRequestData(), DESCRIBE_CONFIGS, CLUSTER, 0, 1));
   }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -26,6 +27,19 @@ final class Samples {
   static final int BY_NAME = 12;
 
   private Samples() {}
+
+  static AlterReplicaLogDirsRequestData moveToFolder(String path, String topic) {
+    var folder = new AlterReplicaLogDirsRequestData.AlterReplicaLogDir().setPath(path);
+    folder
+        .topics()
+        .add(
+            new AlterReplicaLogDirsRequestData.AlterReplicaLogDirTopic()
+                .setName(topic)
+                .setPartitions(List.of(0, 99)));
+    var request = new AlterReplicaLogDirsRequestData();
+    request.dirs().add(folder);
+    return request;
+  }
 
   static ApiVersionsRequestData hello(String software) {
     return new ApiVersionsRequestData()

@@ -3,6 +3,8 @@ package dev.baton.cli.comparison;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData;
+import org.apache.kafka.common.message.AlterReplicaLogDirsResponseData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
@@ -90,6 +92,22 @@ record ClusterRequests(Session session, Topics topics) {
     var request = new DescribeLogDirsRequestData();
     request.topics().add(topic);
     session.compare(request, version, DescribeLogDirsResponseData.class);
+  }
+
+  void alterReplicaLogDirs() {
+    var folder = new AlterReplicaLogDirsRequestData.AlterReplicaLogDir().setPath("/no/such/folder");
+    folder
+        .topics()
+        .add(
+            new AlterReplicaLogDirsRequestData.AlterReplicaLogDirTopic()
+                .setName(topics.lasting())
+                .setPartitions(List.of(0)));
+    var request = new AlterReplicaLogDirsRequestData();
+    request.dirs().add(folder);
+    session.compare(
+        request,
+        session.nextVersion(ApiKeys.ALTER_REPLICA_LOG_DIRS),
+        AlterReplicaLogDirsResponseData.class);
   }
 
   void describeQuorum() {

@@ -154,6 +154,7 @@ public final class Comparison {
         cluster::metadata,
         cluster::describeCluster,
         cluster::describeLogDirs,
+        cluster::alterReplicaLogDirs,
         cluster::describeQuorum,
         cluster::listConfigResources,
         cluster::findCoordinator,

@@ -234,6 +234,12 @@ public final class Inquiries {
                   done.accept(
                       answer.map(Finding.newBuilder()::setKafka).orElseGet(Finding::newBuilder)));
       case DISK -> disk.report(report -> done.accept(Finding.newBuilder().setDisk(report)));
+      case PRODUCERS ->
+          done.accept(
+              counter
+                  .producers(partition)
+                  .map(ProducerFindings::of)
+                  .orElseGet(Finding::newBuilder));
       case EXAMINE -> inspector.examine(partition, inquiry.getExamine(), done);
       case CLIENTS ->
           clients.answer(

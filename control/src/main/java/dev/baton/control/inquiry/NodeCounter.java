@@ -12,6 +12,8 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.Meter;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Chunk;
@@ -23,6 +25,8 @@ import dev.baton.core.proto.Topic;
 import dev.baton.core.service.ShardService;
 import dev.baton.core.state.History;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Counts this node's part in a move when someone asks: its bytes, disk and links. */
@@ -51,6 +55,13 @@ public final class NodeCounter {
 
   DiskSpace diskSpace() {
     return disk;
+  }
+
+  /** As this node's replica knows them, if the node is a member. */
+  public Optional<List<ProducerPosition>> producers(PartitionId partition) {
+    return Optional.ofNullable(replicas.get(partition))
+        .filter(replica -> Routes.member(replica.route().getLeg(), host.node()) != null)
+        .map(replica -> replica.state().data().producerPositions());
   }
 
   public void diskUsage(Consumer<DiskUsage> done) {

@@ -3,6 +3,7 @@ package dev.baton.control.node;
 import dev.baton.control.controller.ReassignmentAdmin;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.NodeCounter;
+import dev.baton.control.inquiry.ProducerFindings;
 import dev.baton.control.lifecycle.Lifecycle;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.operator.NodeAudit;
@@ -27,6 +28,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.Stability;
 import dev.baton.core.port.Scheduler;
@@ -202,7 +204,7 @@ record NodeBroker(
   public void confirmReplica(PartitionId partition, Consumer<Boolean> done) {
     Replica replica = replicas.get(partition);
     if (replica == null) {
-      done.accept(false);
+      call(partition, Requests.BARRIER, reply -> done.accept(Replies.isOk(reply)));
     } else {
       reader.leases().confirm(replica, done);
     }
@@ -214,10 +216,18 @@ record NodeBroker(
   }
 
   @Override
-  public Optional<List<ProducerPosition>> producers(PartitionId partition) {
-    return Optional.ofNullable(replicas.get(partition))
-        .filter(replica -> Routes.member(replica.route().getLeg(), host.node()) != null)
-        .map(replica -> replica.state().data().producerPositions());
+  public void producers(PartitionId partition, Consumer<Optional<List<ProducerPosition>>> done) {
+    Optional<List<ProducerPosition>> own = counter.producers(partition);
+    Route route = route(partition);
+    if (own.isPresent() || route == null) {
+      done.accept(own);
+    } else {
+      inquiries.ask(
+          route.getLeader(),
+          partition,
+          Inquiry.newBuilder().setProducers(true),
+          finding -> done.accept(ProducerFindings.producersIn(finding)));
+    }
   }
 
   @Override

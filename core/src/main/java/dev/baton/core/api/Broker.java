@@ -125,7 +125,7 @@ public interface Broker extends RealmView {
 
   /**
    * Tells whether this node's replica has come to show all that had committed at the time of the
-   * call.
+   * call. With no replica here, whether the leader's has.
    */
   default void confirmReplica(PartitionId partition, Consumer<Boolean> done) {
     done.accept(false);
@@ -136,8 +136,8 @@ public interface Broker extends RealmView {
     return ReadLease.NONE;
   }
 
-  /** As this node's replica knows them, if the node is a member. */
-  Optional<List<ProducerPosition>> producers(PartitionId partition);
+  /** As this node knows them if it is a member, or else as the leader does, if that answers. */
+  void producers(PartitionId partition, Consumer<Optional<List<ProducerPosition>>> done);
 
   /**
    * What Kafka's cleaner would leave of a range of offsets if it removed every record: the header

@@ -89,6 +89,7 @@ public final class Rules {
     onCluster(ApiKeys.DESCRIBE_QUORUM, DESCRIBE);
     onCluster(ApiKeys.LIST_CONFIG_RESOURCES, DESCRIBE_CONFIGS);
     onCluster(ApiKeys.DESCRIBE_LOG_DIRS, DESCRIBE);
+    onCluster(ApiKeys.ALTER_REPLICA_LOG_DIRS, ALTER);
     onCluster(ApiKeys.DESCRIBE_ACLS, DESCRIBE);
     onCluster(ApiKeys.CREATE_ACLS, ALTER);
     onCluster(ApiKeys.DELETE_ACLS, ALTER);

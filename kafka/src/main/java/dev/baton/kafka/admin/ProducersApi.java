@@ -22,8 +22,9 @@ import org.apache.kafka.common.message.DescribeProducersResponseData.TopicRespon
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * DescribeProducers. As in Kafka, any member answers from its own replica, once that is known to be
- * current. Producers age by a steady clock here, so their last timestamps are not known.
+ * DescribeProducers. Any member answers from its own replica, once that is known to be current, and
+ * another node asks the leader. Producers age by a steady clock here, so their last timestamps are
+ * not known.
  */
 public final class ProducersApi {
   /** Once an answer has this many, its further partitions are refused. */
@@ -101,7 +102,7 @@ public final class ProducersApi {
     }
     Question next = questions.remove();
     mirror.<Optional<List<ProducerPosition>>>ask(
-        (core, answer) -> answer.accept(core.producers(next.partition)),
+        (core, answer) -> core.producers(next.partition, answer),
         found -> {
           if (found.isPresent() && current.getOrDefault(next.partition, false)) {
             next.result.setActiveProducers(

@@ -333,7 +333,7 @@ public final class GroupHandler {
   /** Those that a client which asks every broker may miss, so that others must answer for them. */
   private Set<Integer> unaskedBrokers(Client client) {
     var unasked = new HashSet<>(mirror.newBrokers(CoordinatorLocator.KEEP_LISTING_MS));
-    unasked.addAll(detours.endpointsFor(client).lacking());
+    unasked.addAll(detours.hiddenFrom(client));
     return unasked;
   }
 

@@ -44,11 +44,17 @@ public final class Endpoints {
   public Endpoint of(NodeInfo node) {
     String address = Listeners.addressFor(node, used);
     if (address == null) {
-      NodeInfo standIn =
-          offering.isEmpty() ? mirror.self() : offering.get(node.getId() % offering.size());
-      address = requireNonNull(Listeners.addressFor(standIn, used));
+      address = requireNonNull(Listeners.addressFor(standInFor(node.getId()), used));
     }
     return Endpoint.at(address, node);
+  }
+
+  public boolean standsIn(int node) {
+    return lacking.stream().anyMatch(id -> standInFor(id).getId() == node);
+  }
+
+  private NodeInfo standInFor(int node) {
+    return offering.isEmpty() ? mirror.self() : offering.get(node % offering.size());
   }
 
   /** A node that may be down. */

@@ -19,6 +19,7 @@ import dev.baton.kafka.stranding.SentClients.Heard;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Lookup;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
@@ -93,10 +94,27 @@ public final class Detours {
 
   /** Whether this node may be standing in for another on this connection. */
   public boolean isTakenBy(Client client) {
+    return isOnDetour(client) || !endpointsFor(client).lacking().isEmpty();
+  }
+
+  /** Whether the client has been given this node's address for another node too. */
+  public boolean mayBeMeantForAnother(Client client) {
+    return isOnDetour(client) || endpointsFor(client).standsIn(mirror.self().getId());
+  }
+
+  /** The serving nodes that the client knows only at a stand-in's address. */
+  public Set<Integer> hiddenFrom(Client client) {
+    var hidden = new HashSet<>(endpointsFor(client).lacking());
+    if (isOnDetour(client)) {
+      metadataCache.serving().keySet().stream().filter(this::isAbroad).forEach(hidden::add);
+    }
+    return hidden;
+  }
+
+  private boolean isOnDetour(Client client) {
     KnownClient name = client.name();
     Heard heard = name == null ? null : detourOf(client, name);
-    return (heard != null && heard.isTaken() && toStandIn.contains(client))
-        || !endpointsFor(client).lacking().isEmpty();
+    return heard != null && heard.isTaken() && toStandIn.contains(client);
   }
 
   public Endpoints endpointsFor(Client client) {

@@ -1,6 +1,5 @@
 package dev.baton.kafka.transaction;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.api.Sender;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
@@ -81,15 +80,19 @@ public final class MarkersApi {
       return;
     }
     mirror.<Errors>ask(
-        (core, done) -> abort(core, exchange, next, done),
+        (core, done) ->
+            core.producers(next.partition, producers -> abort(producers, exchange, next, done)),
         error -> {
           next.result.setErrorCode(error.code());
           abortInTurn(exchange, aborts, response);
         });
   }
 
-  private void abort(Broker core, Sender sender, Abort abort, Consumer<Errors> done) {
-    Optional<List<ProducerPosition>> producers = core.producers(abort.partition);
+  private void abort(
+      Optional<List<ProducerPosition>> producers,
+      Sender sender,
+      Abort abort,
+      Consumer<Errors> done) {
     // An old client's next transaction has the same epoch, so a late request would abort that.
     if (producers.isEmpty() || !sender.isWaiting()) {
       done.accept(Errors.NOT_LEADER_OR_FOLLOWER);

@@ -128,6 +128,9 @@ final class ConnectionBudget {
       // Whatever waits for a leader, or is sent on to one, is copied.
       case PRODUCE -> requestBytes > Limits.REQUEST_BYTES ? 3 * requestBytes : 0;
       case DESCRIBE_LOG_DIRS,
+          DESCRIBE_PRODUCERS,
+          LIST_CONFIG_RESOURCES,
+          LIST_PARTITION_REASSIGNMENTS,
           LIST_GROUPS,
           LIST_TRANSACTIONS,
           DESCRIBE_ACLS,
@@ -208,6 +211,10 @@ final class ConnectionBudget {
           CONSUMER_GROUP_DESCRIBE,
           LIST_GROUPS,
           DESCRIBE_TRANSACTIONS,
+          DESCRIBE_PRODUCERS,
+          LIST_CONFIG_RESOURCES,
+          LIST_PARTITION_REASSIGNMENTS,
+          ELECT_LEADERS,
           LIST_TRANSACTIONS,
           OFFSET_FETCH ->
           1 << 20;

@@ -37,6 +37,7 @@ final class RepeatedKeys {
           ApiKeys.DESCRIBE_PRODUCERS,
           ApiKeys.ADD_PARTITIONS_TO_TXN,
           ApiKeys.TXN_OFFSET_COMMIT,
+          ApiKeys.ALTER_REPLICA_LOG_DIRS,
           ApiKeys.DESCRIBE_LOG_DIRS);
 
   private final ApiKeys api;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.model.BatchHeaders.Kind;
+import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Stability;
 import dev.baton.core.port.Observer.Event;
@@ -18,6 +19,7 @@ import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -159,6 +161,19 @@ class MarkerStoriesTest extends MarkerStories {
     isolate(leader());
 
     assertThat(call(produce(FIRST, 0, "a")).getStatus()).isNotEqualTo(Status.OK);
+  }
+
+  @Test
+  void aNodeWithNoReplicaAsksTheLeaderForTheProducers() {
+    begin(4, 0);
+    write(FIRST, 0, "a");
+    Machine outsider = realm.allBut(members()).getFirst();
+
+    Optional<List<ProducerPosition>> producers =
+        await(outsider, (broker, done) -> broker.producers(partition, done));
+
+    assertThat(producers)
+        .hasValue(List.of(new ProducerPosition(1, 0, 0, withoutCoordinator(FIRST), 0)));
   }
 
   @Test
