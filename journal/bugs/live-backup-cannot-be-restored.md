@@ -17,3 +17,13 @@ Reading found the same mistake in `segments`: the list of full segments can be n
 **Cost.** The first start on a backup reads the journal twice, replays up to all of its files, and opens every segment.
 
 **Tests.** `LiveBackupTest`, whose four cases all failed before, and `BackupIT`.
+
+## Under load
+
+A model then copied loaded nodes with one `tar` through `bzip2`, which took over a minute. Both stores lost data, which `recover` listed.
+
+- On `packs`, merges had removed the listed files before `tar` came to them, and a table of 3,000 keys was gone. No restore can mend that. The manual
+  now has the store hard-linked first, which takes a moment.
+- On `segments`, 151 of 200 scheduled messages that came due meanwhile were gone. Files had vanished there too, but reading showed a cause that needs none: a lane's file
+  was freed while the delivery was only in memory and in the journal, which had been copied earlier. The store now writes the partition's records first
+  (`LiveBackupTest.aStoreHasEitherAScheduledMessageOrItsDelivery`). That costs up to one small write a second while messages are delivered from files, which was not timed.

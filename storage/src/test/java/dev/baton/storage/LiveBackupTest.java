@@ -92,6 +92,23 @@ class LiveBackupTest {
     assertThatAllCanBeRead();
   }
 
+  @Property
+  void aStoreHasEitherAScheduledMessageOrItsDelivery(@ForAll StoreFormat format)
+      throws IOException {
+    begin(1, format);
+    node.store().add(ORDERS.lane(0), batch(0));
+    checkpoint();
+    copy(journal, () -> {});
+    write(1);
+    node.store().remove(ORDERS.lane(0), 0, 1);
+    node.settle();
+    copy(format.label(), () -> {});
+
+    assertThat(replay()).isZero();
+    assertThat(restored.store().firstMissing(ORDERS.lane(0), 0)).isZero();
+    assertThatAllCanBeRead();
+  }
+
   private void begin(long seed, StoreFormat format) throws IOException {
     node = new SimulatedNode(seed, format);
     restored = new SimulatedNode(seed + 1, format);

@@ -91,6 +91,16 @@ final class BufferedPartition {
     return true;
   }
 
+  /** Whether some of what is held of a range has been written, or is being. */
+  boolean mayBeInFiles(long from, long to) {
+    long unwritten =
+        inMemory().within(from, to).stream()
+            .filter(it -> it.value().state == BatchSpan.State.OPEN)
+            .mapToLong(it -> it.to() - it.from())
+            .sum();
+    return unwritten < held.within(from, to).stream().mapToLong(it -> it.to() - it.from()).sum();
+  }
+
   /** Lets go of a written span. */
   void evict(BatchSpan span) {
     partsOf(span).forEach(part -> inMemory.remove(part.from(), part.to()));

@@ -382,6 +382,9 @@ public final class BufferedStore implements RecordStore {
   @Override
   public void remove(PartitionId partition, long fromOffset, long toOffset) {
     BufferedPartition state = partitions.get(partition);
+    if (state != null && partition.isScheduleLane() && state.mayBeInFiles(fromOffset, toOffset)) {
+      writeBehind.deliveredFromFiles(partition.owner());
+    }
     if (state == null || !state.remove(fromOffset, toOffset)) {
       return;
     }

@@ -13,8 +13,10 @@ import dev.baton.storage.run.Unwritten;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -37,7 +39,14 @@ final class WriteBehind {
 
   private record Removal(PartitionId partition, long from, long to) {}
 
-  private record Pass(List<Removal> removals, List<Cut> cuts, List<Unwritten> batches) {}
+  private record Pass(List<Removal> removals, List<Cut> cuts, List<Unwritten> batches) {
+    Pass only(Predicate<PartitionId> keys) {
+      return new Pass(
+          removals.stream().filter(it -> keys.test(it.partition())).toList(),
+          cuts.stream().filter(it -> keys.test(it.partition())).toList(),
+          batches.stream().filter(it -> keys.test(it.partition())).toList());
+    }
+  }
 
   private final RecordFiles files;
   private final Buffer buffer;
@@ -56,6 +65,10 @@ final class WriteBehind {
   private Runnable onWritten = () -> {};
   private List<Removal> removals = new ArrayList<>();
   private List<Cut> cuts = new ArrayList<>();
+
+  /** The partitions for which the gathered removals free files of scheduled messages. */
+  private Set<PartitionId> delivering = new HashSet<>();
+
   private boolean removalsDue;
   private boolean started;
   private boolean passing;
@@ -98,11 +111,7 @@ final class WriteBehind {
 
   void spill() throws IOException {
     Invariants.check(!started, "only a replay writes on the protocol loop");
-    Pass pass = nextPass(takeAll());
-    applyRemovals(pass);
-    if (!pass.batches().isEmpty()) {
-      files.write(Buffer.sorted(pass.batches()), _ -> {});
-    }
+    runHere(nextPass(takeAll()));
     finishWriting();
   }
 
@@ -130,6 +139,14 @@ final class WriteBehind {
       workers.onLoopAfter(gapMs, this::endGathering);
     }
     removals.add(new Removal(partition, from, to));
+  }
+
+  /**
+   * Has the next pass write the partition's records before it frees its lanes. A backup whose
+   * journal is older than its store would otherwise have neither a message nor its delivery.
+   */
+  void deliveredFromFiles(PartitionId partition) {
+    delivering.add(partition);
   }
 
   void erased(Cut cut) {
@@ -187,18 +204,38 @@ final class WriteBehind {
     passing = true;
     boolean writesAll = isWriteDue() || (flushDue && flushes.isNextOfAll());
     Predicate<PartitionId> toSync = flushDue ? flushes.beginRound() : null;
+    Set<PartitionId> first = delivering;
+    delivering = new HashSet<>();
+    Predicate<PartitionId> toWrite = toSync == null ? first::contains : toSync.or(first::contains);
     Pass pass =
-        nextPass(writesAll ? takeAll() : toSync != null ? buffer.startWriting(toSync) : List.of());
+        nextPass(
+            writesAll
+                ? takeAll()
+                : toSync == null && first.isEmpty() ? List.of() : buffer.startWriting(toWrite));
     // More writers make smaller files, which then take more merging.
     int writers = isBehind ? files.maxWriters() : 1;
     workers.inBackground(
         () -> {
-          applyRemovals(pass);
+          Pass rest = first.isEmpty() ? pass : writeAhead(pass, first);
+          applyRemovals(rest);
           write(
-              Buffer.divided(Buffer.sorted(pass.batches()), writers),
+              Buffer.divided(Buffer.sorted(rest.batches()), writers),
               writesAll,
               () -> passed(toSync));
         });
+  }
+
+  /** Does some partitions' share of a pass, and gives the rest. */
+  private Pass writeAhead(Pass pass, Set<PartitionId> partitions) throws IOException {
+    runHere(pass.only(partitions::contains));
+    return pass.only(it -> !partitions.contains(it));
+  }
+
+  private void runHere(Pass pass) throws IOException {
+    applyRemovals(pass);
+    if (!pass.batches().isEmpty()) {
+      files.write(Buffer.sorted(pass.batches()), _ -> {});
+    }
   }
 
   /** Writes the first part on this thread and each other on its own, and then tells the loop. */
