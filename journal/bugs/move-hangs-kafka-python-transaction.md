@@ -6,11 +6,16 @@
 
 **Cause.** Baton refused TxnOffsetCommit with `NOT_COORDINATOR`, to send the producer on. By a typo, the library raises `AttributeError` on its network thread at any error in that answer.
 
-**Fix.** Where that answer has a retriable error, whatever its cause, the connection is closed instead. The library then looks its coordinator up, and sends the offsets again.
-A connection that gives no name counts as kafka-python's if it has asked for no versions, sends version 2, and shows no sign of Sarama.
+**Fix.** Its requests are forwarded, and its connection is kept, until the node is drained or asked to retire. Then, and at any other retriable error in that answer,
+the connection is closed in place of the answer. The library looks its coordinator up, and sends the offsets there.
+A connection that gives no name counts as kafka-python's if it has asked for no versions, and shows no sign of Sarama or kafkajs.
 
-**Rejected.** Forwarding the request, and closing the connection when it is quiet. By its source, the library would then dial the same node again.
+**Wrong guesses.** At first it was closed in the move itself, and then hung on the way back: the library also drops any request for a coordinator whose connection has ever been closed.
+And its versions seemed to tell it from kafkajs, but with a `client_id` of its own only TxnOffsetCommit differs.
 
-**Cost.** A reconnection. It still hangs at a final error, such as a missing right, as it must on Kafka.
+**Cost.** One more hop for each request until then.
 
-**Test.** `OffsetSendersTest.kafkaPythonIsToldByACloseToSendItsOffsetsAgain`.
+**What remains.** That second flaw needs no help from Baton. When nodes restart, and its coordinator comes back to one, the producer hangs: six of eight did in a rolling upgrade.
+By its source it does so on Kafka too, which was not tried. Only a false node id could hide that. With its own `client_id` it can also pass for kafkajs, and holds each drain for 6 minutes.
+
+**Tests.** `OffsetSendersTest.kafkaPythonIsForwardedUntilItsNodeIsToStop` and `kafkaPythonIsToldByACloseToSendItsOffsetsAgain`.

@@ -8,6 +8,8 @@ import java.util.List;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
@@ -46,6 +48,25 @@ class OffsetSendersTest extends OnFakeRealm {
     }
   }
 
+  /** It hangs if its coordinator comes back to a node that has ever closed it. */
+  @ParameterizedTest
+  @CsvSource({"false, NONE", "true, NOT_COORDINATOR"})
+  void kafkaPythonIsForwardedUntilItsNodeIsToStop(boolean aboutToStop, Errors expected)
+      throws IOException {
+    realm.leadGroupsAt(2);
+    realm.answerGroupsWith(new EndTxnResponseData(), 1);
+    realm.run(() -> realm.old.vacating = true);
+    realm.run(() -> realm.old.aboutToStop = aboutToStop);
+
+    try (var producer = new RawClient(realm.old, "kafka-python-producer-1")) {
+      var answer =
+          producer.call(
+              new EndTxnRequestData().setTransactionalId(ID), 1, EndTxnResponseData.class);
+
+      assertThat(answer.errorCode()).isEqualTo(expected.code());
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"kafka-python-producer-1, true", "billing, true", "billing, false"})
   void kafkaPythonIsToldByACloseToSendItsOffsetsAgain(String clientId, boolean moved)
@@ -55,7 +76,7 @@ class OffsetSendersTest extends OnFakeRealm {
             .setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
     var refused = new TxnOffsetCommitResponseTopic().setName(TOPIC).setPartitions(List.of(loading));
     realm.answerGroupsWith(new TxnOffsetCommitResponseData().setTopics(List.of(refused)), 2);
-    realm.run(() -> realm.old.vacating = moved);
+    realm.run(() -> realm.old.vacating = realm.old.aboutToStop = moved);
     realm.leadGroupsAt(2);
     var topic =
         new TxnOffsetCommitRequestTopic()

@@ -42,7 +42,7 @@ public final class ClientProfile {
           ApiKeys.CONSUMER_GROUP_DESCRIBE);
 
   private static final short KAFKAJS_FETCH_VERSION = 11;
-  private static final short KAFKA_PYTHON_OFFSETS_VERSION = 2;
+  private static final short LAST_KAFKA_PYTHON_TRANSACTION_VERSION = 2;
 
   /**
    * Longer than a stock client waits for a connection, and far shorter than its routine refresh.
@@ -269,6 +269,13 @@ public final class ClientProfile {
     }
   }
 
+  /** For a request of this version to a transaction's coordinator, or to its group's. */
+  public boolean transactsAsKafkaPython(short version) {
+    return version <= LAST_KAFKA_PYTHON_TRANSACTION_VERSION
+        && has(Trait.HANGS_AT_OFFSETS_ERROR)
+        && !isHarmedByRetry();
+  }
+
   public boolean commitsInTransactions() {
     return commitsInTransactions;
   }
@@ -375,8 +382,7 @@ public final class ClientProfile {
   /** Whether it would take a close for what this answer says, and would not survive the answer. */
   public boolean needsCloseFor(ApiMessage response, short version) {
     return response instanceof TxnOffsetCommitResponseData offsets
-        && version == KAFKA_PYTHON_OFFSETS_VERSION
-        && has(Trait.HANGS_AT_OFFSETS_ERROR)
+        && transactsAsKafkaPython(version)
         && offsets.topics().stream()
             .flatMap(topic -> topic.partitions().stream())
             .anyMatch(

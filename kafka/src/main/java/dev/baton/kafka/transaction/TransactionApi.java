@@ -15,6 +15,7 @@ import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
@@ -71,12 +72,32 @@ public final class TransactionApi {
       wakeIfStuck(client, offsets.transactionalId(), client.profile().endedTransactionAtMs());
     }
     Route successor = routeToSuccessor(request);
-    if (successor == null || isSpared(client) || detours.keeps(client, successor)) {
+    if (keepsKafkaPython(exchange)
+        || successor == null
+        || isSpared(client)
+        || detours.keeps(client, successor)) {
       coordinators.serve(exchange, request);
     } else {
       detours.refused(client, successor);
       exchange.answer(TransactionGate.failure(exchange, request, Errors.NOT_COORDINATOR));
     }
+  }
+
+  /**
+   * It drops a request for a coordinator that has ever closed it, and hangs. So it is neither sent
+   * on nor closed while its coordinator may yet come back here.
+   */
+  private boolean keepsKafkaPython(Exchange exchange) {
+    ClientProfile profile = exchange.client().profile();
+    boolean keeps =
+        exchange.header().apiKey() != ApiKeys.FIND_COORDINATOR
+            && profile.transactsAsKafkaPython(exchange.version())
+            && !mirror.isDraining()
+            && !mirror.isAboutToStop();
+    if (keeps) {
+      profile.kept(mirror.scheduler().nowMs());
+    }
+    return keeps;
   }
 
   /** A Sarama whose batches are refused now, as the node stops, has nothing more to lose. */
