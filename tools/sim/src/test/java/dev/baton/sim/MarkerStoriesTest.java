@@ -177,6 +177,17 @@ class MarkerStoriesTest extends MarkerStories {
   }
 
   @Test
+  void aTransactionThatItsCoordinatorNeverLoggedIsAborted() {
+    begin(3, 0);
+    call(produce(batch(FIRST, 0, "[orphan]")));
+    write(OTHER, 0, "behind it");
+    end(OTHER, true);
+    scenario.runFor(6_000);
+
+    assertThat(consume(leader(), 0)).containsExactly("behind it");
+  }
+
+  @Test
   void aMarkerPassesFullDisks() {
     begin(3, 0);
     write(FIRST, 0, "a");
