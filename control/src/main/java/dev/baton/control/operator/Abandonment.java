@@ -15,10 +15,13 @@ import dev.baton.control.salvage.SalvagedState;
 import dev.baton.control.salvage.Stranding;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Losses.Kind;
+import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.AbandonRequest;
+import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
@@ -60,6 +63,7 @@ final class Abandonment {
   private static final long LOST_AFTER_MS = 10_000;
 
   private final Host host;
+  private final Replicas replicas;
   private final CatalogCopy catalog;
   private final Calls calls;
   private final Inquiries inquiries;
@@ -80,7 +84,13 @@ final class Abandonment {
   private final Gather orders = new Gather();
 
   Abandonment(
-      Host host, CatalogCopy catalog, Calls calls, Inquiries inquiries, AbandonRequest request) {
+      Host host,
+      Replicas replicas,
+      CatalogCopy catalog,
+      Calls calls,
+      Inquiries inquiries,
+      AbandonRequest request) {
+    this.replicas = replicas;
     this.host = host;
     this.catalog = catalog;
     this.calls = calls;
@@ -102,12 +112,7 @@ final class Abandonment {
         new HoldingsPoll(
             host, inquiries, heirs.stream().flatMap(this::nodesOf).toList(), this::veto);
     Runnable survey =
-        () ->
-            holdingsPoll.take(
-                round,
-                inventory ->
-                    abortUndecided(inventory, aborted -> giveUp(inventory, aborted, done, failed)),
-                failed);
+        () -> holdingsPoll.take(round, inventory -> goOn(inventory, done, failed), failed);
     if (catalog.content().clusters().isEmpty()) {
       failed.accept(HoldingsPoll.noCatalog(host.node()));
     } else if (catalog.content().clusters().stream().noneMatch(it -> it.getName().equals(lost))) {
@@ -121,13 +126,56 @@ final class Abandonment {
     }
   }
 
-  private Reply veto(List<Holdings> holdings) {
-    List<Integer> alive = nodesOf(lost).filter(node -> isAlive(node, holdings)).toList();
+  private void goOn(Inventory inventory, Consumer<Losses> done, Consumer<Reply> failed) {
     List<Integer> absent =
         heirs.stream()
             .flatMap(this::nodesOf)
             .filter(node -> host.directory().participant(node, PartitionId.CATALOG) == null)
             .toList();
+    if (survivorsNeedRecovery(inventory)) {
+      var request = new Operator.RecoverRequest(acts, word.stopped());
+      Consumer<RecoveryPlan> listed = plan -> done.accept(lossesOf(plan));
+      new UncleanRecovery(host, replicas, catalog, calls, inquiries, request, listed, failed)
+          .runWithout(lost);
+    } else if (absent.isEmpty()) {
+      abortUndecided(inventory, aborted -> giveUp(inventory, aborted, done, failed));
+    } else {
+      failed.accept(HoldingsPoll.waitFor(absent));
+    }
+  }
+
+  /** As after a restore. {@code recover} cannot come first, since it waits for the lost cluster. */
+  private boolean survivorsNeedRecovery(Inventory inventory) {
+    return Stream.concat(
+            heirs.stream().flatMap(it -> Survey.control(it, inventory.routes()).stream()),
+            Survey.of(catalog.content(), inventory.routes()).stream()
+                .filter(it -> it.id().equals(PartitionId.CATALOG) && !isStranded(it, inventory)))
+        .filter(
+            it ->
+                heirs.contains(it.route().getLeg().getCluster())
+                    && inventory.best(it.id()).isPresent())
+        .anyMatch(
+            it -> LostPartition.of(it, inventory, host.directory(), catalog.content()).isPresent());
+  }
+
+  private Losses lossesOf(RecoveryPlan plan) {
+    plan.partitions()
+        .forEach(
+            it -> losses.add(new Losses.Loss(it.partition(), Kind.LATEST_WRITES, it.atRisk())));
+    String rest =
+        "all that only %s has, which is listed once these are recovered. Run 'baton recover' afterwards"
+            .formatted(lost);
+    losses.add(new Losses.Loss(Losses.UNKNOWN_PARTITIONS, Kind.EVERYTHING, rest));
+    return new Losses(
+        lost,
+        false,
+        plan.raisesFeatureLevel(),
+        losses,
+        Stream.concat(word.needed().stream(), plan.mustBeStopped().stream()).toList());
+  }
+
+  private Reply veto(List<Holdings> holdings) {
+    List<Integer> alive = nodesOf(lost).filter(node -> isAlive(node, holdings)).toList();
     if (!alive.isEmpty()) {
       return Replies.refused(
           lost
@@ -137,9 +185,6 @@ final class Abandonment {
               + " If none has kept its disk, stop them");
     } else if (nodesOf(lost).anyMatch(node -> host.directory().downForMs(node) < LOST_AFTER_MS)) {
       return Replies.of(Status.NOT_YET, lost + " has only just fallen silent");
-    }
-    if (!absent.isEmpty()) {
-      return HoldingsPoll.waitFor(absent);
     }
     return acts ? word.verdict() : Replies.OK;
   }

@@ -207,6 +207,8 @@ public final class NodeOperator implements Operator {
         .unlessBehind(
             request.acceptLoss(),
             failed,
-            () -> new Abandonment(host, catalog, calls, inquiries, request).run(done, failed));
+            () ->
+                new Abandonment(host, replicas, catalog, calls, inquiries, request)
+                    .run(done, failed));
   }
 }

@@ -94,6 +94,9 @@ final class UncleanRecovery {
   /** Those with a control partition. What was on any other is left to {@code abandon}. */
   private List<String> clusters = List.of();
 
+  /** The cluster that an {@link Abandonment} is about to give up, if this round is part of one. */
+  private Optional<String> abandoned = Optional.empty();
+
   private OperatorsWord word;
   private List<String> diskless = List.of();
   private List<IncompleteHistory> incomplete = List.of();
@@ -125,6 +128,12 @@ final class UncleanRecovery {
     this.failed = failed;
   }
 
+  /** Recovers only control and the catalog, which that cluster cannot be abandoned without. */
+  void runWithout(String cluster) {
+    abandoned = Optional.of(cluster);
+    run();
+  }
+
   void run() {
     // A retirement may be the last entry, which a node that has restarted does not know to stand.
     CatalogContent latest = latestCatalog(host.routes());
@@ -132,9 +141,13 @@ final class UncleanRecovery {
         catalog.content().clusters().stream()
             .filter(it -> !it.getRetired() && !latest.isRetired(it.getName()))
             .map(Cluster::getName)
+            .filter(it -> !abandoned.equals(Optional.of(it)))
             .toList();
+    Reply silent = verdictOnSilentClusters();
     if (clusters.isEmpty()) {
       failed.accept(HoldingsPoll.noCatalog(host.node()));
+    } else if (!Replies.isOk(silent)) {
+      failed.accept(silent);
     } else if (round.getId() == 0) {
       survey((_, lost) -> answer(lost, Set.of()));
     } else {
@@ -162,6 +175,9 @@ final class UncleanRecovery {
                   clusters.stream().flatMap(it -> Survey.control(it, inventory.routes()).stream());
               List<Survey.Item> items =
                   Stream.concat(controls, Survey.of(latest, inventory.routes()).stream())
+                      .filter(
+                          item ->
+                              abandoned.isEmpty() || item.id().topic() <= PartitionId.CATALOG_TOPIC)
                       .map(item -> rehomed(item, inventory, latest))
                       .filter(item -> clusters.contains(item.route().getLeg().getCluster()))
                       .toList();
@@ -439,6 +455,18 @@ final class UncleanRecovery {
   private HoldingsPoll holdingsPoll() {
     return new HoldingsPoll(
         host, inquiries, nodes().map(NodeInfo::getId).toList(), _ -> Replies.OK);
+  }
+
+  private Reply verdictOnSilentClusters() {
+    for (String cluster : clusters) {
+      List<Integer> nodes = directory.keepersOf(cluster).stream().map(NodeInfo::getId).toList();
+      if (!nodes.isEmpty() && nodes.stream().noneMatch(directory::isUp)) {
+        String way =
+            ". If %1$s is gone for good, first run 'baton abandon %1$s'".formatted(cluster);
+        return Replies.of(Status.NOT_YET, HoldingsPoll.waitFor(nodes).getReason() + way);
+      }
+    }
+    return Replies.OK;
   }
 
   private Stream<NodeInfo> nodes() {

@@ -236,6 +236,25 @@ class StaleCatalogStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aClusterThatOnlyTheBackupsKnowIsAbandonedFirst() throws IOException {
+    start(3, 3);
+    moveEverything();
+    backUp(realm.cluster(NEW));
+    retireTheOldCluster();
+    goBack();
+    Machine asked = realm.cluster(NEW).getFirst();
+
+    scenario.runUntil("the losses are listed", () -> abandonOld(asked, false) instanceof Losses);
+    assertThat(abandonOld(asked, false).toString()).contains("catalog");
+    assertThat(scenario.askToRecover(asked, true).toString()).contains("baton abandon old");
+    scenario.runUntil(
+        "it is abandoned", () -> abandonOld(asked, true) instanceof Losses it && it.abandoned());
+    scenario.recoverLostDisks();
+
+    assertThat(readFrom(leader())).hasSize(3);
+  }
+
+  @Test
   void norIsOneThatStoppedFollowingAtAnEarlierLevel() {
     start(Layout.of(4, 0), 1, booting -> booting.foundAt(FeatureLevel.STEADY_AGES));
     realm.keepRemovedNodes();

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -49,7 +50,10 @@ public final class AbandonCommand extends RealmCommand {
     List<Integer> stopped =
         isKafka
             ? stoppedNodes.confirmKafka(losses.mustBeStopped(), acceptLoss)
-            : stoppedNodes.confirm(admin, unheard, acceptLoss);
+            : stoppedNodes.confirm(
+                admin,
+                unheard.isEmpty() ? unheard : withFormerProcesses(unheard, losses),
+                acceptLoss);
     // A node of an earlier release asks for no word, and would refuse the field.
     var request =
         new AbandonRequest(cluster, true, losses.mustBeStopped().isEmpty() ? List.of() : stopped);
@@ -70,6 +74,11 @@ public final class AbandonCommand extends RealmCommand {
     }
     output.commentary().println("Cluster " + cluster + " is abandoned. Never start it again.");
     return ExitCode.OK;
+  }
+
+  /** Survivors that are recovered along the way may have come back at other addresses. */
+  private static List<UnheardNode> withFormerProcesses(List<UnheardNode> nodes, Losses losses) {
+    return Stream.concat(nodes.stream(), losses.mustBeStopped().stream()).distinct().toList();
   }
 
   private List<UnheardNode> nodesOfCluster(Admin admin)
