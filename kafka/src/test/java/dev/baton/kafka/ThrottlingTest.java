@@ -85,6 +85,22 @@ class ThrottlingTest extends OnFakeRealm {
   }
 
   @Test
+  void aClosedProducersWritesWaitTheirTurnsAndOnlyThoseWithoutAcksAreStored() throws Exception {
+    runUpDebt();
+    greedy.send(produce(0, batch(10)), BY_NAME);
+    greedy.send(produce(0, batch(10)).setAcks((short) 0), BY_NAME);
+    greedy.close();
+    awaitSighting();
+    assertThat(endOffset(0)).isEqualTo(1);
+
+    realm.skipMs(2_200);
+
+    realm.awaitConnections(realm.old, 1);
+    realm.await(() -> realm.log(TOPIC, 0).endOffset > 1);
+    assertThat(endOffset(0)).isEqualTo(2);
+  }
+
+  @Test
   void aProducerThatIgnoresItsThrottleWaitsAloneAndIsNeitherMissingNorLoad() throws Exception {
     runUpDebt();
     assertThat(lookUp(greedy)).isZero();
@@ -155,6 +171,7 @@ class ThrottlingTest extends OnFakeRealm {
     assertThat(endOffset(0)).isEqualTo(1);
 
     greedy.close();
+    realm.skipMs(3_000);
     realm.await(() -> realm.log(TOPIC, 0).endOffset == 3);
   }
 

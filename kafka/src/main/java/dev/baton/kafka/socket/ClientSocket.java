@@ -65,8 +65,10 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   private boolean readable;
   private boolean readIsDue;
 
-  /** The client sends no more, so what it has sent is read to the end, even in a pause. */
+  /** The client sends no more, so what it has sent is read to the end, even in most pauses. */
   private boolean hungUp;
+
+  private boolean pausesPastClose;
 
   /** It takes no more to send. */
   private boolean mute;
@@ -118,6 +120,15 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   public void setReading(boolean on) {
     reading = on;
     if (on && readable) {
+      readLater();
+    }
+  }
+
+  @Override
+  public void setPausesPastClose(boolean on) {
+    boolean ends = pausesPastClose && !on;
+    pausesPastClose = on;
+    if (ends && hungUp) {
       readLater();
     }
   }
@@ -269,10 +280,14 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   }
 
   private boolean mayRead() {
-    return readable && (reading || hungUp) && isOpen();
+    return readable && (reading || (hungUp && !pausesPastClose)) && isOpen();
   }
 
   private void read() throws IOException {
+    if (tls != null && tls.isEndedByClient()) {
+      close();
+      return;
+    }
     int count = recvAddress(loop.incoming.address(), 0, SocketLoop.READ_BYTES);
     readable = count == SocketLoop.READ_BYTES || (hungUp && count > 0);
     if (count > 0) {
@@ -308,7 +323,10 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
     if (plain.hasRemaining()) {
       owner.received(plain);
     }
-    if (stream.isEndedByClient()) {
+    if (stream.isEndedByClient() && pausesPastClose) {
+      hungUp = true;
+      readable = true;
+    } else if (stream.isEndedByClient()) {
       close();
     }
   }

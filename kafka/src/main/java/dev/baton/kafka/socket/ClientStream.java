@@ -37,6 +37,9 @@ public interface ClientStream extends TcpState {
   /** In a pause, bytes wait in the kernel. */
   void setReading(boolean on);
 
+  /** While this is on, a pause holds after the client has closed too, and the stream stays open. */
+  default void setPausesPastClose(boolean on) {}
+
   /** For whom signposts say that they pass this connection on. Any thread may ask. */
   List<InetAddress> introduced();
 

@@ -87,6 +87,10 @@ final class Connection implements ClientStream.Owner {
   private long requestsStarted;
   private boolean resting;
   private boolean hasSpoken;
+
+  /** A write has waited for its quota, so the socket may have outlasted its client. */
+  private boolean hasHeldWrite;
+
   private boolean isCloseRevocable;
 
   /** The size of the next request, once the budget has granted it. */
@@ -300,6 +304,7 @@ final class Connection implements ClientStream.Owner {
 
   private void forget() {
     state = State.GONE;
+    socket.setPausesPastClose(false);
     budget.skipNext();
     answers.stopWaiting();
     if (reservedBytes > 0) {
@@ -321,6 +326,7 @@ final class Connection implements ClientStream.Owner {
   private void startRequests(ByteBuffer bytes) {
     int start = bytes.position();
     boolean wantsBytes = true;
+    boolean holdsWrite = false;
     while (state != State.GONE && bytes.remaining() >= RequestCodec.HEAD_BYTES) {
       int size = bytes.getInt(bytes.position());
       short apiKey = bytes.getShort(bytes.position() + RequestCodec.PREFIX_BYTES);
@@ -340,6 +346,7 @@ final class Connection implements ClientStream.Owner {
         wantsBytes = false;
         break;
       } else if (isThrottled(apiKey)) {
+        holdsWrite = apiKey == ApiKeys.PRODUCE.id;
         budget.skipNext();
         wantsBytes = false;
         break;
@@ -361,6 +368,9 @@ final class Connection implements ClientStream.Owner {
       }
     }
     keepRest(bytes, start);
+    // A producer with acks=0 must not escape its quota by closing.
+    socket.setPausesPastClose(holdsWrite);
+    hasHeldWrite |= holdsWrite;
     if (wantsBytes && !socket.isOpen()) {
       closeNow();
     } else {
@@ -470,7 +480,8 @@ final class Connection implements ClientStream.Owner {
     try {
       RequestCodec.Parsed request = RequestCodec.parse(frame, apis, phase, clientId);
       clientId = request.header().clientId();
-      if (state == State.MUTE && !request.isSentOnce()) {
+      if (!request.isSentOnce()
+          && (state == State.MUTE || (hasHeldWrite && !socket.isEstablished()))) {
         budget.release(size);
         budget.skipNext();
         return;
