@@ -8,6 +8,7 @@
 
 **Fix.** A follower holds a fetch until its first answer, and must reach the leader's start too. The leader answers a deletion once every lease that was asked for
 before it has run out (`OtherReaders`). It cannot know its predecessor's leases, so a term's first 2 s count as one. The same hold ends a returning consumer's false "at the end".
+A paused leader cannot step down in that time, so for 5 s after a stall a node serves a partition only once it has reached a new answer.
 `DescribeProducers` had the same mistake, and now answers only from a replica that has reached a barrier.
 
 Waiting for the followers to fold the `Trim` was suggested. It would still need the lease for one that is cut off, and a new field in each `Ack`.

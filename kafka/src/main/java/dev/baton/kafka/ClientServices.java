@@ -31,6 +31,7 @@ import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.shedding.Shedder;
+import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.stranding.Detours;
 import dev.baton.kafka.stranding.SentClients;
 import dev.baton.kafka.transaction.Enrolments;
@@ -81,6 +82,7 @@ final class ClientServices implements AutoCloseable {
       Roster roster,
       SentClients sent,
       WakeUps wakeUps,
+      Stalls stalls,
       TokenBuckets buckets,
       LongSupplier nanos,
       AtomicLong sessionPartitions) {}
@@ -131,6 +133,7 @@ final class ClientServices implements AutoCloseable {
             redirects,
             rejoins,
             refresh,
+            shared.stalls(),
             shared.sessionPartitions(),
             shared.shedding().loops());
     addMetadataApis();

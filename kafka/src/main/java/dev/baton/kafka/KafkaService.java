@@ -74,6 +74,10 @@ public final class KafkaService implements AutoCloseable {
       PortSettings settings,
       Optional<KafkaSide> adopted) {
     protocolLoop = loops.protocol();
+    var all = new ArrayList<ScheduledExecutorService>(loops.clients());
+    all.addAll(loops.accepting());
+    all.add(protocolLoop);
+    stalls = new Stalls(all, platform.bootNanos(), broker.scheduler()::lostMs);
     shared =
         new ClientServices.Shared(
             settings,
@@ -85,6 +89,7 @@ public final class KafkaService implements AutoCloseable {
             new Roster(Runtime.getRuntime().maxMemory()),
             on(protocolLoop, () -> new SentClients(broker.self().getCluster())),
             new WakeUps(),
+            stalls,
             new TokenBuckets(),
             platform.nanos(),
             new AtomicLong());
@@ -97,10 +102,6 @@ public final class KafkaService implements AutoCloseable {
       services.put(loop, own);
       handlers.put(loop, own.handlers());
     }
-    var all = new ArrayList<ScheduledExecutorService>(loops.clients());
-    all.addAll(loops.accepting());
-    all.add(protocolLoop);
-    stalls = new Stalls(all, platform.bootNanos(), broker.scheduler()::lostMs);
     acceptor =
         new Acceptor(handlers, protocolLoop, broker.scheduler()::nowMs, platform.random(), stalls);
     arrivals = new ArrivalWatch(broker, shared.roster(), shared.sent());

@@ -10,9 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Status;
+import dev.baton.kafka.socket.Stalls;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -22,6 +25,24 @@ import org.junit.jupiter.api.Test;
 
 /** The old node's route still names it, but it has stepped down and cannot reach the other. */
 class DeposedLeaderTest extends OnFakeRealm {
+  @Test
+  void servesNothingAfterAStallUntilItsReplicaIsConfirmed() throws Exception {
+    Samples.write(client, 0, Samples.batch(10));
+    realm.run(() -> realm.old.callStatus = Status.NO_LEADER);
+    realm.runWhileClientLoopsStall(
+        () ->
+            new CompletableFuture<>()
+                .completeOnTimeout(0, Stalls.STALL_MS + 300, TimeUnit.MILLISECONDS)
+                .join());
+
+    var brief = fetch(0).setMaxWaitMs(1);
+    assertThat(Samples.records(client.call(brief, BY_NAME, FetchResponseData.class))).isEmpty();
+
+    realm.run(() -> realm.old.callStatus = Status.OK);
+    assertThat(Samples.records(client.call(fetch(0), BY_NAME, FetchResponseData.class)))
+        .containsExactly("0@0");
+  }
+
   @Test
   void describesNoProducersFromItsOldReplica() throws IOException {
     var request = new DescribeProducersRequestData();

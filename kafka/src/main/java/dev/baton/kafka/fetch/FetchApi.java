@@ -7,6 +7,7 @@ import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
@@ -47,6 +48,7 @@ public final class FetchApi {
       Redirects redirects,
       Rejoins rejoins,
       ForcedRefresh refresh,
+      Stalls stalls,
       AtomicLong sessionPartitions,
       int loops) {
     this.sessionPartitions = sessionPartitions;
@@ -63,6 +65,7 @@ public final class FetchApi {
             metadataCache,
             redirects,
             rejoins,
+            stalls,
             spacing,
             new ReadReplicas(mirror, metadataCache, leaders));
     this.waiting = new WaitingPolls(mirror.scheduler(), rejoins::isPaused);

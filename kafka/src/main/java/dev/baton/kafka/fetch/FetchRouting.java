@@ -13,6 +13,8 @@ import dev.baton.kafka.routing.PositionChecks;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Exchange;
+import java.util.HashSet;
+import java.util.Set;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class FetchRouting {
   /** How soon to look again at a partition that is in the middle of a change. */
   static final long RETRY_MS = 20;
+
+  /**
+   * By then a node that has stood still knows whether it was deposed, and has sent consumers on.
+   */
+  private static final long DOUBT_AFTER_STALL_MS = 5_000;
 
   /** Older clients expect records only from the leader. */
   private static final short FIRST_FOLLOWER_VERSION = 11;
@@ -36,6 +43,8 @@ final class FetchRouting {
   private final EpochErasures erasures;
   private final boolean readCommitted;
   private final String zone;
+  private final boolean followsStall;
+  private final Set<Cursor> awaitingLeases = new HashSet<>(0);
   private int referrals;
 
   FetchRouting(
@@ -54,6 +63,7 @@ final class FetchRouting {
     this.exchange = exchange;
     this.session = session;
     this.erasures = erasures;
+    this.followsStall = hasStalledWithin(DOUBT_AFTER_STALL_MS);
   }
 
   /** False if there is no news, or if the partition has been refused or put off. */
@@ -61,6 +71,7 @@ final class FetchRouting {
     Route route = requireNonNull(tail.route());
     PartitionId partition = tail.partition;
     long endOffset = tail.endOffset();
+    awaitingLeases.remove(cursor);
     if (redirects.isLedHere(route) && mirror.lostLeads().contains(partition)) {
       poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return false;
@@ -91,7 +102,7 @@ final class FetchRouting {
             ? FollowerLease.State.NONE
             : context.readReplicas().leaseHere(zone, tail, route);
     if (lease == FollowerLease.State.AWAITED) {
-      session.revisit(cursor, RETRY_MS);
+      awaitLease(cursor, tail);
       return false;
     }
     if (!redirects.isLedHere(route)
@@ -103,6 +114,8 @@ final class FetchRouting {
     }
     if (endOffset < 0) {
       holdOrRefuse(cursor, partition);
+    } else if (mayHaveMissedDeletion(tail)) {
+      awaitLease(cursor, tail);
     } else if (offset < 0) {
       poll.refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
     } else if (offset < endOffset
@@ -118,6 +131,29 @@ final class FetchRouting {
           || cursor.stableOffset < tail.stableOffset();
     }
     return false;
+  }
+
+  /** An answer now would have to refuse a partition that can be served in a moment. */
+  boolean awaitsLease() {
+    return !awaitingLeases.isEmpty()
+        && mirror.scheduler().nowMs() - poll.startedAtMs() < FollowerLease.CHECK_MS;
+  }
+
+  private void awaitLease(Cursor cursor, Tail tail) {
+    tail.lease().want();
+    awaitingLeases.add(cursor);
+    session.revisit(cursor, RETRY_MS);
+  }
+
+  /** A new leader waits for its predecessor to step down, which one that stands still cannot do. */
+  private boolean mayHaveMissedDeletion(Tail tail) {
+    return followsStall
+        && tail.startOffset() >= 0
+        && hasStalledWithin(Math.min(tail.lease().ageMs(), DOUBT_AFTER_STALL_MS));
+  }
+
+  private boolean hasStalledWithin(long ms) {
+    return context.stalls().anySince(context.stalls().nowMs() - ms);
   }
 
   /** librdkafka drops records that come with a referral, so a share that has begun goes on. */

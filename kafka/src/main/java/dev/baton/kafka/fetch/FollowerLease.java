@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Whether a follower keeps up well enough to serve its zone's consumers. It cannot tell a quiet
  * partition from a leader that no longer feeds it. So while it has such consumers it keeps asking
  * where the partition ends, and serves them only if it has reached a recent answer. A deletion of
- * records is acknowledged only once the earlier answers have run out.
+ * records is acknowledged only once the earlier answers have run out. After a stall a leader asks
+ * too.
  */
 final class FollowerLease {
   enum State {
@@ -24,7 +25,7 @@ final class FollowerLease {
   /** A record waits this long at worst, and then for its consumer to turn to the leader. */
   private static final long LEASE_MS = StaleReads.FOLLOWER_MS;
 
-  private static final long CHECK_MS = LEASE_MS / 2;
+  static final long CHECK_MS = LEASE_MS / 2;
 
   private final Mirror mirror;
   private final Tail tail;
@@ -45,7 +46,8 @@ final class FollowerLease {
     this.tail = tail;
   }
 
-  State state() {
+  /** Keeps asking the leader for a while. */
+  void want() {
     wantedAtMs = mirror.scheduler().nowMs();
     renewIfReached();
     if (!checking) {
@@ -53,6 +55,18 @@ final class FollowerLease {
       awaitedUntilMs = reachedLatest ? wantedAtMs + CHECK_MS : wantedAtMs;
       check();
     }
+  }
+
+  /** Since the latest question whose answer this replica has reached. */
+  long ageMs() {
+    renewIfReached();
+    return heldUntilMs == 0
+        ? Long.MAX_VALUE
+        : mirror.scheduler().nowMs() - (heldUntilMs - LEASE_MS);
+  }
+
+  State state() {
+    want();
     if (wantedAtMs < heldUntilMs) {
       return State.HELD;
     }

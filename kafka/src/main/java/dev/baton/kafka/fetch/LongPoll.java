@@ -16,6 +16,7 @@ import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
+import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,7 @@ final class LongPoll {
       MetadataCache metadataCache,
       Redirects redirects,
       Rejoins rejoins,
+      Stalls stalls,
       FetchSpacing spacing,
       ReadReplicas readReplicas) {}
 
@@ -239,6 +241,10 @@ final class LongPoll {
   private boolean waitsOn() {
     if (wantedBytes > 0) {
       return !answer.holdsRoom() && waitsForRoom();
+    }
+    if (routing.awaitsLease() && isWorthReadingMore()) {
+      checkRoomIn(FetchRouting.RETRY_MS);
+      return true;
     }
     if (mayAnswer()) {
       return false;
