@@ -337,6 +337,7 @@ public final class Node {
       leftovers.start();
       probes.start();
       staleRoutes.start();
+      services.start();
       var writeWaits = new WriteWaits(host, calls::takeLongestWriteMs, pacer);
       writeWaits.start();
       probes.onInterval(writeWaits::pace);

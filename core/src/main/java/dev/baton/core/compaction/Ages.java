@@ -1,9 +1,11 @@
 package dev.baton.core.compaction;
 
+import dev.baton.core.model.ClockSteps;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Compact;
 import dev.baton.core.state.DataContent;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -19,6 +21,7 @@ final class Ages {
   private record Date(long offset, long atMs) {}
 
   private final Map<Date, Long> firstSeenMs = new HashMap<>(0);
+  private ClockSteps steps = new ClockSteps(List.of());
   private long wallMs;
   private long steadyMs;
 
@@ -27,14 +30,15 @@ final class Ages {
    *
    * @param passedMs a time that has passed by most members' clocks
    */
-  void advance(DataContent data, long passedMs, long monotonicMs) {
+  void advance(DataContent data, long passedMs, ClockSteps steps, long monotonicMs) {
+    this.steps = steps;
     wallMs = passedMs;
     steadyMs = monotonicMs;
     Set<Date> future =
         Stream.concat(
                 data.records().chunks().stream().flatMap(it -> Stream.of(oldest(it), youngest(it))),
                 data.cleaned().marks().stream().map(Ages::dateOf))
-            .filter(date -> date.atMs() > wallMs || firstSeenMs.containsKey(date))
+            .filter(date -> steps.redate(date.atMs()) > wallMs || firstSeenMs.containsKey(date))
             .collect(Collectors.toSet());
     firstSeenMs.keySet().retainAll(future);
     future.forEach(date -> firstSeenMs.putIfAbsent(date, steadyMs));
@@ -53,7 +57,8 @@ final class Ages {
   }
 
   private long ageMs(Date date) {
-    return Math.max(wallMs - date.atMs(), steadyMs - firstSeenMs.getOrDefault(date, steadyMs));
+    return Math.max(
+        wallMs - steps.redate(date.atMs()), steadyMs - firstSeenMs.getOrDefault(date, steadyMs));
   }
 
   private static Date oldest(Chunk chunk) {

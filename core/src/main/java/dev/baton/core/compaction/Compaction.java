@@ -4,6 +4,7 @@ import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.CleanupPolicy;
+import dev.baton.core.model.ClockSteps;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.RetentionLimits;
 import dev.baton.core.port.Observer;
@@ -38,6 +39,9 @@ public final class Compaction {
   public interface Leader {
     /** A time that has surely passed. */
     long passedMs();
+
+    /** What the clocks have jumped over on their way to it. */
+    ClockSteps clockSteps();
 
     /** A time that errs on the late side. */
     long appendMs();
@@ -114,7 +118,7 @@ public final class Compaction {
   }
 
   Window window() {
-    ages.advance(replica.state().data(), leader.passedMs(), scheduler.nowMs());
+    ages.advance(replica.state().data(), leader.passedMs(), leader.clockSteps(), scheduler.nowMs());
     return new Window(
         replica.state().data(), policy, ages, Adoptions.isUnreleased(replica.route()));
   }

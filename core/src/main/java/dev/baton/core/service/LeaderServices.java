@@ -13,6 +13,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.ClockSteps;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
@@ -32,7 +33,12 @@ public final class LeaderServices {
       implements Compaction.Leader {
     @Override
     public long passedMs() {
-      return clocks.passedMs();
+      return clocks.agedToMs();
+    }
+
+    @Override
+    public ClockSteps clockSteps() {
+      return clocks.steps();
     }
 
     @Override
@@ -64,6 +70,7 @@ public final class LeaderServices {
   private final WriteBudget writes;
   private final WriteBudget deliveries;
   private final RetentionChecks retentionChecks;
+  private final RealmClock realmClock;
   private final KafkaTopicChecks kafkaTopicChecks;
   private final Compactions compactions;
   private final PacedQueue importedHistory;
@@ -94,6 +101,7 @@ public final class LeaderServices {
     this.deliveries = new WriteBudget(host, Math.clamp(heapBytes / 32, 4 << 20, 128 << 20));
     this.producerBudget = new ProducerBudget(host, replicas, producerLimits);
     this.groupBudget = new GroupBudget(host, replicas, heapBytes);
+    this.realmClock = new RealmClock(host, catalog);
     this.retentionChecks = new RetentionChecks(host, catalog);
     this.kafkaTopicChecks = new KafkaTopicChecks(host, catalog);
     this.compactions = compactions;
@@ -104,10 +112,14 @@ public final class LeaderServices {
     this.coordinators = coordinators;
   }
 
+  public void start() {
+    realmClock.start();
+  }
+
   public void onLeading(Replica replica, Leadership term) {
     PartitionId partition = replica.id();
     if (partition.isData()) {
-      var clocks = new MemberClocks(host, term.members());
+      var clocks = new MemberClocks(host, term.members(), realmClock);
       var open = new OpenTransactions(host, replica, term, calls);
       var retention = new Retention(host, replica, term, clocks, retentionChecks, open);
       var scheduledDelivery =

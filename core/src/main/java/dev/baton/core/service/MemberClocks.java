@@ -2,6 +2,7 @@ package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.ClockSteps;
 import dev.baton.core.peer.NodeDirectory;
 import java.util.Arrays;
 
@@ -11,16 +12,18 @@ import java.util.Arrays;
  */
 final class MemberClocks {
   /** A peer's time is known only as of its last envelope, which may have been long on its way. */
-  private static final long MAX_DELAY_MS = 120_000;
+  static final long MAX_DELAY_MS = 120_000;
 
   /** Timestamps wait for a clock that is set back by no more than this, as for a leap second. */
   private static final long MAX_STANDSTILL_MS = 1_000;
 
   private final Host host;
   private final Quorum members;
+  private final RealmClock realm;
   private long lastTimestampMs;
 
-  MemberClocks(Host host, Quorum members) {
+  MemberClocks(Host host, Quorum members, RealmClock realm) {
+    this.realm = realm;
     this.host = host;
     this.members = members;
   }
@@ -63,6 +66,16 @@ final class MemberClocks {
     long ownMs = host.scheduler().wallClockMs();
     long[] timesMs = read(ownMs, nowMs);
     return Math.max(0, Math.min(ownMs, timesMs[(timesMs.length - 1) / 2]));
+  }
+
+  /** The time up to which records have aged, from their dates as {@link #steps} corrects them. */
+  long agedToMs() {
+    return Math.min(passedMs(), realm.nowMs());
+  }
+
+  /** Ask after {@link #agedToMs}, as the clocks may jump in between. */
+  ClockSteps steps() {
+    return realm.steps(members);
   }
 
   private static int countUnknown(long[] timesMs) {

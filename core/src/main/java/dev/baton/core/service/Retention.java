@@ -4,6 +4,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.CleanupPolicy;
+import dev.baton.core.model.ClockSteps;
 import dev.baton.core.model.RetentionLimits;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Peers;
@@ -21,6 +22,7 @@ import dev.baton.core.state.KafkaSegments;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,7 @@ final class Retention {
   private final RetentionChecks checks;
   private final OpenTransactions transactions;
   private final HeldReaders readers = new HeldReaders();
+  private final Deletions deletions;
   private long keepMs = Long.MAX_VALUE;
   private long keepBytes = Long.MAX_VALUE;
   private long chunkMs = RetentionLimits.NONE.chunkMs();
@@ -91,6 +94,7 @@ final class Retention {
     this.clocks = clocks;
     this.checks = checks;
     this.transactions = transactions;
+    this.deletions = new Deletions(host.scheduler(), this::wouldEndPass);
     term.whenEnded(this::stop);
     // The last records of an idle partition may be among the inherited entries.
     term.whenOpen(this::onAppended);
@@ -142,6 +146,7 @@ final class Retention {
   void yieldTo(Runnable pass) {
     if (trimming == null) {
       yieldsToPass = true;
+      deletions.onPassBegun();
       pass.run();
     } else {
       nextPass = pass;
@@ -154,13 +159,34 @@ final class Retention {
     enforce();
   }
 
+  Deletions deletions() {
+    return deletions;
+  }
+
+  /** No pass counts while a disk needs the room. */
+  private boolean wouldEndPass(long beforeOffset) {
+    return yieldsToPass
+        && term.takesWrites()
+        && spareBytes() == Long.MAX_VALUE
+        && !data().chunksBetween(swappedTo(), beforeOffset).isEmpty();
+  }
+
+  private long swappedTo() {
+    CleaningPass pass = data().cleaned().pass();
+    return pass == null ? 0 : pass.getDoneTo();
+  }
+
+  private long spareBytes() {
+    return Shares.leastOfAll(host, replica.route(), Retention::overdueShare);
+  }
+
   private void enforce() {
     cancelExpiry();
     // While Apache Kafka leads, the copy follows its log start.
     if (trimming != null || !term.takesWrites() || Routes.isOnKafka(replica.route())) {
       return;
     }
-    var now = new Moment(clocks.passedMs(), host.scheduler().nowMs());
+    var now = new Moment(clocks.agedToMs(), host.scheduler().nowMs());
     readers.note(data().stableOffset(), data().endOffset(), keepMs, now.steadyMs());
     Chunk oldest = data().firstChunk();
     boolean expires = keepMs != Long.MAX_VALUE || keepBytes != Long.MAX_VALUE;
@@ -206,10 +232,8 @@ final class Retention {
 
   /** No chunk that ends past this offset may go while the disks have room. */
   private long heldFrom() {
-    CleaningPass pass = data().cleaned().pass();
-    long swappedTo = pass == null ? 0 : pass.getDoneTo();
     long readTo = Math.min(data().stableOffset(), readers.offset());
-    return Math.min(readTo, yieldsToPass ? swappedTo : Long.MAX_VALUE);
+    return Math.min(readTo, yieldsToPass ? swappedTo() : Long.MAX_VALUE);
   }
 
   /** The end of those that may go, or zero. */
@@ -224,7 +248,7 @@ final class Retention {
 
   /** Whatever holds back a record before this offset keeps more than the disks can spare. */
   private long crowdingBefore(List<Chunk> expired) {
-    long spareBytes = Shares.leastOfAll(host, replica.route(), Retention::overdueShare);
+    long spareBytes = spareBytes();
     for (Chunk chunk : expired.reversed()) {
       spareBytes -= chunk.getBytes();
       if (spareBytes < 0) {
@@ -281,9 +305,14 @@ final class Retention {
   }
 
   private Iterator<Chunk> datedChunks() {
-    return policy == null
-        ? data().chunks().iterator()
-        : KafkaSegments.dated(data().chunks(), data(), policy).iterator();
+    ClockSteps steps = clocks.steps();
+    Stream<Chunk> chunks =
+        policy == null
+            ? data().chunks().stream()
+            : KafkaSegments.dated(data().chunks(), data(), policy);
+    return chunks
+        .map(it -> it.toBuilder().setLastAppendMs(steps.redate(it.getLastAppendMs())).build())
+        .iterator();
   }
 
   private static long ageMs(Chunk chunk, Moment moment) {

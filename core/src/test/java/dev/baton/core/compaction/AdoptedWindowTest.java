@@ -3,10 +3,12 @@ package dev.baton.core.compaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.CleanupPolicy;
+import dev.baton.core.model.ClockSteps;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.PartitionState;
 import dev.baton.core.testing.Samples;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Compaction keeps what a Kafka broker that fetches the partition late would need. */
@@ -56,7 +58,7 @@ class AdoptedWindowTest {
     DataContent data =
         new PartitionState(Samples.emptyPartition().toBuilder().setData(state).build()).data();
     var ages = new Ages();
-    ages.advance(data, 1_000_000, 0);
+    ages.advance(data, 1_000_000, new ClockSteps(List.of()), 0);
     return new Window(data, policy, ages, feedsKafka);
   }
 }

@@ -11,6 +11,14 @@ class ClockStepsTest {
   private final ClockSteps none = new ClockSteps(List.of());
 
   @Test
+  void aStepThatWasUndoneHidesNoLaterOne() {
+    ClockSteps undone = none.with(step(0, 9_000_000));
+
+    assertThat(undone.covers(step(100, 200))).isFalse();
+    assertThat(undone.with(step(100, 200)).standingAt(200).redate(50)).isEqualTo(150);
+  }
+
+  @Test
   void aStepThatSeveralNodesReportCountsOnce() {
     ClockSteps steps = none.with(step(100, 200)).with(step(500, 510)).with(step(101, 201));
 

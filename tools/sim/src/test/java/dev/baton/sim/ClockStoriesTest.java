@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wall clocks that are wrong by more than a topic's retention. */
@@ -127,18 +128,47 @@ class ClockStoriesTest extends Stories {
     assertThat(scenario.readAll(partition)).hasSize(1);
   }
 
-  @Test
-  void recordsExpireOnceMostClocksAgree() {
+  @ParameterizedTest
+  @CsvSource({"-8, 0", "0, 30"})
+  void recordsAgeOnlyByTheTimeThatPassesThoughMostClocksJumpAndAllNodesRestart(
+      int daysBefore, int daysAfter) {
+    start(3, 0);
+    limitRetention(TopicSetting.RETENTION_MS, 60_000);
+    List<Machine> most = List.of(leader(), follower(0));
+    setInTurn(most, daysBefore);
+    scenario.write(partition, 5);
+
+    setInTurn(most, daysAfter);
+    realm.machines().forEach(Machine::kill);
+    realm.machines().forEach(Machine::start);
+    scenario.runFor(50_000);
+    assertThat(scenario.readAll(partition)).hasSize(5);
+
+    scenario.runFor(15_000);
+    assertThat(scenario.readAll(partition)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aJumpThatIsUndoneWhollyOrInPartChangesNoAge(int daysLeft) {
     start(3, 0);
     scenario.write(partition, 5);
-    leader().skewWallClock(30 * DAY_MS);
-    follower(0).skewWallClock(30 * DAY_MS);
-    scenario.runFor(1_000);
+    setInTurn(realm.machines(), 30);
+    setInTurn(realm.machines(), daysLeft);
 
-    limitRetention(TopicSetting.RETENTION_MS, 6 * DAY_MS);
-    scenario.runFor(1_000);
+    limitRetention(TopicSetting.RETENTION_MS, 20_000);
+    scenario.runFor(5_000);
+    assertThat(scenario.readAll(partition)).hasSize(5);
 
+    scenario.runFor(20_000);
     assertThat(scenario.readAll(partition)).isEmpty();
+  }
+
+  private void setInTurn(List<Machine> machines, int days) {
+    for (Machine machine : machines) {
+      machine.skewWallClock(days * DAY_MS);
+      scenario.runFor(1_000);
+    }
   }
 
   /** The batch is kept from committing, as the checks know only payloads as they were sent. */

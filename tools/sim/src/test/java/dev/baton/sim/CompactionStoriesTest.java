@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What compaction does for a topic's users and its operator. */
 class CompactionStoriesTest extends CompactionStories {
@@ -187,6 +188,24 @@ class CompactionStoriesTest extends CompactionStories {
 
     assertThat(swaps()).isGreaterThan(2);
     assertThat(leader().process().broker().startOffset(partition)).isGreaterThan(150);
+  }
+
+  @Test
+  @ExpectedToFail
+  void steadyDeletionsAndCompactionBothMakeProgress() {
+    begin(3, 0);
+    limitRetention(TopicSetting.RETENTION_BYTES, 256 << 10);
+    scenario.clients().padBatches(17_000);
+    write(Collections.nCopies(10, "").toArray(String[]::new));
+    members().forEach(it -> it.drive().slowDownEvenly(100));
+    compact(CLEANUP_POLICY, "compact,delete");
+
+    for (int start = 1; start <= 200; start++) {
+      write("");
+      errands.trim(scenario.clients().connectTo(leader().process()), partition, start, _ -> {});
+    }
+
+    assertThat(swaps()).isGreaterThan(2);
   }
 
   @Test

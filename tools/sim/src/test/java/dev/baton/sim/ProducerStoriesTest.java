@@ -191,6 +191,9 @@ class ProducerStoriesTest extends Stories {
     producer.store(1);
 
     scenario.skipAhead();
+    // A jump of the clocks ages no record.
+    scenario.runFor(2_000);
+    limitRetention(TopicSetting.RETENTION_MS, 2_000);
     changeLeader(change);
     scenario.runFor(1_000);
 

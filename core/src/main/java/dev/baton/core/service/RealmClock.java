@@ -1,0 +1,135 @@
+package dev.baton.core.service;
+
+import dev.baton.core.catalog.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.ClockSteps;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.peer.Peers;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.ClockStep;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The time by which records age: that of the realm's second slowest clock. No leader dates a batch
+ * earlier, and one wrong clock hardly moves it. Where it outruns monotonic time, that step is told
+ * to the peers at once, and kept in the catalog for the nodes that start later.
+ */
+final class RealmClock {
+  private static final long LEAST_STEP_MS = 1_000;
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  /** Among so many, one wrong clock is not the second slowest. */
+  private static final int ENOUGH_CLOCKS = 3;
+
+  private final Host host;
+  private final CatalogCopy catalog;
+
+  /** How far each node's wall clock is ahead of this one's monotonic time. */
+  private final Map<Integer, Long> leadsMs = new TreeMap<>();
+
+  private long leadMs = UNKNOWN;
+  private long leadBeforeStepMs = UNKNOWN;
+  private boolean recording;
+
+  RealmClock(Host host, CatalogCopy catalog) {
+    this.host = host;
+    this.catalog = catalog;
+  }
+
+  void start() {
+    host.scheduler().soon(this::watch);
+  }
+
+  /**
+   * Any step up to it is among {@link #steps}. It is the highest long until two clocks are known.
+   */
+  long nowMs() {
+    long steadyMs = host.scheduler().nowMs();
+    long formerMs = leadMs;
+    leadMs = readLeadMs(steadyMs);
+    if (formerMs != UNKNOWN && Math.abs(leadMs - formerMs) >= LEAST_STEP_MS) {
+      // A step back may undo only a part of the last one forward.
+      leadBeforeStepMs = leadMs > formerMs ? formerMs : leadBeforeStepMs;
+      if (leadMs - LEAST_STEP_MS >= leadBeforeStepMs) {
+        onStep(steadyMs + leadBeforeStepMs, steadyMs + leadMs);
+      }
+    }
+    return leadMs == UNKNOWN ? UNKNOWN : steadyMs + leadMs;
+  }
+
+  /** With those that a partition's members have yet to record. */
+  ClockSteps steps(Quorum members) {
+    long nowMs = nowMs();
+    ClockSteps steps = catalog.content().clockSteps();
+    for (int i = 0; i < members.size(); i++) {
+      NodeState state = host.directory().nodeState(members.node(i));
+      for (ClockStep step : state == null ? List.<ClockStep>of() : state.getClockStepsList()) {
+        steps = steps.with(step);
+      }
+    }
+    return steps.standingAt(nowMs);
+  }
+
+  private long readLeadMs(long steadyMs) {
+    long ownMs = host.scheduler().wallClockMs();
+    var up = new HashSet<Integer>();
+    for (NodeInfo node : host.directory().nodes()) {
+      long leastMs = host.directory().wallClockMs(node.getId(), ownMs, steadyMs);
+      if (leastMs != NodeDirectory.UNKNOWN_TIME) {
+        up.add(node.getId());
+        leadsMs.put(
+            node.getId(),
+            Math.clamp(ownMs, leastMs, leastMs + MemberClocks.MAX_DELAY_MS) - steadyMs);
+      }
+    }
+    if (up.size() >= ENOUGH_CLOCKS) {
+      leadsMs.keySet().retainAll(up);
+    }
+    return leadsMs.values().stream()
+        .sorted()
+        .skip(catalog.content().nodes().size() == 1 ? 0 : 1)
+        .findFirst()
+        .orElse(leadMs);
+  }
+
+  private void onStep(long fromMs, long toMs) {
+    host.observer()
+        .log(
+            "the clocks have jumped forward by "
+                + (toMs - fromMs)
+                + " ms, by which no record ages");
+    tell(unrecorded().with(ClockStep.newBuilder().setFromMs(fromMs).setToMs(toMs).build()).all());
+  }
+
+  private void watch() {
+    host.scheduler().after(Peers.HEARTBEAT_MS, this::watch);
+    var _ = nowMs();
+    var left = new ArrayList<>(unrecorded().all());
+    if (left.removeIf(catalog.content().clockSteps()::covers)) {
+      tell(left);
+    }
+    if (!left.isEmpty() && !recording && catalog.featureLevel() >= FeatureLevel.CLOCK_STEPS) {
+      recording = true;
+      catalog.change(
+          CatalogChange.newBuilder().setClockStep(left.getFirst()), _ -> recording = false);
+    }
+  }
+
+  private ClockSteps unrecorded() {
+    return new ClockSteps(host.directory().nodeState().getClockStepsList());
+  }
+
+  private void tell(List<ClockStep> steps) {
+    host.directory()
+        .setNodeState(
+            host.directory().nodeState().toBuilder().clearClockSteps().addAllClockSteps(steps));
+  }
+}
