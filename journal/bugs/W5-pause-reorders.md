@@ -37,6 +37,8 @@ more than 10 s after the move, and is not held. kafkajs and kafka-go have one ba
 an old leader that has not run for long enough to send it on. (3) A connection with the same client id streams for over 2 s, and is taken for
 another producer's.
 
+The second and third have since been [mostly fixed](recompression-reorders-in-move.md).
+
 **Test.** `SheddingTest.holdsANewcomersPlainBatchUntilTheOldLeaderHasConfirmed`, `PlainBatchesTest`, `UnreadWritesTest` and
 `UnsequencedWritesTest.confirmsToANewLeaderOnlyOnceItHasReadItsClientsAndHasTheirAnswers`.
 `KnownClientFailuresTest.aBatchThatIsDelayedOnItsWayToTheOldLeaderKeepsItsPlace` shows the first case.

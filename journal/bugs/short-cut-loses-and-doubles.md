@@ -19,7 +19,7 @@ elsewhere. That is any producer without idempotence, and idempotent kafkajs and 
 
 **Cost.** Such a producer's writes wait out a cut of up to 10 s. While a partition has no quorum, its held batches take the port's room for writes for 10 s, not 2.
 
-**What remains.** A longer cut, as on Kafka. And a cut that resets connections looks like a node's end, so a batch that was forwarded across it is unknown after 500 ms.
+**What remains.** A longer cut, as on Kafka. A cut that resets connections was [fixed later](reset-taken-for-a-crash.md).
 
 **Tests.** `BatchesInDoubtStoriesTest.andThroughACutOfTheirLeader`, `ConnectionTest.aShortCutClosesNoProducerThatARetryHarms` and
 `CallsTest.aBatchThatARetryHarmsIsHeldForTenSecondsThoughOthersAreRefused`.
