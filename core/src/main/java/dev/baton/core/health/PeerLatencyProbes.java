@@ -109,6 +109,9 @@ public final class PeerLatencyProbes {
   }
 
   public void onProbe(Member from, Probe probe) {
+    if (probe.getIsHung()) {
+      activeUntilMs = scheduler.nowMs() + ACTIVE_FOR_MS;
+    }
     ProbeReply.Builder reply =
         ProbeReply.newBuilder().setSentAtMs(probe.getSentAtMs()).setDiskMs(disk.waitMs());
     peers.send(from, PeerMessage.newBuilder().setProbeReply(reply).build());
@@ -324,7 +327,9 @@ public final class PeerLatencyProbes {
       peer.trips.onSent(nowMs);
       peers.send(
           peer.incarnation,
-          PeerMessage.newBuilder().setProbe(Probe.newBuilder().setSentAtMs(nowMs)).build());
+          PeerMessage.newBuilder()
+              .setProbe(Probe.newBuilder().setIsHung(disk.hungMs() > 0).setSentAtMs(nowMs))
+              .build());
     }
   }
 

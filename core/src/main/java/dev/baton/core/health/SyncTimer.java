@@ -3,13 +3,16 @@ package dev.baton.core.health;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Scheduler;
 
-/** How long this node's disk makes an entry wait. */
+/** How long this node's disk makes an entry or a read wait. */
 final class SyncTimer {
   /** Close to the backlog at which the journal withholds its acknowledgements. */
   private static final double STUCK_BACKLOG = 0.9;
 
   /** Pushing back at the Kafka ports mends a store that is merely overloaded within this time. */
   private static final long STUCK_AFTER_MS = 2_000;
+
+  /** Reads start in order, so under mere load the oldest one changes far more often. */
+  private static final long READ_HUNG_AFTER_MS = 4_000;
 
   private final Journal journal;
   private final Scheduler scheduler;
@@ -18,19 +21,28 @@ final class SyncTimer {
   private long syncingSinceMs = Long.MAX_VALUE;
   private long lastSyncMs;
   private long keptUpAtMs;
+  private long oldestRead;
+  private long oldestSinceMs;
 
   SyncTimer(Journal journal, Scheduler scheduler) {
     this.journal = journal;
     this.scheduler = scheduler;
   }
 
-  /** Times a sync, if the journal has grown since the last call. Returns whether it has. */
+  /**
+   * Times a sync, if the journal has grown since the last call. Returns whether it has, or a read
+   * hangs.
+   */
   boolean sample(long forgetAfterMs) {
     long nowMs = scheduler.nowMs();
     keptUpAtMs = journal.backlog() < STUCK_BACKLOG ? nowMs : keptUpAtMs;
+    if (oldestRead != journal.oldestRead()) {
+      oldestRead = journal.oldestRead();
+      oldestSinceMs = nowMs;
+    }
     if (position == journal.position()) {
       lastSyncMs = nowMs - wroteAtMs > forgetAfterMs ? 0 : lastSyncMs;
-      return false;
+      return hungMs() > 0;
     }
     position = journal.position();
     wroteAtMs = nowMs;
@@ -50,9 +62,19 @@ final class SyncTimer {
     return (int) Math.max(lastSyncMs, scheduler.nowMs() - syncingSinceMs);
   }
 
-  /** The same, or else for how long the store has been stuck. A backlog as such is no fault. */
+  /**
+   * The same, or else for how long the store has been stuck or a read has hung. A backlog as such
+   * is no fault.
+   */
   int waitMs() {
     long stuckMs = journal.backlog() < STUCK_BACKLOG ? 0 : scheduler.nowMs() - keptUpAtMs;
-    return Math.max(syncMs(), stuckMs < STUCK_AFTER_MS ? 0 : (int) stuckMs);
+    return Math.max(Math.max(syncMs(), hungMs()), stuckMs < STUCK_AFTER_MS ? 0 : (int) stuckMs);
+  }
+
+  int hungMs() {
+    long ageMs = scheduler.nowMs() - oldestSinceMs;
+    return oldestRead != 0 && oldestRead == journal.oldestRead() && ageMs >= READ_HUNG_AFTER_MS
+        ? (int) ageMs
+        : 0;
   }
 }

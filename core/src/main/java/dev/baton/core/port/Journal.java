@@ -32,6 +32,9 @@ public interface Journal {
    */
   double backlog();
 
+  /** A number for the disk's oldest read that has not finished, the store's included, or zero. */
+  long oldestRead();
+
   /** The place of the next record: a count of bytes that only rises, across restarts too. */
   long position();
 

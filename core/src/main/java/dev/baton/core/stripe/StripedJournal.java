@@ -47,6 +47,11 @@ final class StripedJournal implements Journal {
   }
 
   @Override
+  public long oldestRead() {
+    return alone().oldestRead();
+  }
+
+  @Override
   public double backlog() {
     return alone().backlog();
   }

@@ -25,6 +25,11 @@ public record MemoryJournal(Scheduler scheduler, List<JournalRecord> records) im
   }
 
   @Override
+  public long oldestRead() {
+    return 0;
+  }
+
+  @Override
   public double backlog() {
     return 0;
   }

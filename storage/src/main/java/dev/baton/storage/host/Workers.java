@@ -1,9 +1,14 @@
 package dev.baton.storage.host;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Passes work between the host's threads. After the first failure, or a stop, nothing more is run,
@@ -17,6 +22,8 @@ public final class Workers {
 
   private final StorageHost host;
   private final AtomicBoolean stopped = new AtomicBoolean();
+  private final AtomicLong readsBegun = new AtomicLong();
+  private final NavigableSet<Long> unfinishedReads = new ConcurrentSkipListSet<>();
 
   public Workers(StorageHost host) {
     this.host = host;
@@ -47,7 +54,19 @@ public final class Workers {
   }
 
   public void onReader(Task task) {
-    submit(host.readers(), task);
+    long number = readsBegun.incrementAndGet();
+    unfinishedReads.add(number);
+    submit(
+        host.readers(),
+        () -> {
+          task.run();
+          unfinishedReads.remove(number);
+        });
+  }
+
+  /** The number of the oldest read that has not finished, or zero. */
+  public long oldestRead() {
+    return requireNonNullElse(unfinishedReads.ceiling(0L), 0L);
   }
 
   /** Long tasks in the background call this between their steps, and go on if it returns true. */

@@ -143,6 +143,11 @@ public final class FileJournal implements Journal, Closeable {
   }
 
   @Override
+  public long oldestRead() {
+    return workers.oldestRead();
+  }
+
+  @Override
   public double backlog() {
     return Math.max(ownBacklog().share(), storeBacklog.get().share());
   }

@@ -18,6 +18,7 @@ public final class Drive {
   private int maxStallMs;
   private int delayMs;
   private int backgroundDelayMs;
+  private int readDelayMs;
   private long microsPerTask;
   private long busyUntilMicros;
   private boolean failing;
@@ -53,6 +54,16 @@ public final class Drive {
   public void slowDownBackground(int delayMs) {
     trace.headline("slow the background of " + name + " by " + delayMs + " ms");
     backgroundDelayMs = delayMs;
+  }
+
+  /** Adds this much to reads alone, as a bad sector's retries do. */
+  public void slowDownReads(int delayMs) {
+    trace.headline("slow the reads of " + name + " by " + delayMs + " ms");
+    readDelayMs = delayMs;
+  }
+
+  long readMicros() {
+    return workMicros() + 1_000L * readDelayMs;
   }
 
   long backgroundMicros() {
@@ -126,6 +137,7 @@ public final class Drive {
     maxStallMs = 0;
     delayMs = 0;
     backgroundDelayMs = 0;
+    readDelayMs = 0;
     microsPerTask = 0;
     contents.heal();
   }

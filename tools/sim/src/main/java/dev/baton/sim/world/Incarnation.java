@@ -118,7 +118,7 @@ public final class Incarnation {
             loop::soon,
             diskWork,
             task -> realm.timeline().afterMicros(drive.backgroundMicros(), () -> loop.run(task)),
-            diskWork,
+            task -> realm.timeline().afterMicros(drive.readMicros(), () -> loop.run(task)),
             loop::after,
             _ -> {},
             dice.fork(),
