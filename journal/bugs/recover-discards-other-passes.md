@@ -22,7 +22,7 @@ part of a chunk in a store that was set aside. `Sweeper` then freed the readable
 **Rejected,** on paper. Choosing between log and manifest loses whatever only the other has. Mending before the recovered leg starts would read every table in every recovery,
 and would miss a partition that has a quorum, as when a source is restored in mid-move. Filling a hole in its old slot breaks the rule that a slot is written once.
 
-**Cost.** Rebuilding needs feature level 10, which the command raises if it must. A leader of the last release makes no search, and now also gets manifests uncut.
+**Cost.** Rebuilding needs feature level 10, which the command raises if it must. A leader of the last release makes no search, so the command waits until it runs this build. A node of that release that runs the command gets manifests uncut.
 A replica that lacks records keeps replaced chunks for longer. Records from before a pass can bring back a key whose tombstone has gone, as other lost deletions are undone.
 Damage that no read has met is not in the preview: it is listed when it is found.
 

@@ -486,13 +486,14 @@ final class Abandonment {
   private void writeOff(
       Survey.Item item, List<Copy> copies, Inventory inventory, boolean stranded, boolean now) {
     List<LostRecords> gone = lostRecords(copies, stranded);
+    boolean needsSearch = WriteOffs.needsSearch(item, inventory);
     if (!gone.stream().allMatch(LostRecords::isScheduled)) {
       note(
           item,
           Kind.HISTORY,
           "loses "
               + LostRecords.describe(gone)
-              + WriteOffs.reservation(item, inventory)
+              + WriteOffs.reservation(needsSearch)
               + TransactionLosses.describeGaps(copies));
     }
     if (gone.stream().anyMatch(LostRecords::isScheduled)) {
@@ -504,6 +505,7 @@ final class Abandonment {
           .send(
               item,
               inventory.holders(item.id()),
+              needsSearch,
               gone,
               orders.part(
                   it ->

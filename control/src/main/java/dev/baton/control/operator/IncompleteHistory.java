@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  *
  * @param certain whether its leader has led since before the poll. Its holes are then older than
  *     every answer, and are not just writes that came after some of those
- * @param reservation see {@link WriteOffs#reservation}
+ * @param needsSearch see {@link WriteOffs#needsSearch}
  * @param transactions see {@link TransactionLosses#describeGaps}
  */
 record IncompleteHistory(
@@ -27,7 +27,7 @@ record IncompleteHistory(
     List<LostRecords> records,
     boolean certain,
     List<Integer> holders,
-    String reservation,
+    boolean needsSearch,
     String transactions) {
   static Optional<IncompleteHistory> of(
       Survey.Item item, Inventory inventory, Set<Route> routesBefore) {
@@ -54,7 +54,7 @@ record IncompleteHistory(
                         && routesBefore.contains(route)
                         && !inventory.awaitsStrays(route),
                     inventory.holders(item.id()),
-                    WriteOffs.reservation(item, inventory),
+                    WriteOffs.needsSearch(item, inventory),
                     TransactionLosses.describeGaps(copies)));
   }
 
@@ -64,7 +64,7 @@ record IncompleteHistory(
     return part.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            new IncompleteHistory(item, part, certain, holders, reservation, transactions));
+            new IncompleteHistory(item, part, certain, holders, needsSearch, transactions));
   }
 
   RecoveryPlan.Partition describe(boolean recovered) {
@@ -81,7 +81,10 @@ record IncompleteHistory(
         0,
         offsets.isEmpty() ? -1 : offsets.getFirst().getFrom(),
         offsets.isEmpty() ? -1 : offsets.getLast().getTo(),
-        lost + ", which no disk holds" + (recovered ? "" : reservation) + transactions,
+        lost
+            + ", which no disk holds"
+            + WriteOffs.reservation(needsSearch && !recovered)
+            + transactions,
         recovered);
   }
 }

@@ -298,6 +298,7 @@ final class UncleanRecovery {
                     .send(
                         history.item(),
                         history.holders(),
+                        history.needsSearch(),
                         history.records(),
                         orders.part(
                             outcome -> {

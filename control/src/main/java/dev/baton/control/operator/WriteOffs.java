@@ -43,15 +43,24 @@ record WriteOffs(Host host, CatalogCopy catalog, Calls calls, Inquiries inquirie
     return hasBeenCompacted(item) && catalog.featureLevel() < FeatureLevel.REBUILT_CHUNKS;
   }
 
+  /** Whether files that no replica lists may have its lost records. */
+  static boolean needsSearch(Survey.Item item, Inventory inventory) {
+    return hasBeenCompacted(item) || !inventory.withStrays(item.id()).isEmpty();
+  }
+
   /** A clause for a list of lost records that have yet to be searched for. */
-  static String reservation(Survey.Item item, Inventory inventory) {
-    return hasBeenCompacted(item) || !inventory.withStrays(item.id()).isEmpty()
+  static String reservation(boolean needsSearch) {
+    return needsSearch
         ? ", unless files that are set aside or from another compaction have them"
         : "";
   }
 
   void send(
-      Survey.Item item, List<Integer> holders, List<LostRecords> all, Consumer<Outcome> done) {
+      Survey.Item item,
+      List<Integer> holders,
+      boolean needsSearch,
+      List<LostRecords> all,
+      Consumer<Outcome> done) {
     var chunks = new Gather();
     var outcome = new Outcome(new HashSet<>(), new ArrayList<>());
     for (LostRecords records : all) {
@@ -73,7 +82,7 @@ record WriteOffs(Host host, CatalogCopy catalog, Calls calls, Inquiries inquirie
           records,
           order ->
               order.ifPresentOrElse(
-                  it -> order(item, holders, it, note),
+                  it -> order(item, holders, needsSearch, it, note),
                   () -> note.accept(Finding.getDefaultInstance())));
     }
     chunks.then(() -> done.accept(outcome));
@@ -113,11 +122,26 @@ record WriteOffs(Host host, CatalogCopy catalog, Calls calls, Inquiries inquirie
   }
 
   private void order(
-      Survey.Item item, List<Integer> holders, WriteOff order, Consumer<Finding> done) {
+      Survey.Item item,
+      List<Integer> holders,
+      boolean needsSearch,
+      WriteOff order,
+      Consumer<Finding> done) {
     int leader = item.route().getLeader();
     NodeInfo info = host.directory().info(leader);
     if (info != null && info.getMaxFeatureLevel() < FeatureLevel.REBUILT_CHUNKS) {
-      // A leader of an earlier release makes no search.
+      // A leader of an earlier release makes no search, so it must not decide where one could help.
+      if (needsSearch
+          && host.directory().selfInfo().getMaxFeatureLevel() > info.getMaxFeatureLevel()) {
+        var obstacle =
+            Finding.Obstacle.newBuilder()
+                .setCause(
+                    "its leader would give up records that files may hold: start node "
+                        + leader
+                        + " with this build");
+        done.accept(Finding.newBuilder().setObstacle(obstacle).build());
+        return;
+      }
       calls.call(
           item.id(),
           Requests.write(

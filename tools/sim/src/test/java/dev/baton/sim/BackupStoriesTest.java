@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Transaction;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.simulated.MemoryDisk;
@@ -70,6 +72,36 @@ class BackupStoriesTest extends MarkerStories {
 
     assertThat(keys()).containsSequence(TABLE).contains("committed").doesNotContain("aborted");
     demandThatItGoesOn();
+  }
+
+  @Test
+  void backupsOfTheLastReleaseWaitForEveryNodeToRunThisOneAndRaiseTheLevel() throws IOException {
+    start(Layout.of(3, 0), 1, it -> it.foundAt(FeatureLevel.REBUILT_CHUNKS - 1));
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    other = scenario.createTopic("other", 1);
+    writeTheTable();
+    Map<Machine, MemoryDisk> before = backUp();
+    Map<Machine, MemoryDisk> after = passAndBackUp();
+    Machine best = leader();
+    Machine upgraded = follower(0);
+    for (Machine member : members()) {
+      member.restore(mixed((member.equals(best) ? after : before).get(member), before.get(member)));
+    }
+    upgraded.install("next", FeatureLevel.LATEST);
+    realm.heal();
+    scenario.runFor(3_000);
+
+    scenario.runUntil(
+        "it is refused",
+        () -> scenario.askToRecover(upgraded, true).toString().contains("with this build"));
+    for (Machine machine : realm.allBut(List.of(upgraded))) {
+      machine.kill();
+      machine.install("next", FeatureLevel.LATEST);
+    }
+    recover();
+
+    assertThat(keys()).containsSequence(TABLE);
+    assertThat(leader().process().status().featureLevel()).isEqualTo(FeatureLevel.REBUILT_CHUNKS);
   }
 
   @Test
@@ -205,6 +237,10 @@ class BackupStoriesTest extends MarkerStories {
       changeLeader(Change.HANDOFF);
       awaitRelease();
     }
+    writeTheTable();
+  }
+
+  private void writeTheTable() {
     keyed = new KeyedTopics(scenario);
     write(FIRST, 0, "aborted");
     write(OTHER, 0, "committed");
