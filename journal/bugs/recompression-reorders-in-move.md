@@ -21,4 +21,7 @@ connection's first batch for each moved partition takes a round trip between nod
 **What remains.** A backlog that outlasts the limit. One whose connection has so far written only other topics gets 2 s, as does one that is itself held for a
 partition that has come the other way. librdkafka can still refresh by itself in the milliseconds in which a close is on its way.
 
+Three older cases stay too, each with its expected failure. A batch that reaches the old leader after it has confirmed, or that was sent before a leader in between,
+looks like a batch that must not be awaited. And an idle Java producer can start a burst across its close. Each drain could wait 5 minutes for its own refresh instead, which was not tried.
+
 **Tests.** The last four of `UnreadWritesTest`, and `DetoursTest.aProducerThatAwaitsItsAnswersHasArrived`.
