@@ -156,6 +156,17 @@ public final class GroupApi {
         answer -> done.accept(answer.error()));
   }
 
+  /** See {@link TransactionCalls#enrolRecreated}. The codes are those of {@link #enrol}. */
+  public void enrolRecreated(
+      String transactionalId,
+      long producerId,
+      short epoch,
+      PartitionId partition,
+      Consumer<Errors> done) {
+    TransactionCalls.enrolRecreated(
+        broker, TransactionCalls.name(transactionalId, producerId, epoch), partition, done);
+  }
+
   /** Aborts an open transaction for an operator, as its timeout would. */
   public void abort(Transaction open, Consumer<Errors> done) {
     TransactionCalls.abort(broker, open, answer -> done.accept(answer.error()));

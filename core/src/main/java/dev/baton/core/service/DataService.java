@@ -196,9 +196,7 @@ final class DataService implements Service {
     ProducerTable producers = replica.state().data().producers();
     Records sent = SplitBatches.withoutKeptRest(whole, unnoted, producers::wasSkippedByRecovery);
     Records records =
-        sent.getPredecessor() == Records.Predecessor.LOST
-                && replica.state().data().hasWrittenSinceLoss(sent.getProducerId())
-                && !SplitBatches.followsOnlyCompleted(sent, producers::nextSequence)
+        sent.getPredecessor() == Records.Predecessor.LOST && hasLostNothingBefore(sent)
             ? sent.toBuilder().clearPredecessor().build()
             : sent;
     loadMeter.onRequest(records.getPayload().size());
@@ -225,6 +223,12 @@ final class DataService implements Service {
           () -> appendOrRefuse(records, done),
           () -> done.accept(Replies.of(Status.NO_LEADER)));
     }
+  }
+
+  private boolean hasLostNothingBefore(Records batch) {
+    DataContent data = replica.state().data();
+    return data.hasWrittenSinceLoss(batch.getProducerId())
+        && !SplitBatches.followsOnlyCompleted(batch, data.producers()::nextSequence);
   }
 
   private void refuseForGap(Records records, Consumer<Reply> done) {
@@ -408,9 +412,12 @@ final class DataService implements Service {
 
   /**
    * The port searches the log for a forgotten producer's batch. It must know what it can miss, and
-   * what the batch's timestamps prove.
+   * what the batch's timestamps prove. Of a gap, it must know whether the producer could resume.
    */
   private Reply withEvidence(Records records, Reply reply) {
+    if (reply.getStatus() == Status.SEQUENCE_GAP) {
+      return reply.toBuilder().setKnowsProducer(hasLostNothingBefore(records)).build();
+    }
     if (reply.getStatus() != Status.PRODUCER_FORGOTTEN) {
       return reply;
     }

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * have ended there. Only a marker ends one: a timeout here could tear a commit during a cut.
  *
  * <p>Only the latest producers' ended transactions are kept. A late request of a forgotten one can
- * open it again. But no port acknowledges such a batch, as the coordinator does not enrol it, and
- * the leader then asks the coordinator, which has it aborted.
+ * open it again, but only if its coordinator took it before the end. The leader then asks the
+ * coordinator, which has it aborted.
  */
 public final class TransactionTable {
   static final int MAX_OPEN = 10_000;

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Transaction;
@@ -77,6 +78,32 @@ public final class TransactionCalls {
     var enrol = TransactionCall.Enrol.newBuilder().setTransaction(transaction).setOpens(opens);
     partitions.forEach(partition -> enrol.addPartitions(partition.packed()));
     send(broker, transaction, TransactionCall.newBuilder().setEnrol(enrol), done);
+  }
+
+  /**
+   * Does what AddPartitionsToTxn would, for a partition that has replaced one of the open
+   * transaction's. Clients know partitions by name, so they do not add it again.
+   */
+  public static void enrolRecreated(
+      Broker broker, Transaction transaction, PartitionId partition, Consumer<Errors> done) {
+    var enrol =
+        TransactionCall.Enrol.newBuilder()
+            .setTransaction(transaction)
+            .addPartitions(partition.packed())
+            .setRecreated(true);
+    Consumer<Answer> begin =
+        answer -> {
+          if (answer.error() != Errors.NONE) {
+            done.accept(answer.error());
+            return;
+          }
+          Transaction open = transaction.toBuilder().setSerial(answer.serial()).build();
+          broker.call(
+              partition,
+              Requests.begin(open, answer.abortedSerial()),
+              it -> done.accept(Replies.isOk(it) ? Errors.NONE : Errors.COORDINATOR_NOT_AVAILABLE));
+        };
+    send(broker, transaction, TransactionCall.newBuilder().setEnrol(enrol), begin);
   }
 
   public static void abort(Broker broker, Transaction transaction, Consumer<Answer> done) {

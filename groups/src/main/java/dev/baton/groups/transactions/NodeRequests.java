@@ -1,6 +1,7 @@
 package dev.baton.groups.transactions;
 
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Reply;
@@ -47,9 +48,11 @@ final class NodeRequests {
       return;
     }
     Set<Long> missing = Transactions.missing(row, request.getPartitionsList());
-    if (missing.isEmpty()) {
-      answerProven(
-          new Answer(Errors.NONE, row.getSerial(), row.getAbortedSerial()).toReply(), done);
+    if (request.getRecreated()) {
+      enrolRecreated(
+          name.getId(), row, PartitionId.unpack(request.getPartitions(0)), missing, done);
+    } else if (missing.isEmpty()) {
+      answerProven(enrolledIn(row), done);
     } else if (!request.getOpens() || serialOf(row) != 0) {
       answerProven(new Answer(Errors.INVALID_TXN_STATE, 0).toReply(), done);
     } else if (Transactions.areTooMany(row, missing)) {
@@ -57,6 +60,47 @@ final class NodeRequests {
     } else {
       enrolMissing(name.getId(), row, missing, new Answer(Errors.NONE, 0).toReply(), done);
     }
+  }
+
+  /** The deleted partition stays a participant, so that the call can be repeated. */
+  private void enrolRecreated(
+      String id,
+      TransactionRow row,
+      PartitionId partition,
+      Set<Long> missing,
+      Consumer<Reply> done) {
+    if (isAbsent(partition)) {
+      // A catalog that has the new topic has the deletion too.
+      done.accept(BUSY);
+    } else if (serialOf(row) == 0
+        || Transactions.areTooMany(row, missing)
+        || row.getPartitionsList().stream()
+            .noneMatch(it -> mayReplace(partition, PartitionId.unpack(it)))) {
+      answerProven(new Answer(Errors.INVALID_TXN_STATE, 0).toReply(), done);
+    } else if (missing.isEmpty()) {
+      answerProven(enrolledIn(row), done);
+    } else {
+      enrolMissing(id, row, missing, enrolledIn(row), done);
+    }
+  }
+
+  /**
+   * The catalog does not keep which name a deleted number had. A false match only enrols a
+   * partition that the transaction's own producer writes to, and may write to.
+   */
+  private boolean mayReplace(PartitionId partition, PartitionId participant) {
+    return participant.isData()
+        && participant.index() == partition.index()
+        && participant.topic() < partition.topic()
+        && isAbsent(participant);
+  }
+
+  private boolean isAbsent(PartitionId partition) {
+    return shard.broker().catalog().topic(partition.topic()) == null;
+  }
+
+  private static Reply enrolledIn(TransactionRow row) {
+    return new Answer(Errors.NONE, row.getSerial(), row.getAbortedSerial()).toReply();
   }
 
   /**

@@ -3,8 +3,12 @@ package dev.baton.kafka.produce;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.codec.ProtoWriter;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Records.Predecessor;
 import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Topic;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
@@ -48,6 +52,9 @@ final class PartitionWrite {
   /** Its producer is forgotten, and it is not in the log. */
   boolean resumes;
 
+  /** Its coordinator has said, since the batch arrived, that its transaction has the partition. */
+  boolean enrolled;
+
   Errors error = Errors.NONE;
   @Nullable String errorMessage;
   long baseOffset = -1;
@@ -68,6 +75,18 @@ final class PartitionWrite {
 
   Records records() {
     return request().getWrite().getRecords();
+  }
+
+  Topic topic() {
+    return requireNonNull(rules).topic;
+  }
+
+  /** Its request, with what is known of the batch before it. */
+  Request after(Predecessor known) {
+    return known == Predecessor.UNKNOWN
+        ? request()
+        : Requests.write(
+            Entry.newBuilder().setRecords(records().toBuilder().setPredecessor(known)));
   }
 
   boolean hasFailed() {

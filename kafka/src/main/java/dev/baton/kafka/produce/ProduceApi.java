@@ -1,10 +1,6 @@
 package dev.baton.kafka.produce;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
@@ -12,7 +8,6 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Records.Predecessor;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
-import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.clients.ClientLibrary;
@@ -137,10 +132,20 @@ public final class ProduceApi {
     return batch.hasTransactional() && batch.getTransactional().getOpens();
   }
 
+  /**
+   * Before KIP-890, a client enrols a partition once, by a name that a new topic may have taken.
+   */
+  private static boolean mayEnrolAgain(PartitionWrite write) {
+    Topic topic = write.topic();
+    boolean mayBeRecreated = topic.getFirstEpoch() > 0 || topic.getFormerProducersCount() > 0;
+    return !write.enrolled && (opensTransaction(write.records()) || mayBeRecreated);
+  }
+
   /** One request, from its checked batches to its response. */
   private final class Production implements Api.TopicStep {
     final Exchange exchange;
     final ProduceMessage message;
+    final SequenceGaps gaps;
 
     /** The writes that await their outcome, and one more until all have started. */
     int unfinished = 1;
@@ -157,6 +162,7 @@ public final class ProduceApi {
     Production(Exchange exchange, ProduceMessage message) {
       this.exchange = exchange;
       this.message = message;
+      gaps = new SequenceGaps(mirror, redirects, exchange);
     }
 
     @Override
@@ -289,7 +295,7 @@ public final class ProduceApi {
       } else if (!shed(write, partition)) {
         unfinished++;
         noteEarlierRefusal(write, partition);
-        Request request = withPredecessor(write, topic, partition);
+        Request request = write.after(gaps.onSent(topic, partition, write.records()));
         whenEnrolled(write, partition, () -> call(write, partition, request));
       }
     }
@@ -309,8 +315,7 @@ public final class ProduceApi {
     private void refuseByConfig(PartitionWrite write, PartitionId partition, ApiException refusal) {
       Errors error = Errors.forException(refusal);
       String cause = refusal.getMessage();
-      if (!exchange.isCatalogConfirmed()
-          || !requireNonNull(write.rules).topic.equals(topicOf(write))) {
+      if (!exchange.isCatalogConfirmed() || !write.topic().equals(topicOf(write))) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
         write.fail(Errors.NOT_LEADER_OR_FOLLOWER, cause + " as far as this node can tell");
       } else if (!write.records().hasProducerId()) {
@@ -323,7 +328,7 @@ public final class ProduceApi {
     private void refuseUnlessStored(
         PartitionWrite write, PartitionId partition, Errors error, @Nullable String cause) {
       // A producer that gives the batch up will not fill the gap behind it.
-      if (!leavesGaps(write.records())) {
+      if (!gaps.leavesGaps(write.records())) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
       }
       unfinished++;
@@ -365,87 +370,44 @@ public final class ProduceApi {
       }
     }
 
-    /** Only a deleted topic or a recovery gives a producer a reason to skip sequences. */
-    private Request withPredecessor(PartitionWrite write, Topic topic, PartitionId partition) {
-      Records batch = write.records();
-      Predecessor known = exchange.client().refusedBatches().onSent(partition, batch);
-      Route route = known == Predecessor.NONE ? mirror.route(partition) : null;
-      if (route != null && route.getRecovered()) {
-        known = Predecessor.LOST;
-      }
-      if (known != Predecessor.LOST && skipsSequences(batch)) {
-        known = Predecessor.REFUSED;
-      }
-      boolean tell =
-          known == Predecessor.NONE
-              ? ProducerRanges.cover(
-                  topic.getFormerProducersList(), batch.getProducerId(), batch.getProducerEpoch())
-              : known != Predecessor.UNKNOWN;
-      return tell
-          ? Requests.write(Entry.newBuilder().setRecords(batch.toBuilder().setPredecessor(known)))
-          : write.request();
-    }
-
-    /** Whether a gap before the batch is real, and must be reported with no wait or retry. */
-    private boolean skipsSequences(Records batch) {
-      return batch.getProducerEpoch() > 0 && exchange.client().profile().has(Trait.SKIPS_SEQUENCES);
-    }
-
-    private boolean leavesGaps(Records batch) {
-      return batch.getProducerEpoch() > 0 && exchange.client().profile().has(Trait.LEAVES_GAPS);
-    }
-
-    private boolean renumbersInFlight(Records batch) {
-      return !batch.hasTransactional()
-          && exchange.client().profile().has(Trait.RENUMBERS_IN_FLIGHT);
-    }
-
-    /** A producer sends its oldest batch first, so nothing can fill a gap before that one. */
-    private boolean isRealGap(PartitionId partition, Records batch) {
-      Route route = mirror.route(partition);
-      return skipsSequences(batch)
-          || ((leavesGaps(batch) || (renumbersInFlight(batch) && batch.getProducerEpoch() > 0))
-              && route != null
-              && redirects.isLedHere(route)
-              && !mayHaveUnbarredCopy(partition, route)
-              && exchange.isNextToBeAnswered()
-              && exchange.client().refusedBatches().isOldest(partition, batch));
-    }
-
-    /** Below feature level 6 a refusal bars nothing, and a former leader may yet forward a copy. */
-    private boolean mayHaveUnbarredCopy(PartitionId partition, Route route) {
-      return mirror.catalog().featureLevel() < FeatureLevel.PROOFS
-          && redirects.expectsNewcomers(partition, route);
-    }
-
     private void whenEnrolled(PartitionWrite write, PartitionId partition, Runnable step) {
-      if (!opensTransaction(write.records())) {
+      if (!opensTransaction(write.records()) || enrolments.remembers(write.records(), partition)) {
         step.run();
         return;
       }
       enrolment = enrolment == null ? enrolments.begin(write.records()) : enrolment;
-      enrolment.add(
-          partition,
-          error -> {
-            if (error == Errors.NONE) {
-              step.run();
-            } else {
-              refuseUnenrolled(write, partition, error);
-            }
-          });
+      enrolment.add(partition, error -> onEnrolled(write, partition, error, step));
+    }
+
+    private void onEnrolled(
+        PartitionWrite write, PartitionId partition, Errors error, Runnable step) {
+      if (error == Errors.NONE) {
+        write.enrolled = true;
+        step.run();
+      } else {
+        refuseUnenrolled(write, partition, error);
+      }
     }
 
     private void call(PartitionWrite write, PartitionId partition, Request unvouched) {
       Request request =
-          write.records().hasTransactional() ? vouching().vouchFor(unvouched) : unvouched;
+          write.records().hasTransactional()
+              ? vouching().vouchFor(write.enrolled ? unvouched : Enrolments.onlyJoining(unvouched))
+              : unvouched;
       mirror.call(
           partition,
           write.records().hasProducerId() && exchange.client().profile().isHarmedByUnknownOutcome()
               ? request.toBuilder().setRetryHarms(true).build()
               : request,
           reply -> {
-            if (reply.getStatus() == Status.SEQUENCE_GAP && isRealGap(partition, write.records())) {
-              refuseForGap(write, partition, request.getWrite().getRecords());
+            if (reply.getStatus() == Status.SEQUENCE_GAP) {
+              onGap(write, partition, request.getWrite().getRecords(), reply);
+            } else if (reply.getStatus() == Status.NOT_IN_TRANSACTION && mayEnrolAgain(write)) {
+              enrolments.renew(
+                  write.records(),
+                  partition,
+                  error ->
+                      onEnrolled(write, partition, error, () -> call(write, partition, unvouched)));
             } else if (reply.getDoubtedInSerial() > 0) {
               vouching()
                   .onDoubt(
@@ -457,6 +419,16 @@ public final class ProduceApi {
               written(write, partition, reply);
             }
           });
+    }
+
+    private void onGap(PartitionWrite write, PartitionId partition, Records sent, Reply gap) {
+      switch (gaps.remedyFor(write.topic(), partition, sent, gap)) {
+        case RETRY -> written(write, partition, gap);
+        case RESUME ->
+            call(
+                write, partition, write.after(gaps.reasonToResume(write.topic(), partition, sent)));
+        case REFUSE -> refuseForGap(write, partition, sent);
+      }
     }
 
     private Vouching vouching() {
@@ -575,7 +547,7 @@ public final class ProduceApi {
         write.baseOffset = noOffset(write.records());
         write.fail(errorOf(reply.getStatus()), reply.getReason());
       } else if (reply.getTooLarge()) {
-        if (!leavesGaps(write.records())) {
+        if (!gaps.leavesGaps(write.records())) {
           refused.onRefused(partition, write.records());
         }
         write.fail(Errors.MESSAGE_TOO_LARGE, reply.getReason());
@@ -600,7 +572,7 @@ public final class ProduceApi {
     }
 
     private Errors errorFor(Records batch, Reply reply) {
-      if (reply.getStatus() == Status.STALE_PRODUCER_EPOCH && renumbersInFlight(batch)) {
+      if (reply.getStatus() == Status.STALE_PRODUCER_EPOCH && gaps.renumbersInFlight(batch)) {
         // Only this copy is stale: its producer has the batch under new numbers, and must send it.
         return Errors.NOT_LEADER_OR_FOLLOWER;
       }

@@ -2,6 +2,7 @@ package dev.baton.kafka.transaction;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Request;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.mirror.Mirror;
 import java.util.ArrayList;
@@ -23,7 +24,15 @@ public final class Enrolments {
   /** One that is forgotten is only enrolled again. */
   private static final int MAX_REMEMBERED = 4_096;
 
-  private record Enrolled(String id, long producerId, int epoch, PartitionId partition) {}
+  private record Enrolled(String id, long producerId, int epoch, PartitionId partition) {
+    Enrolled(Records batch, PartitionId partition) {
+      this(
+          batch.getTransactional().getId(),
+          batch.getProducerId(),
+          batch.getProducerEpoch(),
+          partition);
+    }
+  }
 
   private final Mirror mirror;
   private final GroupApi coordinators;
@@ -40,11 +49,37 @@ public final class Enrolments {
     return new Enrolment(batch);
   }
 
-  private void ask(Enrolment it) {
-    mirror.<Errors>ask(
-        (_, done) ->
-            coordinators.enrol(it.transactionalId, it.producerId, it.epoch, it.partitions, done),
-        it::settle);
+  /** If so, the batch need not wait for the coordinator, and is sent as {@link #onlyJoining}. */
+  public boolean remembers(Records batch, PartitionId partition) {
+    return committed.contains(new Enrolled(batch, partition));
+  }
+
+  /**
+   * The write of a batch that cannot open its transaction. An enrolment that is only remembered may
+   * be of a producer that has since been fenced, and whose marker the partition has forgotten.
+   */
+  public static Request onlyJoining(Request write) {
+    if (!write.getWrite().getRecords().getTransactional().getOpens()) {
+      return write;
+    }
+    Request.Builder joining = write.toBuilder();
+    joining.getWriteBuilder().getRecordsBuilder().getTransactionalBuilder().clearOpens();
+    return joining.build();
+  }
+
+  /** Asks the coordinator about a batch that has not found its transaction open. */
+  public void renew(Records batch, PartitionId partition, Consumer<Errors> done) {
+    Enrolment it = begin(batch);
+    if (batch.getTransactional().getOpens()) {
+      it.add(partition, done);
+      it.send();
+    } else {
+      mirror.<Errors>ask(
+          (_, answer) ->
+              coordinators.enrolRecreated(
+                  it.transactionalId, it.producerId, it.epoch, partition, answer),
+          done);
+    }
   }
 
   /** One request's partitions, which go to the coordinator in one call. */
@@ -61,20 +96,16 @@ public final class Enrolments {
       epoch = (short) batch.getProducerEpoch();
     }
 
-    /** Gives the outcome of {@link GroupApi#enrol}, at once if the partition is enrolled. */
+    /** Gives the outcome of {@link GroupApi#enrol}. */
     public void add(PartitionId partition, Consumer<Errors> done) {
-      if (committed.contains(enrolled(partition))) {
-        done.accept(Errors.NONE);
-      } else {
-        partitions.add(partition);
-        waiting.add(done);
-      }
+      partitions.add(partition);
+      waiting.add(done);
     }
 
     public void send() {
-      if (!partitions.isEmpty()) {
-        ask(this);
-      }
+      mirror.<Errors>ask(
+          (_, done) -> coordinators.enrol(transactionalId, producerId, epoch, partitions, done),
+          this::settle);
     }
 
     private Enrolled enrolled(PartitionId partition) {

@@ -42,6 +42,8 @@ public final class TransactionChecks implements Witness {
   }
 
   public void watch(PartitionId id, TopicPartition partition, Map<String, String> topicConfigs) {
+    // Any earlier records under this name went with their deleted topic.
+    transactions.forEach(it -> it.records.removeIf(sent -> sent.partition().equals(partition)));
     var log = new OneKafkaLog(partition, records::get, this::ended);
     logsById.put(id, log);
     logs.put(partition, log);
@@ -168,8 +170,9 @@ public final class TransactionChecks implements Witness {
 
   /** A scheduled message of a committed transaction that has yet to appear, if there is one. */
   public @Nullable SentRecord firstUndelivered() {
-    return records.stream()
-        .filter(it -> it.transaction() != null && it.isCommitted() && !log(it.partition()).has(it))
+    return transactions.stream()
+        .flatMap(it -> it.records.stream())
+        .filter(it -> it.isCommitted() && !log(it.partition()).has(it))
         .findFirst()
         .orElse(null);
   }
