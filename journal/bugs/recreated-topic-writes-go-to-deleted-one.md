@@ -19,3 +19,6 @@ Requests share a check, which runs while they are stored. The controller is aske
 **Measured** once each, with librdkafka at 100 writes a second. The worst wait was 0.2 s with the controller frozen, and 0.6 s with a released leader cut from all of Kafka.
 
 **Test.** `AdoptionStoriesTest.aWriteIsNotAcknowledgedOnceKafkaHasDeletedItsTopic` and `writesGoOnWhileAnyNodeReachesKafkaAndResumeWhenItIsBack`, and `TopicSearchTest`.
+
+**A test that changed.** `GroupAdoptionIT` demanded that released partitions take writes with all of Kafka killed. Baton cannot tell that from a Kafka that deletes topics behind a cut,
+so the test now runs `abandon kafka` first. On starved cores it passed once, and twice failed before the kill with Java's `StaleMemberEpochException`. One of those was in the hold, under Kafka's own coordinator. Neither was traced.

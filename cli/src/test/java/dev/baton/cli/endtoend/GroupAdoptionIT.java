@@ -91,7 +91,8 @@ class GroupAdoptionIT {
   }
 
   @Test
-  void groupsRebalanceThroughTheReleaseAndNeedNoKafkaBeforeItIsRetired() throws Exception {
+  void groupsRebalanceThroughTheReleaseAndOutliveAKafkaThatIsLostBeforeItIsRetired()
+      throws Exception {
     start(
         "group.consumer.min.heartbeat.interval.ms=100", "group.consumer.heartbeat.interval.ms=100");
     kafka.admin().createTopics(List.of(new NewTopic("other", 1, (short) 3))).all().get();
@@ -108,6 +109,7 @@ class GroupAdoptionIT {
       commits.awaitProgress("After the release");
 
       kafka.killAll();
+      realm.baton("abandon", "kafka", "--accept-loss");
 
       try (var newcomer = new CountingWriter(realm.bootstrap("new"), List.of(ORDERS))) {
         newcomer.awaitProgress();

@@ -15,6 +15,7 @@ import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Upstream;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,9 +52,14 @@ record KafkaAbandonment(
     var found = new Losses(Adoptions.KAFKA, isOver, false, losses(kafka, items), word.needed());
     if (isOver || kafka.getAbandoned()) {
       done.accept(found);
-    } else if (adopter.side().filter(Adopter.KafkaSide::answers).isPresent()
-        || adopter.otherFollower().isPresent()) {
+    } else if (adopter.side().filter(Adopter.KafkaSide::answers).isPresent()) {
       failed.accept(Replies.refused("Kafka is not lost: its controller answers"));
+    } else if (adopter.otherFollower().isPresent()) {
+      // That node may have yet to say that it has lost Kafka too.
+      failed.accept(
+          Replies.of(
+              Status.NOT_YET,
+              "Kafka is not lost: its controller answers node " + adopter.otherFollower().get()));
     } else if (!request.acceptLoss()) {
       done.accept(found);
     } else if (!Replies.isOk(word.verdict())) {
