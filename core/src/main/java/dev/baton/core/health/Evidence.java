@@ -16,8 +16,8 @@ record Evidence(Suspect.Cause cause, int points) {
   /** The least that an interval counts against a peer that serves nobody. */
   private static final int HOPELESS_POINTS = 5;
 
-  /** A verdict then takes a second of such waits, in which one burst's queue has time to drain. */
-  private static final int POSSIBLE_BURST_POINTS = 2;
+  /** A verdict then takes 2 s of such waits, in which one burst's queue has time to drain. */
+  private static final int POSSIBLE_BURST_POINTS = 1;
 
   /** A shorter wait harms nobody, and a collector's pause may last that long. */
   static final long MIN_LATE_MS = 80;
