@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -147,6 +148,16 @@ class AdoptionGatesIT {
         () ->
             kafka.metadata(0).brokers().stream()
                 .noneMatch(it -> TestKafka.BROKERS.contains(it.nodeId())));
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", realm.bootstrap("new")))) {
+      admin.createPartitions(Map.of("orders", NewPartitions.increaseTo(20))).all().get();
+      admin.createTopics(List.of(new NewTopic("later", 2, (short) 3))).all().get();
+    }
+    Program.await(
+        "Kafka describes Baton's topics",
+        () -> {
+          var topics = kafka.metadata(0).topics();
+          return topics.find("later") != null && topics.find("orders").partitions().size() == 20;
+        });
     assertThat(realm.status().problems()).isEmpty();
 
     var configs = new IncrementalAlterConfigsRequestData();
