@@ -11,3 +11,6 @@ every write failed.
 `move status` names what stays. A move that an earlier release started goes on as before, as nothing says what it accepted.
 
 **Test.** `SmallTargetStoriesTest.aLaterTopicThatWouldLoseReplicasStaysUntilThatIsAccepted`.
+
+**The fix's own bug.** A repeated `move start` without the flag took the acceptance back, and the move stuck. A simulator seed showed it. The acceptance now
+lasts: `aRepeatedStartKeepsTheAcceptanceOfFewerReplicas`.

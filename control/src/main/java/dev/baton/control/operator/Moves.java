@@ -302,7 +302,11 @@ final class Moves {
 
   private void begin(Move current, Move.Builder next, List<Risk> accept, Consumer<Reply> done) {
     if (isSame(current, next)) {
-      write(current, next, done);
+      // A repeat is not checked, so it must not take back what the first was let through on.
+      write(
+          current,
+          next.setKeepsReplicas(current.getKeepsReplicas() && next.getKeepsReplicas()),
+          done);
       return;
     }
     check(

@@ -65,6 +65,17 @@ class SmallTargetStoriesTest extends OperatorStories {
   }
 
   @Test
+  void aRepeatedStartKeepsTheAcceptanceOfFewerReplicas() {
+    start(3, 2, 50);
+    var accept = List.of(Operator.Risk.REPLICATION);
+    start(new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, false, accept));
+
+    finish(start(moveOf()));
+
+    assertThat(status().stuck()).isEmpty();
+  }
+
+  @Test
   void aMoveIsRefusedIfItsPartitionsTogetherWouldFillTheTargetsHeaps() {
     start(3, 3, 500);
     shrinkTarget(4 * MIB);
