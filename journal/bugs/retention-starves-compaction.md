@@ -13,4 +13,4 @@ retention goes first again. A disk that needs the room ends the hold.
 
 **Test.** `CompactionStoriesTest.steadyExpiryAndCompactionBothMakeProgress`.
 
-**What is left.** `DeleteRecords` cannot wait, so it still ends a pass if it removes a whole chunk of its inputs.
+`DeleteRecords` [did the same](deletions-starve-compaction.md).

@@ -89,8 +89,10 @@ class ThrottlingTest extends OnFakeRealm {
     runUpDebt();
     greedy.send(produce(0, batch(10)), BY_NAME);
     greedy.send(produce(0, batch(10)).setAcks((short) 0), BY_NAME);
-    greedy.close();
     awaitSighting();
+    greedy.close();
+    // Nothing shows that the node has seen the close, and left it waiting.
+    Thread.sleep(500);
     assertThat(endOffset(0)).isEqualTo(1);
 
     realm.skipMs(2_200);

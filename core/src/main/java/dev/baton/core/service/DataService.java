@@ -141,8 +141,7 @@ final class DataService implements Service {
     } else if (request.getWrite().hasBegin()) {
       transactions.begin(request.getWrite().getBegin(), done);
     } else if (request.getWrite().getTrim().getBeforeOffset() > 0) {
-      log.handle(
-          request, Replies.then(reply -> otherReaders.outlast(() -> done.accept(reply)), done));
+      deleteRecords(request, done);
     } else if (request.getBarrier().hasPendingCommit()) {
       promise(request.getBarrier().getPendingCommit(), done);
     } else if (request.hasBarrier()) {
@@ -178,6 +177,15 @@ final class DataService implements Service {
         && !records.hasTooFar()
         && !records.hasTransactional()
         && !unnoted.holds(records);
+  }
+
+  private void deleteRecords(Request request, Consumer<Reply> done) {
+    Consumer<Reply> trimmed = reply -> otherReaders.outlast(() -> done.accept(reply));
+    retention
+        .deletions()
+        .inTurn(
+            request.getWrite().getTrim().getBeforeOffset(),
+            () -> log.handle(request, Replies.then(trimmed, done)));
   }
 
   private void produce(Records whole, Consumer<Reply> done) {

@@ -34,7 +34,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What compaction does for a topic's users and its operator. */
 class CompactionStoriesTest extends CompactionStories {
@@ -191,7 +190,6 @@ class CompactionStoriesTest extends CompactionStories {
   }
 
   @Test
-  @ExpectedToFail
   void steadyDeletionsAndCompactionBothMakeProgress() {
     begin(3, 0);
     limitRetention(TopicSetting.RETENTION_BYTES, 256 << 10);

@@ -46,8 +46,11 @@ class DeletedRecordsStoriesTest extends Stories {
   }
 
   private long deletedAtMs() {
-    scenario.<Reply>insist(
-        "trim", (via, next) -> errands.trim(via, partition, 1, next), Replies::isOk);
+    assertThat(
+            scenario.<Reply>ask(
+                leader().process(), (via, next) -> errands.trim(via, partition, 1, next)))
+        .get()
+        .matches(Replies::isOk);
     return realm.wallClockMs();
   }
 }
