@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -89,15 +90,37 @@ public final class TopicSearch {
             answer.complete(Set.copyOf(agreed));
           }
         };
+    Set<Integer> heard = ConcurrentHashMap.newKeySet();
     var _ =
         CompletableFuture.allOf(
                 brokers.stream()
-                    .map(it -> link.apply(it, request).thenAccept(take))
+                    .map(
+                        it ->
+                            link.apply(it, request)
+                                .thenAccept(take)
+                                .thenRun(() -> heard.add(it.id())))
                     .toArray(CompletableFuture<?>[]::new))
             .whenComplete(
-                (_, _) ->
+                (_, _) -> {
+                  if (!answer.isDone()
+                      && !heard.isEmpty()
+                      && agreed.stream().allMatch(it -> areAllReplicas(heard, it, last))) {
+                    answer.complete(Set.copyOf(agreed));
+                  } else {
                     answer.completeExceptionally(
-                        new KafkaException("too few of Kafka's brokers answer")));
+                        new KafkaException("too few of Kafka's brokers answer"));
+                  }
+                });
     return answer;
+  }
+
+  /** Those that hold all of Kafka's copies would take the topic's writes on their own word too. */
+  private static boolean areAllReplicas(Set<Integer> brokers, Uuid topic, KafkaView view) {
+    List<Integer> replicas =
+        view.image().topics().getTopic(topic).partitions().values().stream()
+            .flatMap(it -> IntStream.of(it.replicas).boxed())
+            .filter(it -> !view.isBaton(it))
+            .toList();
+    return !replicas.isEmpty() && brokers.containsAll(replicas);
   }
 }
