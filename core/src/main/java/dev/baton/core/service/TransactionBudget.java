@@ -11,8 +11,9 @@ import dev.baton.core.state.TransactionTable;
 /**
  * Bounds the transaction tables of all of a node's replicas together, to a 32nd of its heap.
  *
- * <p>Past that, each is held to an equal {@linkplain Shares share}. It forgets ended transactions
- * first, and then opens no more.
+ * <p>Past that, each forgets ended transactions at its next marker, down to an equal {@linkplain
+ * Shares share}. Idle tables forget nothing, so new transactions are refused only if what cannot be
+ * forgotten takes as much by itself.
  */
 final class TransactionBudget {
   private static final long RECOUNT_MS = 1_000;
@@ -34,7 +35,8 @@ final class TransactionBudget {
     if (uncountedBytes > limitBytes / 4) {
       recount();
     }
-    if (replica.state().data().transactions().firmBytes() >= shareOf(replica)) {
+    long share = Shares.least(host, replica.route(), NodeState::getFirmTransactionShare);
+    if (replica.state().data().transactions().firmBytes() >= share) {
       return false;
     }
     uncountedBytes += TransactionTable.bytesOf(name);
@@ -54,17 +56,26 @@ final class TransactionBudget {
   private void recount() {
     uncountedBytes = 0;
     long bytes = 0;
+    long firmBytes = 0;
     int tables = 0;
     for (Replica replica : replicas.all()) {
       if (replica.state().content() instanceof DataContent data && data.transactionBytes() > 0) {
         bytes += data.transactionBytes();
+        firmBytes += data.transactions().firmBytes();
         tables++;
       }
     }
-    long share = bytes <= limitBytes ? 0 : Math.max(1, limitBytes / tables);
+    long share = shareIfOver(bytes, tables);
+    long firmShare = shareIfOver(firmBytes, tables);
     NodeState own = host.directory().nodeState();
-    if (share != own.getTransactionShare()) {
-      host.directory().setNodeState(own.toBuilder().setTransactionShare(share));
+    if (share != own.getTransactionShare() || firmShare != own.getFirmTransactionShare()) {
+      host.directory()
+          .setNodeState(
+              own.toBuilder().setTransactionShare(share).setFirmTransactionShare(firmShare));
     }
+  }
+
+  private long shareIfOver(long bytes, int tables) {
+    return bytes <= limitBytes ? 0 : Math.max(1, limitBytes / tables);
   }
 }

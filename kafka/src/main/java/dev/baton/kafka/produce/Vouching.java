@@ -13,20 +13,19 @@ final class Vouching {
   /** Below this, a request's age on arrival may be only the error in measuring it. */
   private static final long SURELY_DELAYED_MS = 1_000;
 
-  /** So long a way to the leader and back is no sign that a transaction has overtaken a batch. */
-  private static final long USUAL_TRIP_MS = 100;
-
   private final Exchange exchange;
   private final Scheduler scheduler;
   private final DoubtedBatches doubted;
-  private final long arrivedAtMs;
+
+  /** Before it was sent on. Its way to the leader and its commit say nothing of its age. */
+  private final long delayedMs;
 
   Vouching(Exchange exchange, Scheduler scheduler) {
     this.exchange = exchange;
     this.scheduler = scheduler;
     doubted = exchange.client().doubtedBatches(scheduler);
     long ageMs = exchange.maxAgeMs();
-    arrivedAtMs = scheduler.nowMs() - (ageMs < SURELY_DELAYED_MS ? 0 : ageMs);
+    delayedMs = ageMs < SURELY_DELAYED_MS ? 0 : ageMs;
   }
 
   /** Adds what earlier probes have shown of the connection. */
@@ -61,7 +60,7 @@ final class Vouching {
    * nothing. Sarama cannot, and a needless retry could hang it.
    */
   private boolean mayPrecedeTransaction(Reply doubt) {
-    return scheduler.nowMs() - arrivedAtMs > Math.max(doubt.getOpenForMs(), USUAL_TRIP_MS)
+    return delayedMs > Math.max(doubt.getOpenForMs(), 0)
         && !exchange.client().profile().has(Trait.BREAKS_AT_RETRY);
   }
 }

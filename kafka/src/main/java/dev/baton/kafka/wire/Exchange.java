@@ -8,6 +8,7 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.socket.ClientLivenessCheck;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -223,7 +224,8 @@ public final class Exchange implements Sender {
 
   @Override
   public void probe() {
-    if (probe == null && requestBytes <= MAX_PROBED_BYTES) {
+    // A Produce has a short answer, and its client's close can wait behind further batches.
+    if (probe == null && (requestBytes <= MAX_PROBED_BYTES || header.apiKey() == ApiKeys.PRODUCE)) {
       probe(() -> {});
     }
   }

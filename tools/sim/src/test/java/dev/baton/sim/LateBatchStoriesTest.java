@@ -8,6 +8,7 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.sim.kafka.Library;
 import dev.baton.sim.kafka.TransactionalProducer;
 import dev.baton.sim.world.Layout;
+import java.util.Collections;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,22 @@ class LateBatchStoriesTest extends TransactionStories {
   }
 
   @Test
+  void norDoesALargeOne() {
+    startWithPorts(0);
+    TransactionalProducer producer = begin(Library.KAFKAJS);
+    succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
+    producer.delayNextRequest(1_000);
+    producer.send(LEDGER, Collections.nCopies(3_000, 0), _ -> {});
+    succeeds(producer::purgeAndAbort);
+
+    producer.begin();
+    succeeds(done -> producer.add(LEDGER, done));
+    scenario.runFor(3_000);
+
+    assertThat(kafka.clients().checks().end(LEDGER)).as("a record and its marker").isEqualTo(2);
+  }
+
+  @Test
   void norDoesOneThatLayAtAPausedNodeWhileItsConnectionStayedOpen() {
     abortWithoutHangingUp(
         _ -> {
@@ -52,6 +69,21 @@ class LateBatchStoriesTest extends TransactionStories {
   @ExpectedToFail("only a retry could tell it from a new batch, and that harms kafkajs")
   void norDoesOneThatTheNetworkHeldWhileItsConnectionStayedOpen() {
     abortWithoutHangingUp(producer -> producer.stallWritesTo(LEDGER, 1_000));
+  }
+
+  @Test
+  void aSlowCommitDoesNotMakeANewBatchLookLate() {
+    startWithPorts(0);
+    TransactionalProducer producer = begin(Library.KAFKAJS);
+    succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
+    succeeds(done -> producer.end(ABORT, done));
+    producer.begin();
+    succeeds(done -> producer.add(LEDGER, done));
+    members().forEach(it -> it.drive().slowDownEvenly(150));
+
+    succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
+
+    assertThat(realm.trace().counts()).doesNotContainKey("client: retries in transactions");
   }
 
   private void abortWithoutHangingUp(Consumer<TransactionalProducer> delay) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.model.BatchHeaders.Kind;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Stability;
@@ -152,6 +153,20 @@ class MarkerStoriesTest extends MarkerStories {
     write(name(1_000, 0, 0), 0, "room again");
     end(name(1_000, 0, 0), true);
     assertThat(consume(leader(), 0)).containsExactly("room again");
+  }
+
+  @Test
+  void endedTransactionsOfIdlePartitionsTakeNoRoomFromOpenOnes() {
+    start(Layout.roomy(3, 0), 10, it -> it.limitHeap(1 << 20));
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    for (PartitionId each : scenario.clients().partitions()) {
+      partition = each;
+      IntStream.range(0, 200).forEach(producer -> end(name(producer, 0, 0), true));
+    }
+    scenario.runFor(3_000);
+
+    assertThat(IntStream.range(1_000, 1_040).mapToObj(it -> call(produce(name(it, 0, 0), 0, "a"))))
+        .allMatch(reply -> reply.getStatus() == Status.OK);
   }
 
   @Test

@@ -348,6 +348,7 @@ public final class TransactionalProducer {
           if (answer.isOk()) {
             ok.accept(answer);
           } else if (KafkaClient.isRetriable(answer.error()) || (mayOvertake && outOfOrder)) {
+            clients.realm.trace().count("client: retries in transactions");
             client.backOff(
                 () -> {
                   if (current.equals(transaction)) {
