@@ -226,7 +226,7 @@ public final class Adoption implements KafkaSide, AutoCloseable {
       standbyPort = new StandbyPort(broker, standbys);
       importer = Importer.start(broker, kafka, standbys, loop);
       groups = new GroupImport(broker, adopter, kafka, relay, importer);
-      outlook = new Outlook(broker, kafka, survey, groups::routeOf, listeners, loop);
+      outlook = new Outlook(broker, adopter, kafka, survey, groups::routeOf, listeners, loop);
       adopter.attach(outlook);
       envoy = new Envoy(broker, adopter, kafka, outlook, listeners, loop);
       envoy.start();

@@ -48,6 +48,7 @@ public final class Outlook implements Adopter.KafkaSide {
   private static final long SIZES_INTERVAL_MS = 10_000;
 
   private final Broker broker;
+  private final Adopter adopter;
   private final KafkaCluster kafka;
   private final KafkaSurvey survey;
   private final LogComparisons logs;
@@ -65,12 +66,14 @@ public final class Outlook implements Adopter.KafkaSide {
 
   public Outlook(
       Broker broker,
+      Adopter adopter,
       KafkaCluster kafka,
       KafkaSurvey survey,
       Function<KafkaPartition, Optional<Route>> groupRoutes,
       OwnListeners listeners,
       Executor loop) {
     this.broker = broker;
+    this.adopter = adopter;
     this.kafka = kafka;
     this.survey = survey;
     this.groupRoutes = groupRoutes;
@@ -112,7 +115,7 @@ public final class Outlook implements Adopter.KafkaSide {
       }
     }
     return topicSearch
-        .find(byId.keySet())
+        .find(byId.keySet(), adopter.isControllerLost())
         .thenApply(
             found -> {
               var missing = new TreeSet<>(numbers);

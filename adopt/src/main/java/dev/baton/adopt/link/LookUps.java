@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.kafka.common.Node;
@@ -77,15 +76,7 @@ final class LookUps {
     }
     Node chosen = anyOf(left);
     List<Node> others = left.stream().filter(it -> !it.equals(chosen)).toList();
-    CompletableFuture<T> first = question.apply(chosen);
-    CompletableFuture<T> answer =
-        first
-            .copy()
-            .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
-            .exceptionallyCompose(_ -> askInTurn(others, question))
-            .exceptionallyCompose(_ -> first);
-    var _ = first.thenAccept(answer::complete);
-    return answer;
+    return Hedge.after(PATIENCE_MS, question.apply(chosen), () -> askInTurn(others, question));
   }
 
   private static Node anyOf(List<Node> brokers) {

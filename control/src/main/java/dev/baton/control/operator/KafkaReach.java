@@ -89,7 +89,7 @@ final class KafkaReach implements KafkaOracle {
       problems.add(
           new Problem(
               Adoptions.KAFKA,
-              "no node reaches its controller. Nothing expires, logins end with their lease, and writes need most of its brokers",
+              "no node reaches its controller. Nothing expires, logins end with their lease, and writes need most of its brokers, or all that hold their topic",
               "start its controllers or mend the links, or run baton abandon kafka if it is lost for good"));
     }
     for (int node : nodes(_ -> true).toList()) {

@@ -142,6 +142,11 @@ final class NodeAdopter implements Adopter {
   }
 
   @Override
+  public boolean isControllerLost() {
+    return reach.followers().isEmpty();
+  }
+
+  @Override
   public boolean leadsOutOfReach(int node) {
     return !host.directory().isUp(node)
         && host.routes().all().stream()

@@ -44,6 +44,9 @@ public interface Adopter {
   /** Whether this node is the one to speak for the realm. For a moment, two may believe so. */
   boolean isEnvoy();
 
+  /** Whether no node is known to reach Kafka's controller. */
+  boolean isControllerLost();
+
   /** Whether the node leads a partition, though this one reaches it only through another. */
   boolean leadsOutOfReach(int node);
 
