@@ -239,6 +239,13 @@ final class Recovery {
           server, (via, next) -> admin.order(via, "resume move", Operator::resumeMove, next));
       return move;
     }
+    if (move.stuck().stream().anyMatch(it -> it.remedy().contains("--accept replication"))) {
+      MoveStatus.Terms terms = move.terms();
+      var again = new Operator.MoveRequest(move.from(), move.to(), terms.topics(), terms.exclude(), 0, 0, terms.percent(), terms.copyFirst(), terms.hold(), List.of(Operator.Risk.REPLICATION));
+      MoveAdmin.Command accept = (operator, done) -> operator.startMove(again, done);
+      scenario.<Reply>ask(server, (via, next) -> new MoveAdmin(clients).order(via, "start move", accept, next));
+      return move;
+    }
     int unstarted = move.state().equals("cancelled") ? move.planned() : 0;
     int held = move.terms().hold() ? move.held() : 0;
     boolean releasing =

@@ -131,7 +131,8 @@ class MarkerStoriesTest extends MarkerStories {
     end(FIRST, false);
     scenario.runFor(1_000);
 
-    assertThat(heard)
+    // An earlier entry may have been folded first, while nothing was open.
+    assertThat(heard.stream().dropWhile(Stability.PLAIN::equals))
         .containsExactly(
             new Stability(0, 0), Kind.TRANSACTIONAL, Kind.ABORT, new Stability(Long.MAX_VALUE, 2));
   }

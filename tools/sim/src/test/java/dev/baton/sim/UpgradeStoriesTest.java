@@ -92,10 +92,13 @@ class UpgradeStoriesTest extends MaintenanceStories {
     var move = new Operator.MoveRequest(OLD, Layout.NEW, List.of("orders"), 0, 0);
     scenario.order("start move", (operator, done) -> operator.startMove(move, done));
     scenario.runFor(10_000);
+    // Waits count where a write arrives, and each of these producers picks any node.
+    for (int each = 0; each < 5; each++) {
     scenario
         .clients()
         .partitions()
         .forEach(it -> writeSteadily(new Producer(scenario.clients(), it)));
+    }
     order((core, done) -> core.startUpgrade(request("a", Layout.NEW, "v2", false), done));
     realm.cluster(Layout.NEW).forEach(it -> it.drive().slowDownEvenly(1_100));
     scenario.runFor(5_000);
