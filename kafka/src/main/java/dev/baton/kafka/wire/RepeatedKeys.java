@@ -62,7 +62,8 @@ final class RepeatedKeys {
       Object key = null;
       for (var field : schema.fields()) {
         Object part = keyOf(field.def.type);
-        key = key == null || (part instanceof String && !(key instanceof String)) ? part : key;
+        boolean isName = part instanceof String && !field.def.name.equals("committed_metadata");
+        key = key == null || (isName && !(key instanceof String)) ? part : key;
       }
       return key;
     } else if (type instanceof TaggedFields) {

@@ -1,11 +1,13 @@
 package dev.baton.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.kafka.memory.Limits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -13,6 +15,7 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicCollection;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,23 @@ class RequestReaderTest {
     IntFunction<String> ofOneHash =
         i -> Integer.toBinaryString(512 + i).replace("0", "Aa").replace("1", "BB");
     assertThatThrownBy(() -> creationOf(500, ofOneHash)).hasMessageContaining("hashes");
+  }
+
+  @Test
+  void aTransactionsOffsetsAreToldApartByTheirPartitions() {
+    var topic = new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic().setName("orders");
+    for (int index = 0; index < 1_000; index++) {
+      topic
+          .partitions()
+          .add(
+              new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition()
+                  .setPartitionIndex(index));
+    }
+    var request = new TxnOffsetCommitRequestData().setTopics(List.of(topic));
+    ByteBuffer body = MessageUtil.toByteBufferAccessor(request, (short) 3).buffer();
+
+    assertThatCode(() -> RepeatedKeys.check(ApiKeys.TXN_OFFSET_COMMIT, (short) 3, true, body))
+        .doesNotThrowAnyException();
   }
 
   private static CreateTopicsRequestData creationOf(int topics, IntFunction<String> name) {
