@@ -19,3 +19,5 @@ gives congested nodes the same share.
 
 **Not shown.** The large runs were not repeated, so it is not known whether this alone prevents their collapse. The way back first heeded only the
 cluster that it goes to, but forwarded writes wait there too, and that barred it.
+
+Only writes that succeed are timed, so the signal fell to zero in the upgrade's story once none did. The default limit therefore also counts each node's present sync.

@@ -6,6 +6,7 @@ import dev.baton.core.proto.NodeState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** How long live writes may wait before a move or an upgrade adds no more to their work. */
@@ -41,7 +42,7 @@ public final class WaitLimit {
     Stream<String> clusters = Stream.of(move.getFrom(), move.getTo());
     Stream<Wait> waits =
         move.getMaxWaitMs() > 0
-            ? clusters.flatMap(cluster -> waitsOn(directory, cluster))
+            ? clusters.flatMap(cluster -> waitsOn(directory, cluster, NodeState::getWriteWaitMs))
             : clusters.filter(_ -> !move.getBack()).map(cluster -> commonWait(directory, cluster));
     return waits.max(BY_LENGTH).orElse(NONE);
   }
@@ -52,7 +53,11 @@ public final class WaitLimit {
   }
 
   private static Wait commonWait(NodeDirectory directory, String cluster) {
-    List<Wait> longestFirst = waitsOn(directory, cluster).sorted(BY_LENGTH.reversed()).toList();
+    // Only writes that succeed are timed, and on the slowest disks none may.
+    List<Wait> longestFirst =
+        waitsOn(directory, cluster, it -> Math.max(it.getWriteWaitMs(), it.getSyncMs()))
+            .sorted(BY_LENGTH.reversed())
+            .toList();
     return longestFirst.isEmpty()
         ? NONE
         : new Wait(
@@ -60,12 +65,13 @@ public final class WaitLimit {
             longestFirst.get(longestFirst.size() / 3).ms());
   }
 
-  private static Stream<Wait> waitsOn(NodeDirectory directory, String cluster) {
+  private static Stream<Wait> waitsOn(
+      NodeDirectory directory, String cluster, ToIntFunction<NodeState> waitMs) {
     return directory.nodesOf(cluster).stream()
         .map(
             node -> {
               NodeState state = directory.nodeState(node.getId());
-              return new Wait("node " + node.getId(), state == null ? 0 : state.getWriteWaitMs());
+              return new Wait("node " + node.getId(), state == null ? 0 : waitMs.applyAsInt(state));
             });
   }
 }

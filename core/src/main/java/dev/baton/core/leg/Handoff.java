@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class Handoff {
   private static final long SHORT_LAP_MS = 100;
 
+  /** Of the time before the present try, so that a long outage leaves the bar near a second. */
+  private static final long MAX_CREDIT_MS = 10_000;
+
   /** A member that only its relay finds late is not judged slow, yet is fed as if it were. */
   private static final long MINORITY_WAIT_MS = 3_000;
 
@@ -48,6 +51,11 @@ final class Handoff {
   private @Nullable Leg next;
   private long firstLapStartMs;
   private long lapStartMs;
+
+  /** The plan for which the bar has been dropping, and since when. */
+  private Seats awaitedPlan = Seats.getDefaultInstance();
+
+  private long awaitedSinceMs;
   private long lapIndex;
   private int heir;
 
@@ -118,6 +126,11 @@ final class Handoff {
     if (!Objects.equals(wanted, next)) {
       next = wanted;
       firstLapStartMs = host.scheduler().nowMs();
+      // A slow node can drop out for a moment, again and again, which must not raise the bar.
+      if (!route.hasPlanned() || !route.getPlanned().equals(awaitedPlan)) {
+        awaitedPlan = route.getPlanned();
+        awaitedSinceMs = firstLapStartMs;
+      }
       startLap();
       if (wanted != null) {
         // An idle partition has no other event to end the wait for a minority.
@@ -157,7 +170,8 @@ final class Handoff {
     }
     // The bar drops with time, so that a slow link or disk delays a handoff but cannot prevent it.
     long nowMs = host.scheduler().nowMs();
-    if (nowMs - lapStartMs > SHORT_LAP_MS + (lapStartMs - firstLapStartMs) / 10) {
+    long creditMs = Math.min(firstLapStartMs - awaitedSinceMs, MAX_CREDIT_MS);
+    if (nowMs - lapStartMs > SHORT_LAP_MS + (creditMs + lapStartMs - firstLapStartMs) / 10) {
       startLap();
       if (!isLapOver(next)) {
         return Optional.empty();

@@ -241,9 +241,21 @@ final class Recovery {
     }
     if (move.stuck().stream().anyMatch(it -> it.remedy().contains("--accept replication"))) {
       MoveStatus.Terms terms = move.terms();
-      var again = new Operator.MoveRequest(move.from(), move.to(), terms.topics(), terms.exclude(), 0, 0, terms.percent(), terms.copyFirst(), terms.hold(), List.of(Operator.Risk.REPLICATION));
+      var again =
+          new Operator.MoveRequest(
+              move.from(),
+              move.to(),
+              terms.topics(),
+              terms.exclude(),
+              0,
+              0,
+              terms.percent(),
+              terms.copyFirst(),
+              terms.hold(),
+              List.of(Operator.Risk.REPLICATION));
       MoveAdmin.Command accept = (operator, done) -> operator.startMove(again, done);
-      scenario.<Reply>ask(server, (via, next) -> new MoveAdmin(clients).order(via, "start move", accept, next));
+      scenario.<Reply>ask(
+          server, (via, next) -> new MoveAdmin(clients).order(via, "start move", accept, next));
       return move;
     }
     int unstarted = move.state().equals("cancelled") ? move.planned() : 0;

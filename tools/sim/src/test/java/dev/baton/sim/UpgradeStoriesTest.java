@@ -94,10 +94,10 @@ class UpgradeStoriesTest extends MaintenanceStories {
     scenario.runFor(10_000);
     // Waits count where a write arrives, and each of these producers picks any node.
     for (int each = 0; each < 5; each++) {
-    scenario
-        .clients()
-        .partitions()
-        .forEach(it -> writeSteadily(new Producer(scenario.clients(), it)));
+      scenario
+          .clients()
+          .partitions()
+          .forEach(it -> writeSteadily(new Producer(scenario.clients(), it)));
     }
     order((core, done) -> core.startUpgrade(request("a", Layout.NEW, "v2", false), done));
     realm.cluster(Layout.NEW).forEach(it -> it.drive().slowDownEvenly(1_100));
