@@ -21,6 +21,6 @@ Requests share a check, which runs while they are stored. The controller is aske
 **Test.** `AdoptionStoriesTest.aWriteIsNotAcknowledgedOnceKafkaHasDeletedItsTopic` and `writesGoOnWhileAnyNodeReachesKafkaAndResumeWhenItIsBack`, and `TopicSearchTest`.
 
 **A test that changed.** `GroupAdoptionIT` demanded that released partitions take writes with all of Kafka killed. Baton cannot tell that from a Kafka that deletes topics behind a cut,
-so the test now runs `abandon kafka` first. On starved cores it passed once, and twice failed before the kill with Java's `StaleMemberEpochException`. One of those was in the hold, under Kafka's own coordinator. Neither was traced.
+so the test now runs `abandon kafka` first. On starved cores it passed once, and twice failed before the kill with Java's `StaleMemberEpochException`. One of those was in the hold, under Kafka's own coordinator. That was [a fault of the test](visitor-leaves-during-lookup.md).
 
 **A failed try.** The first version always needed most brokers, and `AdoptionRemediesIT` showed a held partition stop though its only Kafka replica was up. All of a topic's replicas on Kafka [now suffice too](dead-brokers-outvote-survivor.md).

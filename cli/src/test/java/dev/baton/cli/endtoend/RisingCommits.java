@@ -86,6 +86,9 @@ final class RisingCommits implements AutoCloseable {
           if (visitor.assignment().contains(partition)) {
             check(group, visitor, last);
             commitNext(visitor, last);
+            // Java's own lookup must end first, or a later poll throws the error that it would
+            // have retried as a member.
+            visitor.position(partition);
             visitor.unsubscribe();
           }
         });
