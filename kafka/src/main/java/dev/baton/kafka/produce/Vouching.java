@@ -14,7 +14,6 @@ final class Vouching {
   private static final long SURELY_DELAYED_MS = 1_000;
 
   private final Exchange exchange;
-  private final Scheduler scheduler;
   private final DoubtedBatches doubted;
 
   /** Before it was sent on. Its way to the leader and its commit say nothing of its age. */
@@ -22,7 +21,6 @@ final class Vouching {
 
   Vouching(Exchange exchange, Scheduler scheduler) {
     this.exchange = exchange;
-    this.scheduler = scheduler;
     doubted = exchange.client().doubtedBatches(scheduler);
     long ageMs = exchange.maxAgeMs();
     delayedMs = ageMs < SURELY_DELAYED_MS ? 0 : ageMs;
