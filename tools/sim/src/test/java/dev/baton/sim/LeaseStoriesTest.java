@@ -144,26 +144,27 @@ class LeaseStoriesTest extends OperatorStories {
             .filter(it -> it != leader() && it != scenario.leader(PartitionId.control(NEW)))
             .findFirst()
             .orElseThrow();
-    wires.drop(
+    // Dropping the news would also lose the answers that share its envelopes.
+    wires.alter(
         (_, to, message) ->
             to == uninformed.id()
                 && (message.hasRoute()
                     || (message.hasAppend()
-                        && message.getPartition() != PartitionId.control(NEW).packed())));
+                        && message.getPartition() != PartitionId.control(NEW).packed())),
+        message -> message.toBuilder().clearKind().build());
     wires.cut(List.of(uninformed), realm.cluster(OLD));
     assertThat(start(new MoveRequest(NEW, OLD, List.of(), 0, 0)).getReason()).isEmpty();
     scenario.runFor(20_000);
     assertThat(isOn(OLD)).isTrue();
 
-    // Each try asks one partition at random. One that the node still thinks it leads never answers,
-    // as the news of its seal is dropped with no reset of the link.
+    // Each try asks one partition at random.
     List<Reply> replies = new ArrayList<>();
     Incarnation node = requireNonNull(uninformed.process());
     for (int tries = 0; tries < 20; tries++) {
       node.run(() -> node.broker().confirmRevocations(replies::add));
     }
     scenario.runFor(30_000);
-    assertThat(replies).isNotEmpty().noneMatch(Replies::isOk);
+    assertThat(replies).hasSize(20).extracting(Reply::getStatus).containsOnly(Status.NOT_YET);
   }
 
   @Test

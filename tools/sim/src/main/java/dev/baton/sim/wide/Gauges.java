@@ -1,10 +1,16 @@
 package dev.baton.sim.wide;
 
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Route;
 import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Wires;
 import dev.baton.sim.world.Witness;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -16,8 +22,19 @@ final class Gauges implements Witness {
   static final String HEADING =
       "                        envelopes/s      bytes/s  links awake  CPU ms/s  longest task ms";
 
-  /** What one node has done since the gauges were last cleared. Only the CPU times are real. */
-  record Load(double envelopes, double bytes, double linksAwake, double cpuMs, double longestMs) {
+  /**
+   * What one node has done since the gauges were last cleared. Only the CPU times are real.
+   *
+   * @param strayLinks those that were awake in some second, though they rest while idle, and serve
+   *     neither a shared partition nor the catalog or control
+   */
+  record Load(
+      double envelopes,
+      double bytes,
+      double linksAwake,
+      double strayLinks,
+      double cpuMs,
+      double longestMs) {
     String row(String role) {
       return String.format(
           Locale.ROOT,
@@ -35,6 +52,8 @@ final class Gauges implements Witness {
     /** The peers whose last envelope announced no rest. */
     final BitSet awake = new BitSet();
 
+    final BitSet everAwake = new BitSet();
+    final BitSet expected = new BitSet();
     long awakeSum;
     long envelopes;
     long bytes;
@@ -53,6 +72,36 @@ final class Gauges implements Witness {
     count(of(sender), envelope);
     count(of(node), envelope);
     of(node).awake.set(sender, envelope.getRestBeats() == 0);
+    BitSet expected = of(node).expected;
+    for (PeerMessage message : Wires.messagesIn(envelope)) {
+      if (message.hasRoute()) {
+        partnersIn(message.getRoute(), node).forEach(expected::set);
+      } else if (isForSharedState(message)) {
+        expected.set(sender);
+      }
+    }
+  }
+
+  private static boolean isForSharedState(PeerMessage message) {
+    PartitionId partition = PartitionId.unpack(message.getPartition());
+    return partition.equals(PartitionId.CATALOG)
+        || (partition.isControl() && (message.hasAppend() || message.hasAck()));
+  }
+
+  private static List<Integer> partnersIn(Route route, int node) {
+    var named = new ArrayList<>(Routes.nodes(route.getLeg()));
+    named.addAll(route.getPlanned().getNodesList());
+    named.addAll(Routes.formerNodes(route));
+    if (named.contains(node)) {
+      return named;
+    }
+    return Routes.partition(route).equals(PartitionId.CATALOG)
+        ? List.of(route.getLeader())
+        : List.of();
+  }
+
+  void expectThoseAwake() {
+    gauges.values().forEach(gauge -> gauge.expected.or(gauge.awake));
   }
 
   /** Reading the thread's clock is too slow to do for every node. */
@@ -72,13 +121,17 @@ final class Gauges implements Witness {
   void clear() {
     seconds = 0;
     for (Gauge gauge : gauges.values()) {
+      gauge.everAwake.clear();
       gauge.awakeSum = gauge.envelopes = gauge.bytes = gauge.cpuNanos = gauge.longestNanos = 0;
     }
   }
 
   void secondPassed() {
     seconds++;
-    gauges.values().forEach(gauge -> gauge.awakeSum += gauge.awake.cardinality());
+    for (Gauge gauge : gauges.values()) {
+      gauge.awakeSum += gauge.awake.cardinality();
+      gauge.everAwake.or(gauge.awake);
+    }
   }
 
   int seconds() {
@@ -93,6 +146,8 @@ final class Gauges implements Witness {
         median(all, gauge -> gauge.envelopes) / seconds,
         median(all, gauge -> gauge.bytes) / seconds,
         median(all, gauge -> gauge.awakeSum) / seconds,
+        median(
+            all, gauge -> gauge.everAwake.stream().filter(it -> !gauge.expected.get(it)).count()),
         median(timed, gauge -> gauge.cpuNanos) / 1e6 / seconds,
         median(timed, gauge -> gauge.longestNanos) / 1e6);
   }

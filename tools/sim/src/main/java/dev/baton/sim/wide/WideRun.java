@@ -130,6 +130,7 @@ final class WideRun {
     while (gauges.seconds() < IDLE_SECONDS) {
       runSecond();
     }
+    gauges.expectThoseAwake();
     say("idle: %d s", gauges.seconds());
     return reportLoads();
   }

@@ -19,8 +19,19 @@ class WideRunTest {
     assertThat(idle.ordinary().envelopes()).isLessThan(idle.controller().envelopes() / 4);
 
     assertThat(run.loseRelay().snapshots()).isZero();
-    assertThat(run.move(400).ordinary().linksAwake()).isLessThan(30);
+    assertThat(run.move(400).ordinary().strayLinks()).isZero();
+    assertThat(run.idle().ordinary().linksAwake()).isBetween(1.0, 8.0);
     assertThat(run.failNodes()).as("simulated ms without a leader").isBetween(1L, 1_000L);
     run.check();
+  }
+
+  /** With many partitions, each node takes some from nearly every node of the source. */
+  @Test
+  void aNodeWatchesOnlyThatPartOfTheSourceFromWhichItTakesPartitions() {
+    var run = new WideRun(1, 24, 36, _ -> {});
+    run.create(36);
+    run.idle();
+
+    assertThat(run.move(400).ordinary().strayLinks()).isZero();
   }
 }
