@@ -2,6 +2,7 @@ package dev.baton.adopt;
 
 import dev.baton.adopt.envoy.Envoy;
 import dev.baton.adopt.envoy.Outlook;
+import dev.baton.adopt.envoy.RetiredTopics;
 import dev.baton.adopt.importer.GroupImport;
 import dev.baton.adopt.importer.Importer;
 import dev.baton.adopt.link.KafkaCluster;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -169,6 +171,11 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   public CompletableFuture<ApiMessage> relay(ApiMessage request, short version, Sender sender) {
     Parts running = parts;
     return running == null ? notConnected() : running.relay.send(request, version, sender);
+  }
+
+  @Override
+  public Optional<String> placeholder(Uuid id) {
+    return Optional.ofNullable(parts).flatMap(it -> RetiredTopics.placeholder(it.kafka.view(), id));
   }
 
   @Override

@@ -108,7 +108,8 @@ final class ClientServices implements AutoCloseable {
     this.shared = shared;
     this.mirror = mirror;
     this.clients = new Clients(mirror, shared.settings().hasAcls(), shared.roster());
-    this.metadataCache = new MetadataCache(mirror);
+    this.metadataCache =
+        new MetadataCache(mirror, id -> shared.adopted().flatMap(kafka -> kafka.placeholder(id)));
     this.leaders = new Leaders(mirror);
 
     this.shedder = new Shedder(mirror, clients, leaders, shared.shedding());

@@ -14,7 +14,9 @@ import dev.baton.groups.request.TopicIds;
 import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.routing.Endpoint;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -54,6 +56,27 @@ class AdoptedLeadersTest extends OnFakeRealm {
 
       assertThat(answer.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
       assertThat(answer.currentLeader().leaderId()).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void aProducerMayNameATopicByTheIdThatARetiredKafkaGaveIt() throws Exception {
+    var theirs = new Uuid(7, 7);
+    var retired =
+        new AnyBroker() {
+          @Override
+          public Optional<String> placeholder(Uuid id) {
+            return Optional.of(TOPIC).filter(_ -> id.equals(theirs));
+          }
+        };
+    try (var adopted = new FakeRealm(retired);
+        var producer = new RawClient(adopted.old)) {
+      adopted.createTopic(TOPIC, 1);
+      adopted.retireKafka();
+      var request = produce(0, idempotentBatch(0));
+      request.topicData().iterator().next().setTopicId(theirs);
+
+      assertThat(only(producer.call(request, 13, ProduceResponseData.class)).errorCode()).isZero();
     }
   }
 

@@ -398,6 +398,14 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
         });
   }
 
+  void retireKafka() {
+    run(
+        () -> {
+          adoptedKafka = adoptedKafka.toBuilder().setRetired(true).build();
+          catalogVersion++;
+        });
+  }
+
   @Override
   public AdoptedKafka adoptedKafka() {
     return adoptedKafka;

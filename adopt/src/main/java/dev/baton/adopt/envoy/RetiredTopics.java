@@ -8,6 +8,7 @@ import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
@@ -19,12 +20,25 @@ import org.jspecify.annotations.Nullable;
  * as long as they run, so it must follow the catalog now. A topic that is created on Baton gets a
  * <em>placeholder</em> there: a topic of that name, with no replica on a broker.
  */
-record RetiredTopics(KafkaView view, Catalog catalog) {
+public record RetiredTopics(KafkaView view, Catalog catalog) {
   /**
    * "BatonTop", in a config that means nothing without a log. It tells placeholders from others.
    */
   static final Map.Entry<String, String> MARK =
       Map.entry(TopicConfig.FLUSH_MS_CONFIG, Long.toString(0x4261746f6e546f70L));
+
+  /**
+   * The name of the placeholder with that id. Kafka chose the id, and its clients bring it along.
+   */
+  public static Optional<String> placeholder(KafkaView view, Uuid id) {
+    return Optional.ofNullable(view.image().topics().getTopic(id))
+        .map(TopicImage::name)
+        .filter(name -> isMarked(view, name));
+  }
+
+  private static boolean isMarked(KafkaView view, String name) {
+    return MARK.getValue().equals(view.configs(name).get(MARK.getKey()));
+  }
 
   /** The catalog's topic for one of Kafka's. */
   @Nullable Topic counterpartOf(Uuid id, String name) {
@@ -86,7 +100,6 @@ record RetiredTopics(KafkaView view, Catalog catalog) {
   }
 
   private boolean isPlaceholder(String name) {
-    return catalog.adoptedKafka().getRetired()
-        && MARK.getValue().equals(view.configs(name).get(MARK.getKey()));
+    return catalog.adoptedKafka().getRetired() && isMarked(view, name);
   }
 }

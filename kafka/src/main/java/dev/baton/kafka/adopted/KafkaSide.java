@@ -2,7 +2,9 @@ package dev.baton.kafka.adopted;
 
 import dev.baton.core.api.Sender;
 import dev.baton.kafka.routing.Endpoint;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,14 @@ public interface KafkaSide {
 
   /** Whether none of its brokers answers this node. It answers at once. */
   boolean isSilent();
+
+  /**
+   * The name of the topic that a retired Kafka describes under an id of its own. It answers at
+   * once.
+   */
+  default Optional<String> placeholder(Uuid id) {
+    return Optional.empty();
+  }
 
   /**
    * Where a client of that listener of Baton's finds the broker, if it is registered. It answers at

@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ public final class MetadataCache {
   private static final int NODES_PER_MS_OF_AGE = 16;
 
   private final Mirror mirror;
+  private final Function<Uuid, Optional<String>> placeholders;
   private List<NodeInfo> servingNodes = List.of();
   private Map<Integer, NodeInfo> serving = Map.of();
   private final Map<ListenerInfo, Endpoints> endpoints = new HashMap<>();
@@ -33,7 +36,9 @@ public final class MetadataCache {
   private long nextLookMs = Long.MIN_VALUE;
   private long servingVersion;
 
-  public MetadataCache(Mirror mirror) {
+  /** {@code placeholders} names the topics that a retired Kafka has other ids for. */
+  public MetadataCache(Mirror mirror, Function<Uuid, Optional<String>> placeholders) {
+    this.placeholders = placeholders;
     this.mirror = mirror;
   }
 
@@ -64,6 +69,9 @@ public final class MetadataCache {
         name != null && id.equals(Uuid.ZERO_UUID)
             ? mirror.catalog().topic(name)
             : TopicIds.find(mirror.catalog(), id);
+    if (topic == null && mirror.catalog().adoptedKafka().getRetired()) {
+      topic = placeholders.apply(id).map(mirror.catalog()::topic).orElse(null);
+    }
     return topic == null || topic.getDeleting() ? null : topic;
   }
 
