@@ -55,6 +55,22 @@ public record ClockSteps(List<ClockStep> all) {
     return new ClockSteps(all.stream().filter(it -> it.getToMs() - SAME_END_MS <= nowMs).toList());
   }
 
+  /**
+   * From where the clocks have jumped forward, once they are set from one time to another. Setting
+   * them back may undo earlier steps only in part, and the rest of those is then a jump of its own.
+   */
+  public long startOfJump(long formerMs, long nowMs) {
+    ClockSteps standing = standingAt(formerMs);
+    long startMs = formerMs;
+    for (ClockStep step : standing.all) {
+      if (nowMs < Math.min(formerMs, step.getToMs())) {
+        long passedSinceMs = Math.max(formerMs - standing.redate(step.getToMs()), 0);
+        startMs = Math.min(startMs, step.getFromMs() + passedSinceMs);
+      }
+    }
+    return startMs;
+  }
+
   /** The latest time, by the clocks as they now run, at which they can have shown this date. */
   public long redate(long dateMs) {
     long latestMs = dateMs;

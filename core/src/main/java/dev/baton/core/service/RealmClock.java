@@ -36,7 +36,6 @@ final class RealmClock {
   private final Map<Integer, Long> leadsMs = new TreeMap<>();
 
   private long leadMs = UNKNOWN;
-  private long leadBeforeStepMs = UNKNOWN;
   private boolean recording;
 
   RealmClock(Host host, CatalogCopy catalog) {
@@ -56,10 +55,10 @@ final class RealmClock {
     long formerMs = leadMs;
     leadMs = readLeadMs(steadyMs);
     if (formerMs != UNKNOWN && Math.abs(leadMs - formerMs) >= LEAST_STEP_MS) {
-      // A step back may undo only a part of the last one forward.
-      leadBeforeStepMs = leadMs > formerMs ? formerMs : leadBeforeStepMs;
-      if (leadMs - LEAST_STEP_MS >= leadBeforeStepMs) {
-        onStep(steadyMs + leadBeforeStepMs, steadyMs + leadMs);
+      long toMs = steadyMs + leadMs;
+      long fromMs = known().startOfJump(steadyMs + formerMs, toMs);
+      if (toMs - fromMs >= LEAST_STEP_MS) {
+        onStep(fromMs, toMs);
       }
     }
     return leadMs == UNKNOWN ? UNKNOWN : steadyMs + leadMs;
@@ -121,6 +120,14 @@ final class RealmClock {
       catalog.change(
           CatalogChange.newBuilder().setClockStep(left.getFirst()), _ -> recording = false);
     }
+  }
+
+  private ClockSteps known() {
+    ClockSteps steps = catalog.content().clockSteps();
+    for (ClockStep step : unrecorded().all()) {
+      steps = steps.with(step);
+    }
+    return steps;
   }
 
   private ClockSteps unrecorded() {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wall clocks that are wrong by more than a topic's retention. */
 class ClockStoriesTest extends Stories {
@@ -162,6 +163,48 @@ class ClockStoriesTest extends Stories {
 
     scenario.runFor(20_000);
     assertThat(scenario.readAll(partition)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatOvershotAndIsCorrectedAfterRestartsOrAnotherJump(boolean restarts) {
+    start(3, 0);
+    setInTurn(realm.machines(), -8);
+    scenario.write(partition, 5);
+    setInTurn(realm.machines(), 1);
+    if (restarts) {
+      realm.machines().forEach(Machine::kill);
+      realm.machines().forEach(Machine::start);
+    } else {
+      setInTurn(realm.machines(), 2);
+    }
+    scenario.runFor(10_000);
+    setInTurn(realm.machines(), 0);
+
+    limitRetention(TopicSetting.RETENTION_MS, 40_000);
+    scenario.runFor(5_000);
+    assertThat(scenario.readAll(partition)).hasSize(5);
+
+    // They may stay for one more retention.
+    scenario.runFor(40_000);
+    assertThat(scenario.readAll(partition)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It looks like an outage of that length",
+      withExceptions = AssertionError.class)
+  void clocksThatAreSetForwardWhileEveryNodeIsDownExpireNothing() {
+    start(3, 0);
+    limitRetention(TopicSetting.RETENTION_MS, 6 * DAY_MS);
+    scenario.write(partition, 5);
+
+    realm.machines().forEach(Machine::kill);
+    setInTurn(realm.machines(), 8);
+    realm.machines().forEach(Machine::start);
+    scenario.runFor(20_000);
+
+    assertThat(scenario.readAll(partition)).hasSize(5);
   }
 
   private void setInTurn(List<Machine> machines, int days) {
