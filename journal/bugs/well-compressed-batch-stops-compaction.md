@@ -9,6 +9,6 @@
 **Fix.** A batch that grows past twice its size and 1 MiB is compressed again at a high level, and for zstd with the window of its producer's frame and long-distance matching.
 Splitting it would have multiplied its size on disk. Keeping it whole would have needed its keys' tombstones kept too, and every build to agree on that.
 
-**Cost.** Such a batch takes the cleaner's thread longer, and zstd's tables and window outside the heap. One that still does not fit stops the pass as before. No such batch is known.
+**Cost.** Such a batch takes the cleaner's thread longer, and zstd's tables and window outside the heap. One that still does not fit stops the pass as before. [Large lz4 blocks](lz4-batch-stops-compaction.md) did.
 
 **Test.** `CleanerWorkerTest.aBatchThatItsProducerCompressedHardStaysSmall`.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.compress.Lz4BlockOutputStream;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
@@ -35,6 +36,9 @@ final class KeptRecords implements AutoCloseable {
   /** The levels above differ mainly in their windows, and take several times the memory. */
   private static final int HARD_ZSTD_LEVEL = 19;
 
+  /** A frame's BD byte follows its magic number and flags. Its upper half names the block size. */
+  private static final int LZ4_BD_AT = BatchHeader.BYTES + 5;
+
   /** Less than this gains too little to pay for starting a codec. */
   private static final int MIN_COMPRESSED_BYTES = 1 << 10;
 
@@ -50,6 +54,7 @@ final class KeptRecords implements AutoCloseable {
   private @Nullable OutputStream compressor;
   private boolean triesHard;
   private int oldWindowLog;
+  private int oldBlockSize;
   private int oldBytes;
   private int expandedBytes;
   private int count;
@@ -62,6 +67,7 @@ final class KeptRecords implements AutoCloseable {
     this.triesHard = triesHard;
     codec = batch.compressionType();
     oldWindowLog = triesHard && codec == CompressionType.ZSTD ? ZstdFrames.windowLog(bytes) : 0;
+    oldBlockSize = triesHard && codec == CompressionType.LZ4 ? bytes.get(LZ4_BD_AT) >> 4 : 0;
     baseOffset = batch.baseOffset();
     oldBytes = bytes.limit();
     expandedBytes = 0;
@@ -142,12 +148,12 @@ final class KeptRecords implements AutoCloseable {
       // Consumers need no more memory for the producer's window than they did before.
       return new ZstdOutputStreamNoFinalizer(compressed, HARD_ZSTD_LEVEL).setLong(oldWindowLog);
     }
+    if (triesHard && codec == CompressionType.LZ4) {
+      // No repeat is found across blocks, and Kafka's are the smallest.
+      return new Lz4BlockOutputStream(compressed, oldBlockSize, level(), false, false);
+    }
     Compression.Builder<? extends Compression> compression =
-        switch (codec) {
-          case GZIP -> Compression.gzip().level(level());
-          case LZ4 -> Compression.lz4().level(level());
-          default -> Compression.of(codec);
-        };
+        codec == CompressionType.GZIP ? Compression.gzip().level(level()) : Compression.of(codec);
     return compression.build().wrapForOutput(compressed, RecordBatch.MAGIC_VALUE_V2);
   }
 

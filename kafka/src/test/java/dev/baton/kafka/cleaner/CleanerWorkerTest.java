@@ -12,6 +12,8 @@ import dev.baton.core.port.Cleaner.Tally;
 import dev.baton.core.proto.Batch;
 import dev.baton.kafka.produce.BatchHeader;
 import dev.baton.kafka.wire.OutgoingRecords;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.compress.Lz4BlockOutputStream;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -138,6 +141,33 @@ class CleanerWorkerTest {
 
     assertThat(read(left)).hasSize(14).isEqualTo(compacted(read(batch), 0));
     assertThat(left.getFirst().getPayload().size()).isLessThan(2 * document.length);
+  }
+
+  @Test
+  void soDoesOneInLargeLz4Blocks() throws IOException {
+    var document = new byte[60_000];
+    random.nextBytes(document);
+    Batch plain =
+        batch(
+            CompressionType.NONE,
+            IntStream.range(0, 700).mapToObj(i -> record("k" + i % 699, document)));
+    var sent = new ByteArrayOutputStream();
+    plain.getPayload().substring(0, BatchHeader.BYTES).writeTo(sent);
+    int blocksOf4Mb = 7;
+    try (var lz4 = new Lz4BlockOutputStream(sent, blocksOf4Mb, 1, false, false)) {
+      plain.getPayload().substring(BatchHeader.BYTES).writeTo(lz4);
+    }
+    byte[] bytes = sent.toByteArray();
+    var header = new BatchHeader(ByteBuffer.wrap(bytes));
+    header.describe(700, 699, 0, CompressionType.LZ4);
+    header.seal();
+    List<Batch> batch = List.of(plain.toBuilder().setPayload(ByteString.copyFrom(bytes)).build());
+    map.note(batch, _ -> {});
+
+    List<Batch> left = this.<Rewritten>await(done -> map.rewrite(batch, 0, done)).batches();
+
+    assertThat(read(left)).hasSize(699).isEqualTo(compacted(read(batch), 0));
+    assertThat(left.getFirst().getPayload().size()).isLessThan(2 * bytes.length);
   }
 
   @Test
