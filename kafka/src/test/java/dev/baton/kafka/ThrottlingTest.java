@@ -19,12 +19,15 @@ import dev.baton.kafka.clients.KnownClient;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.AlterClientQuotasResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +103,28 @@ class ThrottlingTest extends OnFakeRealm {
     realm.awaitConnections(realm.old, 1);
     realm.await(() -> realm.log(TOPIC, 0).endOffset > 1);
     assertThat(endOffset(0)).isEqualTo(2);
+  }
+
+  @Test
+  void aClosedProducerIsHeldToItsQuotaThroughTheRestAfterAnExpandingBatch() throws Exception {
+    runUpDebt();
+    var expanding =
+        MemoryRecords.withRecords(
+            Compression.gzip().build(), new SimpleRecord(new byte[1_000_000]));
+    greedy.send(produce(0, expanding).setAcks((short) 0), BY_NAME);
+    greedy.send(produce(0, batch(10)).setAcks((short) 0), BY_NAME);
+    awaitSighting();
+    greedy.close();
+
+    realm.skipMs(2_200);
+    realm.await(() -> realm.log(TOPIC, 0).endOffset > 1);
+    // Nothing shows that the rest is over.
+    Thread.sleep(500);
+    assertThat(endOffset(0)).isEqualTo(2);
+
+    realm.skipMs(2_000);
+    realm.awaitConnections(realm.old, 1);
+    realm.await(() -> realm.log(TOPIC, 0).endOffset == 3);
   }
 
   @Test

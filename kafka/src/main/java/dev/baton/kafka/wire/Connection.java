@@ -368,7 +368,8 @@ final class Connection implements ClientStream.Owner {
       }
     }
     keepRest(bytes, start);
-    // A producer with acks=0 must not escape its quota by closing.
+    // A producer with acks=0 must not escape its quota by closing, whatever it waits for.
+    holdsWrite |= !wantsBytes && owesForWrites();
     socket.setPausesPastClose(holdsWrite);
     hasHeldWrite |= holdsWrite;
     if (wantsBytes && !socket.isOpen()) {
@@ -425,6 +426,14 @@ final class Connection implements ClientStream.Owner {
   /** A connection that is closing must still start the writes that have {@code acks=0}. */
   private boolean isThrottled(short apiKey) {
     return throttle != null && state == State.OPEN && reservedBytes == 0 && throttle.holds(apiKey);
+  }
+
+  /** Not while it waits for its client to read, which one that has closed never does. */
+  private boolean owesForWrites() {
+    return throttle != null
+        && state == State.OPEN
+        && socket.isWritable()
+        && throttle.owesForWrites();
   }
 
   private boolean reserve(int size, short apiKey) {

@@ -97,6 +97,7 @@ final class Throttle {
 
   private long nextLookupMs = Long.MIN_VALUE;
   private boolean isNewcomer;
+  private boolean isProducer;
   private long silentUntilMs = Long.MIN_VALUE;
   private boolean isCheckDue;
 
@@ -128,6 +129,7 @@ final class Throttle {
 
   /** Whether the next request must wait. The connection is then resumed in time. */
   boolean holds(short apiKey) {
+    isProducer |= apiKey == ApiKeys.PRODUCE.id;
     if (!lookUp() || !ApiKeys.hasId(apiKey) || isFree(ApiKeys.forId(apiKey))) {
       return false;
     }
@@ -138,6 +140,10 @@ final class Throttle {
     }
     silenceFor(waitMs);
     return true;
+  }
+
+  boolean owesForWrites() {
+    return isProducer && produced.debtMs() > 0;
   }
 
   /** A request has been read, which took since {@code fromNanos}. Gives its timed first step. */
