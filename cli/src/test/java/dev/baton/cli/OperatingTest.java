@@ -287,8 +287,18 @@ class OperatingTest {
     }
   }
 
+  @Test
+  void soDoesOneOnAnotherMachineWhoseAdminAddressIsItsLoopback() {
+    expectTheWordToBeNeeded(node.address(), "192.0.2.1:9192");
+  }
+
   private void expectTheWordToBeNeeded(String address) {
-    var listed = new Losses("new", false, false, List.of(), List.of(new UnheardNode(8, address)));
+    expectTheWordToBeNeeded(address, "127.0.0.1:9192");
+  }
+
+  private void expectTheWordToBeNeeded(String address, String peer) {
+    var listed =
+        new Losses("new", false, false, List.of(), List.of(new UnheardNode(8, address, peer)));
     List<String> rounds =
         node.on(
             AdminRoute.ABANDON,

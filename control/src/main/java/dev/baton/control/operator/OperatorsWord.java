@@ -11,7 +11,10 @@ import java.util.stream.Stream;
 record OperatorsWord(List<Integer> stopped, List<UnheardNode> needed) {
   static OperatorsWord about(Stream<NodeInfo> nodes, List<Integer> stopped) {
     return new OperatorsWord(
-        stopped, nodes.map(it -> new UnheardNode(it.getId(), it.getAdminAddress())).toList());
+        stopped,
+        nodes
+            .map(it -> new UnheardNode(it.getId(), it.getAdminAddress(), it.getPeerAddress()))
+            .toList());
   }
 
   Reply verdict() {

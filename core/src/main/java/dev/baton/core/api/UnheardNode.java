@@ -1,10 +1,13 @@
 package dev.baton.core.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A process that {@code abandon} or {@code recover} takes for dead. To the nodes a cut looks the
  * same, and behind one it would go on acknowledging writes that are then lost. So they act only on
  * the operator's word that it is stopped.
  *
  * @param admin where it would answer
+ * @param peer where other nodes reach it. Releases before 0.8.0 do not say
  */
-public record UnheardNode(int id, String admin) {}
+public record UnheardNode(int id, String admin, @Nullable String peer) {}

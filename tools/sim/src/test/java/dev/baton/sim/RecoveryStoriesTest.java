@@ -4,6 +4,7 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import dev.baton.control.salvage.RecoveryJumps;
@@ -515,7 +516,8 @@ class RecoveryStoriesTest extends Stories {
     Machine survivor = realm.machine(1);
 
     assertThat(((RecoveryPlan) scenario.askToRecover(survivor, false)).mustBeStopped())
-        .containsExactly(new UnheardNode(3, "n3:9094"));
+        .map(UnheardNode::id, UnheardNode::admin)
+        .containsExactly(tuple(3, "n3:9094"));
     assertThat(scenario.askToRecover(survivor, true))
         .asString()
         .startsWith("nodes [3] may only be cut off");
@@ -535,7 +537,8 @@ class RecoveryStoriesTest extends Stories {
     int moved = lost.getFirst().id();
 
     assertThat(((RecoveryPlan) scenario.askToRecover(survivor, false)).mustBeStopped())
-        .containsExactly(new UnheardNode(moved, "n" + moved + ":9094"));
+        .map(UnheardNode::id, UnheardNode::admin)
+        .containsExactly(tuple(moved, "n" + moved + ":9094"));
   }
 
   @Test

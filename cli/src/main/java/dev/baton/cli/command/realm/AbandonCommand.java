@@ -78,7 +78,11 @@ public final class AbandonCommand extends RealmCommand {
 
   /** Survivors that are recovered along the way may have come back at other addresses. */
   private static List<UnheardNode> withFormerProcesses(List<UnheardNode> nodes, Losses losses) {
-    return Stream.concat(nodes.stream(), losses.mustBeStopped().stream()).distinct().toList();
+    // Only those that the losses list have their peer addresses.
+    var seen = new HashSet<String>();
+    return Stream.concat(losses.mustBeStopped().stream(), nodes.stream())
+        .filter(it -> seen.add(it.id() + " " + it.admin()))
+        .toList();
   }
 
   private List<UnheardNode> nodesOfCluster(Admin admin)
@@ -86,7 +90,7 @@ public final class AbandonCommand extends RealmCommand {
     return admin.obtain(AdminClient::status).clusters().stream()
         .filter(it -> it.name().equals(cluster))
         .flatMap(it -> it.nodes().stream())
-        .map(node -> new UnheardNode(node.id(), node.admin()))
+        .map(node -> new UnheardNode(node.id(), node.admin(), null))
         .toList();
   }
 

@@ -7,6 +7,7 @@ import dev.baton.core.api.UnheardNode;
 import dev.baton.server.AdminException;
 import dev.baton.server.net.Address;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.Socket;
@@ -94,14 +95,37 @@ final class StoppedNodes {
       socket.setReuseAddress(true);
       socket.bind(address);
       // Linux can be set to bind other machines' addresses too.
-      return address.getAddress().isLoopbackAddress()
-          || NetworkInterface.getByInetAddress(address.getAddress()) != null;
+      return isHere(address.getAddress());
     } catch (IOException _) {
       return false;
     }
   }
 
   private static Finding probe(Admin admin, UnheardNode node) {
+    Finding found = askAtItsAddress(admin, node);
+    return found == Finding.STOPPED && isAnotherMachinesLoopback(node) ? Finding.UNKNOWN : found;
+  }
+
+  /** The default admin address is the same on every machine, and leads only to this one. */
+  private static boolean isAnotherMachinesLoopback(UnheardNode node) {
+    try {
+      return node.peer() != null
+          && hostOf(node.admin()).isLoopbackAddress()
+          && (node.peer().isEmpty() || !isHere(hostOf(node.peer())));
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  private static InetAddress hostOf(String address) throws IOException {
+    return InetAddress.getByName(Address.parse(address).host());
+  }
+
+  private static boolean isHere(InetAddress host) throws IOException {
+    return host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null;
+  }
+
+  private static Finding askAtItsAddress(Admin admin, UnheardNode node) {
     Finding port = connect(node);
     if (port != Finding.RUNS) {
       return port;
