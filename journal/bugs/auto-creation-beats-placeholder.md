@@ -9,4 +9,4 @@ In one, 34 of 40 keys were split, and `kcat -e` gave 46 of 80 records. With a wa
 
 **Fix left to try.** Hold that answer until the placeholder exists, for a bounded time. Take an unmarked topic for a placeholder if it has a catalog topic's name and no replica on a broker.
 
-**Test.** None yet.
+**Test.** `RetiredTopicsTest.aNewTopicThatKafkaAutoCreatedFirstIsMended` shows it.

@@ -8,4 +8,4 @@
 
 **Fix left to try.** Give transactional ids producer ids that a partition can tell from others, and refuse those in plain batches. To protect plain producers too, bind each id to the user that asked for it.
 
-**Test.** None yet.
+**Test.** `TransactionFoldTest.aPlainBatchWithItsIdDoesNotFenceATransactionalProducer` shows it in the fold.

@@ -8,4 +8,4 @@
 
 **Fix left to try.** Have the leader judge the latest due time against `MemberClocks.appendMs`, whatever the port found.
 
-**Test.** None yet.
+**Test.** `PastRecordStoriesTest.aTimeIsTooFarAheadThoughThePortsFastClockFindsItNearEnough` shows it.

@@ -8,4 +8,4 @@
 
 **Fix left to try.** When the route changes or the node is slow, answer a poll that is past its wait with `NOT_LEADER_OR_FOLLOWER` for the partitions that are still being read, or close its connection.
 
-**Test.** None yet.
+**Test.** `FetchTest.aFetchWhoseReadHangsIsRefusedOnceTheLeadHasGone` shows it.

@@ -19,3 +19,4 @@ And its versions seemed to tell it from kafkajs, but with a `client_id` of its o
 By its source it does so on Kafka too, which was not tried. Only a false node id could hide that. With its own `client_id` it can also pass for kafkajs, and holds each drain for 6 minutes.
 
 **Tests.** `OffsetSendersTest.kafkaPythonIsForwardedUntilItsNodeIsToStop` and `kafkaPythonIsToldByACloseToSendItsOffsetsAgain`.
+`ConnectionRisksTest.transactionalKafkaPythonIsAtRisk` shows the fix left to try: a drain should name such a producer, and refuse.

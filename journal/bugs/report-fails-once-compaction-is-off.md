@@ -6,6 +6,6 @@
 
 **Cause.** `LogComparisons.compare` picks its mode by today's policy, though each side compacted by itself before.
 
-**Fix left to try.** Compare as compacted if the topic has had compaction at any time since the copy began.
+**Fix left to try.** Compare as compacted if the topic has had compaction at any time since the copy began. The catalog has `was_compacted`.
 
-**Test.** None yet.
+**Test.** `AdoptedLogsIT.theReportPassesOnceCompactionIsOff` shows it, with `-Dbaton.adoption=true`.

@@ -8,4 +8,4 @@
 
 **Fix left to try.** With digests of the old form, count a topic as expected if it has no replica on a broker. Or record the new digests once, while the old ones still match.
 
-**Test.** None yet.
+**Test.** `RetiredTopicsTest.aTopicThatWasRetiredAtLevel9IsDeletedInKafkaToo` shows it.

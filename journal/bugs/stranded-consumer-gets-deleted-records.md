@@ -9,4 +9,4 @@ A cut-off former leader also served raw fetches for 30 ms as it was healed, 4 s 
 
 **Fix left to try.** Require a `FollowerLease` whenever a replica serves a partition that is led elsewhere.
 
-**Test.** None yet.
+**Test.** `RejoinTest.aForwardedFetchGetsNoRecordThatItsLeaderHasDeleted` shows it.

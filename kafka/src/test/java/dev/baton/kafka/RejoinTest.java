@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition has one record, and its consumer is of a library that follows by rejoining. */
 class RejoinTest extends OnFakeRealm {
@@ -243,6 +244,25 @@ class RejoinTest extends OnFakeRealm {
     assertThat(heartbeat()).isEqualTo(Errors.NOT_COORDINATOR);
 
     assertThat(realm.get(() -> realm.old.calls)).isEqualTo(calls);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a forwarded fetch needs no lease", withExceptions = AssertionError.class)
+  void aForwardedFetchGetsNoRecordThatItsLeaderHasDeleted() throws IOException {
+    realm.stopClock();
+    // A session keeps the latest batches cached, however slow the test is.
+    client.call(fetch(0).setSessionEpoch(0), 11, FetchResponseData.class);
+    realm.move(TOPIC, 0);
+    consumer.call(fetch(0), 11, FetchResponseData.class);
+    write(client, 0, batch(1));
+    realm.run(() -> {});
+
+    // The old node's replica shows nothing of it.
+    realm.get(() -> realm.log(TOPIC, 0).startOffset = 2);
+
+    assertThat(
+            Samples.records(consumer.call(fetch(1).setMaxWaitMs(100), 11, FetchResponseData.class)))
+        .isEmpty();
   }
 
   private void vacate() {

@@ -3,18 +3,23 @@ package dev.baton.adopt.envoy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.adopt.BothSides;
+import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.metadata.PartitionChangeRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.image.TopicImage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetiredTopicsTest {
   private final BothSides sides = new BothSides();
@@ -71,6 +76,44 @@ class RetiredTopicsTest {
     assertThat(lateChange().orElseThrow()).contains("Kafka's " + kind + " were changed");
     assertThat(both().toDelete()).isEmpty();
     assertThat(both().toExtend()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it lacks the mark of a placeholder",
+      withExceptions = AssertionError.class)
+  void aNewTopicThatKafkaAutoCreatedFirstIsMended() {
+    sides.topics.add(topic("fresh", 6).build());
+    createOnBatonNode("fresh");
+
+    assertThat(both())
+        .satisfiesAnyOf(
+            it -> assertThat(it.toExtend()).hasSize(1), it -> assertThat(it.toDelete()).hasSize(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "level 9 recorded no digest for each topic",
+      withExceptions = AssertionError.class)
+  void aTopicThatWasRetiredAtLevel9IsDeletedInKafkaToo() {
+    Uuid old = createOnBatonNode("old");
+    sides.adopted.clearLastDigests().putLastDigests("topics", 1).putLastDigests("configs", 1);
+    sides.topics.add(topic("old", 4).build());
+
+    assertThat(both().toDelete()).extracting(TopicImage::id).containsExactly(old);
+  }
+
+  private Uuid createOnBatonNode(String name) {
+    sides.register(7, KafkaView.incarnationOf(sides.realmId(), 7), SecurityProtocol.PLAINTEXT);
+    Uuid id = sides.createInKafka(name);
+    sides.log(
+        new PartitionChangeRecord()
+            .setTopicId(id)
+            .setPartitionId(0)
+            .setReplicas(List.of(7))
+            .setIsr(List.of(7))
+            .setLeader(7));
+    return id;
   }
 
   private void assertAgreed() {

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a real Apache Kafka has made of its logs over time comes through an adoption. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -247,6 +248,35 @@ class AdoptedLogsIT {
     realm.baton("move", "report");
     realm.baton("verify");
     realm.assertUnharmed();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "baton.adoption", matches = "true")
+  @ExpectedToFail(
+      value = "the report goes by today's policy",
+      withExceptions = AssertionError.class)
+  void theReportPassesOnceCompactionIsOff() throws Exception {
+    kafka.up("log.cleaner.backoff.ms=86400000");
+    create(COMPACTED, cleanedAtOnce("86400000"));
+    kafka.adoptBy(realm, 3);
+    both.move("start", "--from", "kafka", "--to", "new", "--hold");
+    try (var producer = producer(Map.of())) {
+      producer.send(new ProducerRecord<>(COMPACTED.topic(), ROLL, "replaced")).get();
+      Program.await(
+          "only Baton compacts",
+          () -> {
+            producer.send(new ProducerRecord<>(COMPACTED.topic(), ROLL, "later")).get();
+            return readCommitted(COMPACTED).stream().noneMatch(it -> it.endsWith("replaced"));
+          });
+    }
+    realm.baton("move", "report");
+
+    set(
+        new ConfigResource(ConfigResource.Type.TOPIC, COMPACTED.topic()),
+        "cleanup.policy",
+        "delete");
+
+    realm.baton("move", "report");
   }
 
   private void create(TopicPartition only, Map<String, String> configs) throws Exception {

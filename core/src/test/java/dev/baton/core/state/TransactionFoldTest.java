@@ -29,6 +29,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionFoldTest {
   private final List<Batch> stored = new ArrayList<>();
@@ -318,6 +319,19 @@ class TransactionFoldTest {
     assertThat(write(batch(name(1, 0, 1), 0))).isEqualTo(Status.OK);
     end(name(1, 0, 1), true);
     assertThat(write(batch(name(0, 0, 0), 0))).isEqualTo(Status.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a partition takes any higher epoch from a plain batch",
+      withExceptions = AssertionError.class)
+  void aPlainBatchWithItsIdDoesNotFenceATransactionalProducer() {
+    write(batch(name(1, 0, 0), 0));
+    end(name(1, 0, 0), true);
+
+    write(Samples.records("another's", 1).setProducerId(1).setProducerEpoch(30_000));
+
+    assertThat(write(batch(name(1, 1, 0), 0))).isEqualTo(Status.OK);
   }
 
   private static Records.Builder scheduling(Transaction name, int sequence, long dueMs) {

@@ -10,10 +10,12 @@ import dev.baton.core.proto.Scheduled;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.ScriptedProducer;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A port finds a scheduled record's time past, or too far ahead, and the leader decides. */
 class PastRecordStoriesTest extends Stories {
@@ -80,6 +82,18 @@ class PastRecordStoriesTest extends Stories {
     scenario.runFor(2_000);
 
     assertThat(statusIfTooFarUntil(untilMs)).isEqualTo(Status.NOT_YET);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the leader never marks a batch as too far ahead",
+      withExceptions = AssertionError.class)
+  void aTimeIsTooFarAheadThoughThePortsFastClockFindsItNearEnough() {
+    long dueMs = realm.wallClockMs() + Duration.ofDays(400).toMillis();
+
+    var reply = producer.send(0, leader(), dueAt(dueMs).andThen(Records.Builder::clearPast));
+
+    assertThat(reply.orElseThrow().getStatus()).isEqualTo(Status.REFUSED);
   }
 
   private Status statusIfTooFarUntil(long untilMs) {
