@@ -6,11 +6,10 @@
 
 **Cause.** A `Trim` of a pass's inputs ends it, and every pass begins with the oldest chunk.
 
-**Fix.** They take turns (`Deletions`). Once a deletion has ended a pass, the next ones wait until the following pass has swapped their chunks.
-Keeping deleted chunks until the pass ends would need no wait, but changes every replica's fold.
+**A fix that was taken back.** Once a deletion had ended a pass, the next ones waited at the leader for up to 20 s. A model tester then lost 40,000 records:
+its deletion had timed out, the topic had been set to `compact`, and the deletion went ahead 11 s later. That is worse than a stalled compaction.
 
-**Cost.** Such a `DeleteRecords` waits for up to 20 s. None waits while a disk needs the room, or behind 1,000 others.
+**Left to try.** The leader could answer "not yet", so that the port checks the sender and the policy before each try. Or a pass could keep deleted chunks until it
+ends, which changes every replica's fold.
 
-**What is left.** A pass that needs over 20 s to reach the deleted chunks is still ended.
-
-**Test.** `CompactionStoriesTest.steadyDeletionsAndCompactionBothMakeProgress`.
+**Test.** `CompactionStoriesTest.steadyDeletionsAndCompactionBothMakeProgress` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** Its handshakes and records no longer run in native code. What that costs was not measured.
 
 **Test.** `ClientCertificateTest.aClientMayHaveAnyKindOfKeyThatJavaSignsWith`.
+
+**Afterwards.** A second tester logged in with RSA-PSS too, but not with Ed448, which was not traced. On a cold node with busy cores, a handshake took 28 ms of CPU, with no control.

@@ -107,7 +107,9 @@ class ScheduledTest extends OnFakeRealm {
   void aBatchThatIsStoredWholeInPlaceGetsItsOffset() throws IOException {
     var batch = MemoryRecords.withRecords(Compression.NONE, record(9, null, due("5")));
 
-    assertThat(write(client, 0, batch).baseOffset()).isZero();
+    write(client, 0, MemoryRecords.withRecords(Compression.NONE, record(1, null)));
+
+    assertThat(write(client, 0, batch).baseOffset()).isOne();
   }
 
   @Test

@@ -181,11 +181,7 @@ final class DataService implements Service {
 
   private void deleteRecords(Request request, Consumer<Reply> done) {
     Consumer<Reply> trimmed = reply -> otherReaders.outlast(() -> done.accept(reply));
-    retention
-        .deletions()
-        .inTurn(
-            request.getWrite().getTrim().getBeforeOffset(),
-            () -> log.handle(request, Replies.then(trimmed, done)));
+    log.handle(request, Replies.then(trimmed, done));
   }
 
   private void produce(Records whole, Consumer<Reply> done) {

@@ -59,7 +59,6 @@ final class Retention {
   private final RetentionChecks checks;
   private final OpenTransactions transactions;
   private final HeldReaders readers = new HeldReaders();
-  private final Deletions deletions;
   private long keepMs = Long.MAX_VALUE;
   private long keepBytes = Long.MAX_VALUE;
   private long chunkMs = RetentionLimits.NONE.chunkMs();
@@ -94,7 +93,6 @@ final class Retention {
     this.clocks = clocks;
     this.checks = checks;
     this.transactions = transactions;
-    this.deletions = new Deletions(host.scheduler(), this::wouldEndPass);
     term.whenEnded(this::stop);
     // The last records of an idle partition may be among the inherited entries.
     term.whenOpen(this::onAppended);
@@ -146,7 +144,6 @@ final class Retention {
   void yieldTo(Runnable pass) {
     if (trimming == null) {
       yieldsToPass = true;
-      deletions.onPassBegun();
       pass.run();
     } else {
       nextPass = pass;
@@ -157,18 +154,6 @@ final class Retention {
     nextPass = null;
     yieldsToPass = false;
     enforce();
-  }
-
-  Deletions deletions() {
-    return deletions;
-  }
-
-  /** No pass counts while a disk needs the room. */
-  private boolean wouldEndPass(long beforeOffset) {
-    return yieldsToPass
-        && term.takesWrites()
-        && spareBytes() == Long.MAX_VALUE
-        && !data().chunksBetween(swappedTo(), beforeOffset).isEmpty();
   }
 
   private long swappedTo() {
