@@ -28,44 +28,63 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Abandon started a partition at offsets that a recovery had given out](abandon-reuses-recovered-offsets.md)
 - [`abandon` took a blank node's empty replica for a copy](abandon-takes-blank-for-copy.md)
 - [`abandon` waited for a move that was waiting for it](abandon-waits-for-move-that-waits.md)
+- [After a clean abort, kafkajs's next transaction had records twice](abort-doubles-kafkajs-records.md)
 - [An aborted transaction's offset committed with the next one](aborted-offset-joins-next-transaction.md)
-- [After an abort, librdkafka's next record was acknowledged and not stored](purged-send-swallows-next.md)
+- [An aborted transaction's late write committed with the next one](aborted-write-joins-next-transaction.md)
 - [A commit that waited at a paused node's port rewound a newer one](accept-queue-commit-rewinds.md)
 - [An acknowledged config came back after it was undone](acknowledged-config-comes-back.md)
 - [A move dropped writes that ask for no acknowledgement](acks0-lost-after-close.md)
 - [ACLs within the limits filled the catalog, and no node started again](acl-hosts-fill-catalog.md)
 - [Adding an ACL closed the user's connections](added-acl-closes-connection.md)
 - [An admin change could halt a healthy node](admin-change-halts-node.md)
+- [A topic that Kafka had compacted was never compacted again](adopted-topic-never-compacts.md)
 - [After a move, aiokafka was told an end that was a minute old](aiokafka-gets-stale-end.md)
 - [Plain aiokafka was taken for an old Sarama, and lost messages when its node stopped](aiokafka-taken-for-sarama.md)
+- [Metadata that had awaited a quorum could wait for room without end](answer-awaits-room-for-ever.md)
 - [After a move, `assign` consumers kept new librdkafka producers waiting for 14 s](assign-consumers-turn-namesakes-away.md)
 - [A relay kept an assignment for ever](assignment-never-withdrawn.md)
 - [A member's assignors were not counted](assignors-uncounted.md)
+- [A retired Kafka auto-creates a new topic before its placeholder](auto-creation-beats-placeholder.md)
 - [Consumers that read a backlog killed every node](backlog-readers-kill-cluster.md)
 - [Consumers with a backlog killed the source of a move](backlog-readers-kill-source.md)
+- [`recover` and `abandon` waited for each other after a restore](backup-from-before-retire-is-stuck.md)
 - [A bad journal stopped writes on a disk that had room](bad-journal-refuses-writes.md)
+- [A producer with an id from Baton died at a later cut](batons-producer-ids-cannot-resume.md)
+- [A plain batch with another producer's id shuts that producer out](borrowed-id-fences-other-producer.md)
 - [All budgets together exceeded a heap of 128 MiB](budgets-exceed-tiny-heap.md)
 - [A retry in a fuller request was called too large, and stored twice](bundled-retry-too-large-doubles.md)
+- [A burst among nodes that all lack packets was taken for a choked link](burst-taken-for-choked-link.md)
 - [Steady creation of topics starved `decommission` and `retire`](busy-catalog-starves-removal.md)
+- [A file backup that was slower than the journal restored nothing](busy-journal-outruns-backup.md)
 - [`upgrade cancel` after a takeover undrained a node that was about to be restarted](cancel-after-takeover-undrains.md)
 - [`move cancel` sent new topics to the cluster that everything had left](cancel-sends-new-topics-to-left-cluster.md)
 - [`upgrade cancel` undrained a node that was about to be restarted](cancel-undrains-restarting-node.md)
 - [The catalog could move before the partitions of a busy source](catalog-moves-too-early.md)
 - [Fetches with small limits read whole batches without bound](catch-up-fetches-fill-heap.md)
 - [Certificate checks skipped the admin host](certificate-without-admin-host.md)
+- [An adoption took a commit that Kafka had cleaned for an abort](cleaned-commit-read-as-abort.md)
 - [A deposed leader held its clients for as long as a cut lasted](clients-stuck-on-deposed-leader.md)
 - [A clock that was ahead stopped a regular expression from matching new topics](clock-ahead-freezes-regex.md)
 - [A clock that was ahead stopped retention](clock-ahead-stops-retention.md)
 - [One clock that was far behind refused valid scheduled messages](clock-behind-refuses-scheduled.md)
+- [Clocks that are set forward while every node is down expire records](clocks-set-while-down-expire-records.md)
+- [A producer with `acks=0` escaped its quota by closing](closed-producer-escapes-quota.md)
 - [Different names with equal hashes counted as repeats](colliding-names-close-connection.md)
+- [Retention removed what a transaction had held back at the instant of its commit](commit-expires-held-back-records.md)
+- [A committed transaction's offset was dropped, or stayed pending](committed-offset-silently-dropped.md)
+- [A producer whose batches compress well escaped its quota by closing](compressing-producer-escapes-quota.md)
 - [Of two `move limit` commands at once, one was acknowledged and lost](concurrent-limits-lost.md)
 - [One congested source slowed a whole move to a tenth](congested-source-slows-move.md)
+- [The Kubernetes steps could not initialize the cluster](container-steps-cannot-init.md)
 - [Offsets that were copied with their leader epochs were refused, or stopped a Java group](copied-offsets-refused.md)
 - [A move with `--copy-first` waited for broken links](copy-first-waits-for-links.md)
 - [A crash at a first start could look like a restore](crash-taken-for-restore.md)
 - [Nodes that were all short of CPU made a move worse](crowded-nodes-judge-each-other.md)
 - [With logins on, a cluster that was cut from the catalog stopped after 30 s](cut-cluster-loses-lease.md)
+- [The cut deleted a backfill that Kafka still served](cut-deletes-backfilled-records.md)
 - [A cut-off node served a deleted topic as its successor](cut-node-serves-deleted-topic.md)
+- [An ACL that Kafka never matched became a live grant](dead-acl-becomes-grant.md)
+- [Adopted partitions stopped when most of Kafka's brokers died with its controllers](dead-brokers-outvote-survivor.md)
 - [A partition without a quorum slowed its node's healthy partitions](dead-partition-stalls-node.md)
 - [With TLS, a decommissioned node made new Java clients fail for good](decommission-breaks-tls-clients.md)
 - [Nodes were decommissioned by routes that were out of date](decommission-by-stale-routes.md)
@@ -73,8 +92,12 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A waiting `decommission` overrode another operator's `undrain`](decommission-overrides-undrain.md)
 - [`decommission` left "denied" in the record of an earlier release](decommission-recorded-as-denied.md)
 - [decommission took a held source below a topic's replicas](decommission-thins-held-standbys.md)
+- [With the default admin address, `abandon` took a running cluster for stopped](default-admin-address-abandons-running.md)
+- [A deleted offset stayed pending, and its group could not start](deleted-offset-stays-pending.md)
 - [A node with an old catalog said that a deleted topic already exists](deleted-topic-already-exists.md)
+- [Steady deletions stopped compaction](deletions-starve-compaction.md)
 - [A few descriptions at once filled the coordinators' heaps](describe-groups-kills-coordinators.md)
+- [Many DescribeProducers at once filled a node's heap](describe-producers-kills-node.md)
 - [A move reordered producers that were 35 ms away](distant-producers-reorder.md)
 - [A move just after a group's last KIP-848 member left gave its partitions no owner](downgrade-then-move-orphans-partitions.md)
 - [Two drained members held up a decommission, though other nodes were free](drained-members-hold-decommission.md)
@@ -82,16 +105,25 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [The command line let an earlier release recover or abandon](earlier-release-asked-to-recover.md)
 - [An earlier release recovered the catalog, and forgotten partitions started at offset 0](earlier-release-leaps-catalog.md)
 - [A group whose offsets had been deleted was never swept](emptied-group-never-swept.md)
+- [A regular expression within all limits halted most nodes](empty-groups-regex-halts-nodes.md)
+- [Idle partitions' ended transactions kept new ones out](ended-transactions-keep-out-new.md)
 - [An OffsetFetch with an epoch but no member logged an error](epoch-without-member-logs-error.md)
 - [Errors and long waits that planned steps still cause](errors-in-planned-steps.md)
 - [An evicted KIP-848 member's commit rewound its successor's](evicted-member-rewinds-commit.md)
 - [A user's text in an exception could start a line of the log](exception-forges-log-line.md)
+- [A reassignment that changed the replication factor could not be cancelled](factor-change-cannot-be-cancelled.md)
+- [A failed AddPartitionsToTxn still opens a transaction](failed-add-opens-transaction.md)
 - [A failed fsync during a start exited with 1](failed-fsync-at-start-exits-1.md)
 - [A restart trusted pages that had never reached the disk](failed-writeback-then-restart.md)
 - [Records beside a scheduled one were acknowledged with other records' offsets](false-offsets-beside-scheduled.md)
 - [One large message killed the leader when many consumers waited for it](fanout-heap.md)
+- [A fast clock admits a message that is scheduled too far ahead](fast-clock-admits-far-schedule.md)
+- [A fenced producer's write was stored and acknowledged](fenced-producers-write-is-acknowledged.md)
 - [A Fetch answer passed its limit though no batch did](fetch-over-max-bytes.md)
 - [A planned move stalls librdkafka without idempotence that has few requests in flight](few-in-flight-stall-in-move.md)
+- [A busy partition never moved onto slow disks](flapping-target-prevents-handoff.md)
+- [A follower served records after their deletion was acknowledged](follower-serves-deleted-records.md)
+- [A follower's clock stamped records, and the stamp stuck](followers-clock-freezes-append-times.md)
 - [A forced refresh made idempotent librdkafka store records twice](forced-refresh-doubles-librdkafka.md)
 - [A forgotten kafkajs producer never wrote again](forgotten-producer-fails.md)
 - [A forgotten producer's new scheduled message failed](forgotten-producer-scheduled-fails.md)
@@ -101,6 +133,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A lost disk that turned up halted on a topic whose deletion a recovery had lost](found-disk-refuses-deleted-topic.md)
 - [A lost disk that turned up made every write need all replicas](found-disk-stops-writes.md)
 - [franz-go without acknowledgements stayed on a drained node, and lost messages when it stopped](franz-go-without-acks-stays.md)
+- [A frozen machine woke, and carried out admin requests that had timed out](frozen-machine-applies-given-up-request.md)
 - [A full leader kept a new disk empty](full-leader-blocks-refill.md)
 - [A partition at its limits killed small nodes at each checkpoint](full-partition-kills-checkpoint.md)
 - [A viewer's glob froze or halted nodes](glob-freezes-node.md)
@@ -108,21 +141,28 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A halting upgrade killed its restart command](halt-kills-restart-command.md)
 - [One Heartbeat halted its coordinator](heartbeat-halts-coordinator.md)
 - [A change that the network held back undid later ones](held-back-change.md)
-- [A frozen machine woke, and carried out admin requests that had timed out](frozen-machine-applies-given-up-request.md)
 - [Partitions that were created during a hold had no standbys](hold-misses-new-partitions.md)
 - [A topic that was created during a later wave of a hold had no standbys](hold-misses-topic-of-partial-wave.md)
+- [A hung read keeps its fetch after the lead has gone](hung-read-keeps-its-fetch.md)
+- [A leader whose disk's reads hung kept its consumers waiting](hung-reads-stop-consumers.md)
 - [An admin client that hung up could halt its node](hung-up-admin-client-halts-node.md)
+- [Idle transactional ids stopped every transaction and every new consumer](idle-ids-stop-groups-and-transactions.md)
+- [A failover during a commit turned retention off](inherited-marker-stops-retention.md)
 - [A repeated init founded a second realm](init-founds-second-realm.md)
+- [The manual's install command mixed two builds' jars](install-over-old-build-mixes-jars.md)
 - [After `retire`, a kept Java 4.0 or 4.1 admin client's `listOffsets` hung for 60 s](java-40-admin-lost-after-retire.md)
 - [A Java admin client that purged records was never sent on in a move](java-41-delete-records-stranded.md)
-- [Three gaps in how a node copes without the catalog](joining-gaps-in-a-cut.md)
 - [Java's commit can overtake its own records](java-commit-overtakes-sends.md)
+- [Three gaps in how a node copes without the catalog](joining-gaps-in-a-cut.md)
+- [A record whose time had just passed fell behind its producer's next](just-past-time-reorders.md)
 - [kafka-go reported "Rebalance In Progress" in planned steps](kafka-go-sync-refused.md)
 - [A drain gave up on kafka-python 2.0.2 before it had followed](kafka-python-202-never-sent-on.md)
 - [A kafkajs retry rewound a committed offset](kafkajs-retry-rewinds-commit.md)
 - [kafkajs dropped a seek back just after it had had to rejoin](kafkajs-seek-dropped.md)
 - [A broker left out of Metadata broke idempotent kafkajs](kafkajs-unlisted-broker-fails-sends.md)
+- [An adopted partition expired records after Kafka had lifted their retention](kafkas-raised-retention-ignored.md)
 - [A follower that kept stalling killed both healthy nodes](lagging-follower-kills-majority.md)
+- [A late write of over 64 KiB still joined the next transaction](large-aborted-write-joins-next-transaction.md)
 - [One very large batch stopped all but the smallest writes of its node](large-batch-starves.md)
 - [Large batches ran through a small disk's reserve](large-batches-overrun-reserve.md)
 - [Produce requests of 98 MB killed nodes with small heaps](large-produce-fills-heap.md)
@@ -139,32 +179,40 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [After one send has timed out, Java can store the next batches twice](late-error-doubles-java.md)
 - [An abandoned heartbeat took its member's assignment](late-heartbeat-swallows-assignment.md)
 - [A join that had waited at a paused node gave librdkafka an error](late-join-displaces-live-one.md)
+- [A kafkajs member that resumed minutes after a move skipped all that had come in its pause](late-resume-skips-after-move.md)
 - [A node that woke from a pause deleted a recreated topic](late-topic-deletion.md)
 - [A creation that was held up for a whole decommission seated its topic on the removed nodes](late-topic-on-removed-nodes.md)
 - [`user add` garbled a password that was not UTF-8](latin1-password-mangled.md)
+- [A change of Kafka's leader during the copy revived a key](leader-change-in-copy-revives-key.md)
 - [A batch that went wrong in one node was stored by all](leader-damage-spreads.md)
 - [A node that was short of CPU reordered plain batches in a move](leaderless-partition-reorders.md)
 - [A leap ran ahead of the clock, and the next resumed below it](leap-ahead-of-the-clock.md)
+- [A story of leases lost the answers that it waited for](lease-story-lost-its-answers.md)
 - [After `retire`, a librdkafka admin client's `list_offsets` failed on and on](librdkafka-admin-lost-after-retire.md)
 - [After a move, a librdkafka admin client's resets were applied and reported as failed](librdkafka-admin-resets-refused.md)
 - [An asynchronous commit of librdkafka failed with `_WAIT_COORD` in a move](librdkafka-commit-waits-once.md)
 - [A target that kept the source's name became part of it](linked-cluster-merges-by-name.md)
 - [A listing of groups was short when a node came back in the middle of it](listing-short-as-node-returns.md)
 - [With one link down, a listing of groups was silently short](listing-silently-short.md)
+- [File backups of running nodes restored nothing](live-backup-cannot-be-restored.md)
+- [`local add` gave a new node only dead seeds](local-add-after-replacing-seeds.md)
 - [`--local` asked only one side of a cut](local-asks-one-side-of-a-cut.md)
 - [A kept admin client's resets and deletions were all refused](long-lived-admin-refused.md)
 - [Lowering `max.message.bytes`, as `move plan` advised, let stored scheduled messages kill the target](lowered-limit-move-kills-target.md)
 - [Lowering `max.message.bytes` stored a retried batch twice](lowered-max-bytes-doubles-retry.md)
+- [An lz4 batch with large blocks stopped compaction](lz4-batch-stops-compaction.md)
 - [A record with millions of headers killed the node that parsed it](many-headers-kill-node.md)
 - [After 25 recoveries, a second restore of one backup used offsets again](many-leaps-ignore-the-clock.md)
+- [Deleted values outlived the maximum lag by the whole minimum lag](max-lag-adds-min-lag.md)
 - [The highest timestamp was wrong after DeleteRecords into a batch](max-timestamp-after-delete.md)
+- [The look-up of the highest timestamp called a compacted partition empty](max-timestamp-finds-nothing.md)
 - [What a review suspected of memory and of clients' input](memory-and-input-by-reading.md)
 - [Thousands of clients that asked a new leader for Metadata filled its heap](metadata-storm-kills-new-leader.md)
-- [Metadata that had awaited a quorum could wait for room without end](answer-awaits-room-for-ever.md)
 - [A healthy member never counted as in sync again](min-isr-never-rejoins.md)
 - [A valid `min.insync.replicas` was refused while one node restarted](min-isr-refused-in-restart.md)
 - [With `min.insync.replicas=3`, one slow member held up every write](min-isr-slow-member.md)
 - [A node that was safe to stop took all writes of `min.insync.replicas=3` topics with it](min-isr-upgrade-stalls.md)
+- [MirrorMaker carried no group's position for delivered scheduled messages](mirrored-scheduled-lose-group-offsets.md)
 - [A missing segment halted the node](missing-segment-halts.md)
 - [A mistyped `cluster` barred a node id](mistyped-cluster-bars-node-id.md)
 - [`abandon` listed a gap that a survivor of the last release did not leave](mixed-abandon-leaves-no-gap.md)
@@ -176,11 +224,15 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A move to a small cluster stopped writes, and `status` called nothing unavailable](move-below-min-isr-called-available.md)
 - [A planned move fenced a restarted static member](move-fences-static-member.md)
 - [A planned move made a group forget its members' other assignors](move-forgets-assignors.md)
+- [A planned move hung kafka-python's exactly-once producers](move-hangs-kafka-python-transaction.md)
 - [A move could kill a target with smaller heaps, or make it refuse batches](move-kills-smaller-target.md)
 - [A planned move in mid-rebalance cost cooperative members their partitions](move-loses-cooperative-partitions.md)
+- [A move or upgrade went on however long writes waited](move-never-yields.md)
+- [A move rebalances a Java group with `client.rack`](move-rebalances-rack-consumers.md)
 - [Partitions were seated on nodes that had been called safe to stop](move-seats-drained-nodes.md)
 - [A move made Sarama and kafkajs groups skip messages on partitions with no commit](move-skips-uncommitted-partitions.md)
 - [Java members that closed during a planned move lost their leave](move-swallows-leave.md)
+- [A move took a later topic to a cluster that could not write to it](move-takes-topic-it-cannot-write.md)
 - [`move wait` failed after `abandon`, if a start had been refused before it](move-wait-fails-after-abandon.md)
 - [Losing the source voided a moved partition's commits](moved-commits-forgotten.md)
 - [The new command could not slow or undo a move through nodes of 0.1.0](new-command-cannot-steer-old-nodes.md)
@@ -198,6 +250,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [One dead node in a target of five hung a move](one-dead-target-node-hangs-move.md)
 - [One member that stayed behind put healthy ones out of sync](one-laggard-puts-others-out-of-sync.md)
 - [With one link to the controller down, a topic could not be deleted](one-link-blocks-deletion.md)
+- [One node's lost link to Kafka's controller stopped every adopted partition](one-link-fences-all-nodes.md)
 - [One cut link hid a node's clients from `retire`](one-link-hides-clients-from-retire.md)
 - [With one link to the controller down, a restarted node never served](one-link-keeps-restarted-node-out.md)
 - [With logins on, one broken link stopped a node's partitions](one-link-lapses-leader.md)
@@ -205,9 +258,14 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [With one link down, the node between its ends was called safe to stop](one-link-safe-to-stop.md)
 - [One broken link stopped a move](one-link-stops-move.md)
 - [With one link down, a node kept consumers whose coordinator it could not reach](one-link-strands-groups.md)
+- [A crashed producer's transaction suspended retention until the disks were full](open-transaction-fills-disks.md)
+- [An operator's abort could hit an old client's next transaction](operators-abort-hits-next-transaction.md)
 - [Records stayed for ever after a bad journal](orphans-after-bad-journal.md)
+- [Clocks that overshot and were set right expired new records](overshot-clock-expires-records.md)
 - [Two oversized records stalled idempotent librdkafka for 10 s](oversize-records-stall-producer.md)
+- [Valid P-521 and Ed25519 client certificates were refused](p521-client-certificate-refused.md)
 - [No check read a pack's directory](pack-directory-never-checked.md)
+- [Dead records filled a `packs` disk whose retained records took 60% of it](packs-dead-space-refuses-writes.md)
 - [Deleting a small topic freed nothing on a full disk](packs-delete-frees-nothing.md)
 - [A full `packs` disk stopped freeing room just before writes could resume](packs-stop-short-of-room.md)
 - [Creating partitions filled the heap](partitions-fill-heap.md)
@@ -216,47 +274,65 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Relaying records that were once scheduled reordered them](past-header-reorders.md)
 - [One paused client stopped all larger requests on its node](paused-client-holds-request-room.md)
 - [A planned move doubled the messages of a paused kafka-python producer](paused-kafka-python-doubles-in-move.md)
-- [A paused member with no commit skipped records in a drain](paused-member-skips.md)
+- [A paused leader's cache revived a deleted key](paused-leader-revives-deleted-key.md)
 - [A paused member skipped records if one node was removed and another drained within a minute](paused-member-skips-after-planned-stop.md)
-- [A kafkajs member that resumed minutes after a move skipped all that had come in its pause](late-resume-skips-after-move.md)
-- [A plan named one of three applications at risk](plan-names-one-producer.md)
-- [A recovery from old backups made the running cluster delete everything](recovery-overrules-forgotten-nodes.md)
-- [A retired source on old snapshots made the target delete acknowledged records](revived-source-erases-target.md)
-- [A target that lost power after `retire` trusted the source's snapshots](retirement-forgotten-in-a-replay.md)
-- [A cut of 3 s lost, doubled and reordered default producers' messages](short-cut-loses-and-doubles.md)
-- [A starved node made kafkajs report success for dropped messages](starved-node-drops-kafkajs-send.md)
-- [A suspended machine woke, and deleted a topic that had been created anew](suspended-machine-applies-given-up-request.md)
-- [A Java producer whose only leader fell silent just after its start never found the next](young-java-producer-loops-on-paused-leader.md)
+- [A paused member with no commit skipped records in a drain](paused-member-skips.md)
 - [A paused move halted an upgrade of its target](paused-move-halts-upgrade.md)
+- [After `retire`, Kafka's brokers gave a topic id that Baton refused](placeholder-id-drops-first-records.md)
 - [Listing what abandon would do deleted the last copy](plain-abandon-deletes-last-copy.md)
 - [Listing what recover would do deleted the best copy](plain-recover-deletes-last-copy.md)
+- [A plan named one of three applications at risk](plan-names-one-producer.md)
+- [Records deleted before the copy read them killed their producer at the cut](purge-before-cut-kills-producer.md)
+- [After an abort, librdkafka's next record was acknowledged and not stored](purged-send-swallows-next.md)
 - [Two pipelined group requests halted any node](queued-group-request-halts-node.md)
+- [In an adoption, a change of quotas was acknowledged and not applied](quota-change-not-copied.md)
+- [A replication factor did not read back, so Terraform would replace the topic](raised-factor-recreates-topic.md)
 - [A raised `min.insync.replicas` was acknowledged, and ignored by leaders cut from the catalog](raised-min-isr-ignored-in-cut.md)
 - [Records expired by a retention that had been raised](raised-retention-ignored-in-cut.md)
+- [Raising `delete.retention.ms` during the copy revived a key](raised-tombstone-time-revives-key.md)
+- [Kafka's tool reported failure for its own rollback file](reassignment-rollback-file-fails.md)
+- [A move reordered a producer that was seconds behind](recompression-reorders-in-move.md)
 - [Recover called a cluster whole that had no disk left](recover-calls-dead-cluster-whole.md)
 - [A recovery that was cut short listed nothing](recover-cut-short-lists-nothing.md)
+- [`recover` gave up compacted records that its disks held](recover-discards-other-passes.md)
 - [After `recover`, Java stored the batches around a scheduled one twice](recover-doubles-batches-around-scheduled.md)
+- [`recover` dropped a table's unchanged chunks, though two disks had them](recover-drops-reclaimed-chunks.md)
 - [Recover told waiting consumers that they were out of range](recover-gives-false-out-of-range.md)
 - [Recover gave up records that every store still had](recover-gives-up-whole-stores.md)
+- [`recover` hid committed transactions, and did not list all that it tore](recover-hides-committed-transactions.md)
 - [`recover` destroyed topics on a cluster that was linked after the backup](recover-ignores-later-linked-cluster.md)
 - [`recover` gave up records that stores with bad journals still had](recover-ignores-set-aside-stores.md)
 - [After `recover`, a running KIP-848 consumer stopped for good](recover-kills-kip848-members.md)
+- [`recover` killed librdkafka producers above epoch 0](recover-kills-librdkafka.md)
 - [A restored node left later topics out of the list of losses](recover-list-omits-later-topics.md)
 - [Recover did not list the scheduled messages that it gave up](recover-omits-scheduled-losses.md)
 - [Members differed after a recovery from bad journals](recover-splits-after-bad-journals.md)
 - [`recover` never reached the survivor behind blank nodes](recover-starves-behind-blank-nodes.md)
 - [After a recovery, an upgrade could not go back](recovery-gap-halts-rollback.md)
+- [A recovery from old backups made the running cluster delete everything](recovery-overrules-forgotten-nodes.md)
 - [A consumer skipped a recreated topic's records if the leader epochs were equal](recreated-topic-equal-epochs.md)
+- [Recreating a topic killed librdkafka producers above epoch 0](recreated-topic-kills-librdkafka.md)
 - [The Go libraries could not commit in a topic that had once been recreated](recreated-topic-refuses-go-commits.md)
 - [A running consumer skipped the first records of a recreated topic](recreated-topic-silently-skipped.md)
 - [Creating a topic anew under a running Java group stopped the group for good](recreated-topic-stalls-group.md)
 - [A running librdkafka consumer stopped, or skipped, when its topic was created anew](recreated-topic-stalls-librdkafka.md)
+- [Recreating a topic failed or hung its open transactions](recreated-topic-stops-open-transaction.md)
+- [Before `retire`, writes to a recreated topic went to the deleted one](recreated-topic-writes-go-to-deleted-one.md)
+- [kafkajs lost records of a transaction that it did again after an abort](redone-transaction-loses-kafkajs-records.md)
 - [An old retry of a well-compressed batch killed each node that got it](reencoded-retry-kills-nodes.md)
+- [A refused batch was stored, and shut out another user's transactional id](refused-batch-fences-other-transaction.md)
+- [One refused record made idempotent librdkafka store others twice](refused-record-doubles-librdkafka.md)
+- [One refused record stalled librdkafka's next transaction for 10 s](refused-record-stalls-librdkafka-transaction.md)
+- [Oversized records stalled a Java producer for 22 s, and failed good ones](refused-records-stall-java.md)
 - [One regular expression halted one node after another](regex-halts-every-node.md)
 - [`recover` gave up the whole stores of a partition that had started with a leap](regrown-partition-gives-up-stores.md)
 - [A lost disk replaced the records of a partition that was added again](regrown-partition-loses-records.md)
 - [A partition that was added again shared its identity with a lost one](regrown-partition-splits.md)
+- [`abandon` and `recover` took a firewall's rejection for a stopped node](rejection-taken-for-stopped-node.md)
+- [Before `retire`, a deletion that its client had given up destroyed the recreated topic](relayed-deletion-arrives-late.md)
 - [A restarted node released a hold while the target was down](release-by-restarted-node.md)
+- [After the release, consumers that Kafka had admitted could never join](release-shuts-out-consumers.md)
+- [A release trusted checks that were skipped, or that no longer stood](release-trusts-skipped-checks.md)
 - [A cluster linked after a restore could repeat producer ids](relinked-cluster-repeats-producer-ids.md)
 - [A decommissioned node that still ran held up recover, abandon and moves](removed-node-blocks-recover.md)
 - [A decommissioned node's old feature level held up `recover`](removed-node-holds-recover-at-level-3.md)
@@ -270,6 +346,8 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A replaced leader asked only one member what had become of its batches](replaced-leader-asks-one-member.md)
 - [A leader that was replaced in a stall made plain producers repeat batches](replaced-leader-doubles-plain-batches.md)
 - [Each start of a full standby ate its reserve](replay-eats-the-reserve.md)
+- [The report calls a topic damaged once its compaction is off](report-fails-once-compaction-is-off.md)
+- [A cut that reset connections lost and doubled kafkajs's messages](reset-taken-for-a-crash.md)
 - [A restart forgot that a disk had been turned back](restart-forgets-turned-back-disk.md)
 - [A node that restarted in a cut expired records by its old config](restarted-node-expires-by-old-config.md)
 - [A restore after two recoveries lowered the leader epoch](restore-lowers-leader-epoch.md)
@@ -277,11 +355,19 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Restored members voted before a witness had told them](restored-members-vote-before-witness.md)
 - [A resumed upgrade skipped a node that ran the old build](resumed-upgrade-skips-node.md)
 - [A resumed upgrade undrained a node that an operator had drained](resumed-upgrade-undrains-node.md)
+- [Steady expiry stopped compaction](retention-starves-compaction.md)
 - [`retire` left a consumer behind that polls rarely](retire-strands-rare-poller.md)
+- [A Kafka that was retired before the upgrade keeps deleted topics](retired-before-upgrade-keeps-old-topic.md)
+- [After `retire`, new clients saw topics as Kafka last had them](retired-brokers-give-old-topics.md)
 - [A cluster that was retired during a cut took a removed user for ever](retired-in-cut-keeps-revoked-user.md)
 - [`retire` called nodes of 0.1.0 signposts](retired-old-build-is-no-signpost.md)
+- [A target that lost power after `retire` trusted the source's snapshots](retirement-forgotten-in-a-replay.md)
 - [After `recover`, a retry doubled the unscheduled records of a batch](retry-doubles-rest-of-scheduled-batch.md)
+- [A retry was told the append time of another batch](retry-told-another-append-time.md)
 - [Plain batches changed places when a new leader stalled and its predecessor led again](returning-leader-reorders.md)
+- [A retired source on old snapshots made the target delete acknowledged records](revived-source-erases-target.md)
+- [Before `retire`, Baton acknowledged a revocation and did not enforce it](revocation-waits-for-one-link.md)
+- [A node that was called safe to stop went back into service by itself](safe-node-undrained-by-rerun.md)
 - [Clients that asked for the same change at once were refused](same-change-crowd-refused.md)
 - [Folders that moved to machines from the same image were taken for backups](same-image-move-taken-for-restore.md)
 - [A refusal made Sarama 1.45 reorder messages](sarama-145-refusal-reorders.md)
@@ -292,6 +378,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Damage to a scheduled message spread, and passed for intact](scheduled-damage-spreads.md)
 - [Scheduled messages filled a modest heap before their limit refused any](scheduled-limit-ignores-heap.md)
 - [Scheduled messages for one time changed places when a clock stepped back](scheduled-order-after-clock-step.md)
+- [An open transaction's scheduled messages took seven times their counted memory](scheduled-transaction-fills-heap.md)
 - [A large scheduled zstd record stopped kafka-python consumers](scheduled-zstd-stops-kafka-python.md)
 - [A partition that is sealed as the clusters are cut apart waits out the cut](seal-waits-out-a-cut.md)
 - [Deleting `origin` made a folder that was ever restored a lost disk](second-copy-loses-restore-id.md)
@@ -300,12 +387,14 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A drain took a member that had sought to the end back to its generation's start](seek-to-end-replays.md)
 - [Skipped sequences filled the heap](sequence-gaps-fill-heap.md)
 - [Broken links stopped a move where no source member reached every target](several-links-stop-move.md)
+- [A cut of 3 s lost, doubled and reordered default producers' messages](short-cut-loses-and-doubles.md)
 - [A leader's short stall made librdkafka without idempotence store messages twice](short-stall-doubles-plain-librdkafka.md)
 - [A dead member stayed while its coordinator kept changing](short-terms-keep-dead-members.md)
 - [Behind two signposts, a denied host got in after a network fault](signpost-chain-hides-address.md)
 - [ACLs by host saw a signpost's address, and not its client's](signpost-hides-address.md)
 - [Signposts sent a recovery from backups in a circle](signposts-block-recover-from-backup.md)
 - [A source that gave no count hid its partitions from the check of the target's heaps](silent-source-opens-heap-gate.md)
+- [Two wrong clocks expired new records](slow-clocks-expire-new-records.md)
 - [Three stalls that were listed as known, and have no fix](slow-links-secure-moves-and-old-routes.md)
 - [One slow node kept an upgrade by zones from ever stopping a zone](slow-node-halts-upgrade-by-zones.md)
 - [Another client's slow upload stalled writes in a move](slow-upload-stalls-moved-writes.md)
@@ -315,26 +404,39 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Large scheduled messages that fell due behind small ones killed one leader after another](small-then-large-scheduled-kill-leaders.md)
 - [A snapshot beside an emptied disk still made a quorum](snapshot-and-blank-disk-lose-silently.md)
 - [While the catalog's cluster was away, a node that came back stopped healthy partitions](stale-catalog-in-a-cut.md)
+- [An adopted topic expired by a default that Kafka no longer had](stale-default-expires-adopted-topic.md)
 - [A late retry of an ended epoch was stored again](stale-epoch-retry-stored-twice.md)
 - [A classic join with an old member id dropped an empty KIP-848 group from memory](stale-join-drops-empty-group.md)
 - [The timer of a rebalance that was long over evicted a group's members](stale-rebalance-timer-evicts.md)
 - [A new leader that stalled for 2 s reordered plain batches, with no error](stalled-new-leader-reorders.md)
 - [A node whose links timed out reordered and doubled plain batches](stalled-node-reorders-plain-batches.md)
+- [Admin calls went wrong on a listener that some nodes lack](stand-in-answers-as-itself.md)
 - [After `recover`, a producer's next batch got error 45](stand-in-leaves-sequence-gap.md)
 - [An overloaded move stored plain batches twice](starved-node-doubles-plain-batches.md)
+- [A starved node made kafkajs report success for dropped messages](starved-node-drops-kafkajs-send.md)
 - [A static member with no rebalance timeout flooded the log](static-member-floods-log.md)
 - [A planned stop stored plain batches twice](stop-drops-answers.md)
 - [The retry of a stored batch was called not stored](stored-retry-called-not-stored.md)
 - [A node that already held more than its heap could carry did not start](stored-state-exceeds-heap.md)
 - [A retry storm in mid-move stalls writes for over 3 s](storm-stalls-a-move.md)
+- [A stranded consumer gets deleted records](stranded-consumer-gets-deleted-records.md)
+- [A stranded librdkafka group never arrived](stranded-librdkafka-group-never-arrives.md)
+- [A stranded librdkafka producer stalled after its firewall had opened](stranded-librdkafka-producer-stalls.md)
+- [A suspended machine woke, and deleted a topic that had been created anew](suspended-machine-applies-given-up-request.md)
+- [Two nodes swapped IP addresses, and their cluster stayed down](swapped-addresses.md)
 - [The sweep could delete a group whose offsets were on partitions that it did not know](sweep-misses-new-partitions.md)
 - [A third recovery used lost offsets again](third-recovery-reuses-offsets.md)
 - [A look-up by time could search again for ever](time-search-repeats-for-ever.md)
+- [A `read_committed` consumer could not reach the end of a compacted partition](tombstone-before-open-transaction-hides-end.md)
 - [A record that was finally called too large was stored afterwards](too-large-then-stored.md)
+- [A transaction could not commit the offsets of over 101 partitions of a topic](transaction-cannot-commit-102-offsets.md)
+- [A transaction's scheduled messages came out of order](transaction-reorders-scheduled.md)
+- [Transactions had no limit on a node's memory](transactions-fill-a-node.md)
 - [A large record on one node's slow link stalled all the partitions that it led](trickling-leader-stalls-partitions.md)
 - [A second process with a live node's id left the real node cut off](twin-leaves-node-unreachable.md)
 - [Two faults among three members stall a partition](two-faults-stall-a-partition.md)
 - [Changes of users and ACLs went unrecorded, and a viewer could load the disks](unaudited-access-and-viewers-rate.md)
+- [librdkafka hangs or stalls after an abort with no flush](unflushed-abort-hangs-librdkafka.md)
 - [An unnamed plain producer held a drain for 6 minutes](unnamed-producer-holds-drain.md)
 - [A former leader that could not reach its successor froze its consumer](unreachable-leader-frozen-fetch.md)
 - [One partition out of reach stopped librdkafka consumers for good](unreachable-partition-hangs-librdkafka.md)
@@ -345,20 +447,21 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [An upgrade from 0.1.0 can fail one asynchronous commit](upgrade-from-first-release-fails-a-commit.md)
 - [Clocks that differ halted an upgrade](upgrade-subtracts-wall-clocks.md)
 - [In mid-upgrade, a time beyond 366 days was acknowledged](upgrade-takes-time-beyond-limit.md)
+- [Confluent's builds of the Java client were taken for other versions](vendor-versions-misread.md)
 - [`verify` did not read a journal that was checked just before](verify-skips-journal.md)
 - [`verify` waited for good on a damaged pack](verify-waits-for-room.md)
+- [A test's consumer left its group during its own lookup of offsets](visitor-leaves-during-lookup.md)
 - [A batch that waited in its leader was called not stored](waiting-batch-called-not-stored.md)
 - [A move that waited for a drained target held up a decommission on its source](waiting-move-holds-decommission.md)
+- [Wake-ups stalled librdkafka's commits for 8 s](wake-up-closes-stall-librdkafka.md)
 - [The close that woke kafka-python reordered its messages](waking-close-reorders-kafka-python.md)
 - [Look-ups of offsets failed after a planned move](watermarks-refused-after-move.md)
+- [After `move back`, Kafka lacked the batches that Baton had compacted](way-back-forgets-compacted-batches.md)
+- [Records deleted just before `move back` returned on Kafka](way-back-revives-deleted-records.md)
+- [A well-compressed batch stopped compaction](well-compressed-batch-stops-compaction.md)
 - [A wide classic group reached the limit on groups](wide-classic-group-refused.md)
+- [The wide run's limit on links was met by luck](wide-run-limit-passed-by-luck.md)
 - [Emptied source nodes counted as holders of a history](wiped-source-counts-as-holder.md)
 - [A witness forgot how far a restored disk had once been](witness-forgets-furthest-position.md)
 - [One wrong clock expired records, and delivered scheduled messages early](wrong-clock-expires.md)
-- [Two nodes swapped IP addresses, and their cluster stayed down](swapped-addresses.md)
-- [Confluent's builds of the Java client were taken for other versions](vendor-versions-misread.md)
-- [A replication factor did not read back, so Terraform would replace the topic](raised-factor-recreates-topic.md)
-- [A node that was called safe to stop went back into service by itself](safe-node-undrained-by-rerun.md)
-- [Dead records filled a `packs` disk whose retained records took 60% of it](packs-dead-space-refuses-writes.md)
-- [A retry was told the append time of another batch](retry-told-another-append-time.md)
-- [`recover` dropped a table's unchanged chunks, though two disks had them](recover-drops-reclaimed-chunks.md)
+- [A Java producer whose only leader fell silent just after its start never found the next](young-java-producer-loops-on-paused-leader.md)

@@ -246,7 +246,7 @@ final class Recovery {
               move.from(),
               move.to(),
               terms.topics(),
-              terms.exclude(),
+              Objects.requireNonNull(terms.exclude()),
               0,
               0,
               terms.percent(),

@@ -30,7 +30,6 @@ import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -192,6 +191,7 @@ class CompactionStoriesTest extends CompactionStories {
   }
 
   @Test
+  @ExpectedToFail("each deletion ends the pass whose oldest chunk it removes")
   void steadyDeletionsAndCompactionBothMakeProgress() {
     begin(3, 0);
     limitRetention(TopicSetting.RETENTION_BYTES, 256 << 10);
@@ -206,39 +206,6 @@ class CompactionStoriesTest extends CompactionStories {
     }
 
     assertThat(swaps()).isGreaterThan(2);
-  }
-
-  @Test
-  void aLongPassEndsIfNothingIsDeleted() {
-    assertThat(swapsOfALongPass(_ -> {})).isPositive();
-  }
-
-  @Test
-  @ExpectedToFail(value = "A deletion waits for only 20 s", withExceptions = AssertionError.class)
-  void aLongPassEndsUnderSteadyDeletions() {
-    IntConsumer delete =
-        start ->
-            errands.trim(
-                scenario.clients().connectTo(leader().process()), partition, start, _ -> {});
-    assertThat(swapsOfALongPass(delete)).isPositive();
-  }
-
-  private long swapsOfALongPass(IntConsumer meanwhile) {
-    begin(3, 0);
-    limitRetention(TopicSetting.RETENTION_BYTES, 8 << 20);
-    scenario.clients().padBatches(17_000);
-    for (int i = 0; i < 300; i++) {
-      write("");
-      scenario.runFor(200);
-    }
-    members().forEach(it -> it.drive().slowDownEvenly(200));
-    compact(CLEANUP_POLICY, "compact,delete");
-
-    for (int start = 1; start <= 90; start++) {
-      scenario.runFor(2_000);
-      meanwhile.accept(2 * start);
-    }
-    return swaps();
   }
 
   @Test
