@@ -102,6 +102,28 @@ class LeaderEpochsTest extends OnFakeRealm {
     }
   }
 
+  /** Otherwise it would learn the epoch when the leader dies, and validate at the dead node. */
+  @ParameterizedTest
+  @CsvSource({"librdkafka, 0, true", "librdkafka, -1, false", "apache-kafka-java, 0, false"})
+  void librdkafkaIsToldOnceOfEachNewEpochOfItsLeader(String software, int known, boolean isTold)
+      throws IOException {
+    write(client, 0, batch(1));
+    try (var consumer = new RawClient(realm.old)) {
+      consumer.call(hello(software), 3, ApiVersionsResponseData.class);
+      assertThat(read(consumer, known).records().sizeInBytes()).isPositive();
+
+      for (int epoch : new int[] {EPOCH, EPOCH + 1}) {
+        realm.reroute(TOPIC, 0, route -> route.setLeaderEpoch(epoch));
+        var answer = read(consumer, known);
+
+        assertThat(Errors.forCode(answer.errorCode()))
+            .isEqualTo(isTold ? Errors.FENCED_LEADER_EPOCH : Errors.NONE);
+        assertThat(answer.currentLeader().leaderEpoch()).isEqualTo(isTold ? epoch : -1);
+        assertThat(read(consumer, known).records().sizeInBytes()).isPositive();
+      }
+    }
+  }
+
   /** A fetch in flight may take it past any end, before it compares its position with that. */
   @Test
   void librdkafkaIsGivenAnEndOnlyForAnEpochFromBeforeARestart() throws IOException {

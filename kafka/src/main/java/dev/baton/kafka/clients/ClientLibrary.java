@@ -17,6 +17,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.FRAGILE_COMMITS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.FRAGILE_PRODUCER;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.GREETS_IN_OLDEST_VERSION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.HANGS_AT_OFFSETS_ERROR;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.HANGS_IF_VALIDATOR_LEAVES;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.HANGS_IN_LOGIN;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_COORDINATOR;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.KEEPS_COORDINATORS_ADDRESS;
@@ -89,6 +90,7 @@ public enum ClientLibrary {
       REFRESHES_ON_CLOSE,
       VALIDATES_POSITIONS,
       READS_ON_WHILE_VALIDATING,
+      HANGS_IF_VALIDATOR_LEAVES,
       KEEPS_EPOCH_OF_DELETED_TOPIC,
       KEEPS_COORDINATOR,
       KEEPS_LEADERS,
@@ -240,6 +242,9 @@ public enum ClientLibrary {
      * then goes back, and delivers those records twice.
      */
     READS_ON_WHILE_VALIDATING,
+
+    /** It can deadlock if the broker that it has asked leaves Metadata before it answers. */
+    HANGS_IF_VALIDATOR_LEAVES,
 
     /** Its KIP-848 consumer throws if that begins while it decodes the partition's records. */
     RACES_WITH_VALIDATION,

@@ -188,7 +188,7 @@ public final class FetchApi {
     private final List<LongPoll> polls = new ArrayList<>(1);
     private final Consumer<LongPoll> whenAnswered = polls::remove;
     private final ReadTurn turn = new ReadTurn(mirror);
-    private final EpochErasures erasures = new EpochErasures();
+    private final EpochHints epochHints = new EpochHints();
     private @Nullable FetchSession kept;
 
     void fetch(Exchange exchange, FetchMessage request, Map<Cursor.Key, Errors> refused) {
@@ -253,7 +253,7 @@ public final class FetchApi {
       if (session.size() > 0) {
         exchange.client().profile().served(mirror.scheduler().nowMs());
       }
-      var poll = new LongPoll(context, exchange, request, session, turn, erasures, whenAnswered);
+      var poll = new LongPoll(context, exchange, request, session, turn, epochHints, whenAnswered);
       polls.add(poll);
       return poll;
     }

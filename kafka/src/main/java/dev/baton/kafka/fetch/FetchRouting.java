@@ -40,7 +40,7 @@ final class FetchRouting {
   private final Redirects redirects;
   private final Exchange exchange;
   private final FetchSession session;
-  private final EpochErasures erasures;
+  private final EpochHints epochHints;
   private final boolean readCommitted;
   private final String zone;
   private final boolean followsStall;
@@ -52,7 +52,7 @@ final class FetchRouting {
       LongPoll.Context context,
       Exchange exchange,
       FetchSession session,
-      EpochErasures erasures,
+      EpochHints epochHints,
       FetchMessage request) {
     this.readCommitted = request.readsCommitted();
     this.zone = ReadReplicas.zoneOf(exchange, request);
@@ -62,7 +62,7 @@ final class FetchRouting {
     this.redirects = context.redirects();
     this.exchange = exchange;
     this.session = session;
-    this.erasures = erasures;
+    this.epochHints = epochHints;
     this.followsStall = hasStalledWithin(DOUBT_AFTER_STALL_MS);
   }
 
@@ -86,12 +86,8 @@ final class FetchRouting {
     if (refuseUnvalidated(cursor, partition, route)) {
       return false;
     }
-    if (erasures.take(partition)) {
-      Redirect leader = redirects.of(exchange.client(), route);
-      poll.refuse(
-          cursor,
-          Errors.NOT_LEADER_OR_FOLLOWER,
-          leader == null ? redirects.here(exchange.client(), route.getLeaderEpoch()) : leader);
+    if (epochHints.takeErased(partition)) {
+      poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, leaderOf(route));
       return false;
     }
     if (!zone.isEmpty() && refers(cursor, tail, route)) {
@@ -114,6 +110,9 @@ final class FetchRouting {
     }
     if (endOffset < 0) {
       holdOrRefuse(cursor, partition);
+    } else if ((redirects.isLedHere(route) || lease != FollowerLease.State.NONE)
+        && mustLearnEpoch(cursor, partition, route)) {
+      poll.refuse(cursor, Errors.FENCED_LEADER_EPOCH, leaderOf(route));
     } else if (mayHaveMissedDeletion(tail)) {
       awaitLease(cursor, tail);
     } else if (offset < 0) {
@@ -131,6 +130,18 @@ final class FetchRouting {
           || cursor.stableOffset < tail.stableOffset();
     }
     return false;
+  }
+
+  /** Any later refresh would tell it, and the likeliest cause of one is the leader's death. */
+  private boolean mustLearnEpoch(Cursor cursor, PartitionId partition, Route route) {
+    return route.getOpen()
+        && exchange.client().profile().has(Trait.HANGS_IF_VALIDATOR_LEAVES)
+        && epochHints.takeNews(partition, cursor.leaderEpoch, route.getLeaderEpoch());
+  }
+
+  private Redirect leaderOf(Route route) {
+    Redirect leader = redirects.of(exchange.client(), route);
+    return leader == null ? redirects.here(exchange.client(), route.getLeaderEpoch()) : leader;
   }
 
   /** An answer now would have to refuse a partition that can be served in a moment. */
@@ -264,7 +275,7 @@ final class FetchRouting {
       noteEnd(cursor);
       session.revisit(cursor, RETRY_MS);
     } else if (exchange.client().profile().has(Trait.KEEPS_EPOCH_OF_DELETED_TOPIC)) {
-      erasures.add(partition);
+      epochHints.erase(partition);
       poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirects.here(exchange.client(), -1));
     } else {
       poll.refuse(

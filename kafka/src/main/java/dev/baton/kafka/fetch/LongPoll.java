@@ -116,13 +116,13 @@ final class LongPoll {
       FetchMessage request,
       FetchSession session,
       ReadTurn turn,
-      EpochErasures erasures,
+      EpochHints epochHints,
       Consumer<LongPoll> whenAnswered) {
     this.mirror = context.mirror();
     this.context = context;
     this.turn = turn;
     this.readCommitted = request.readsCommitted();
-    this.routing = new FetchRouting(this, context, exchange, session, erasures, request);
+    this.routing = new FetchRouting(this, context, exchange, session, epochHints, request);
     this.exchange = exchange;
     this.session = session;
     this.whenAnswered = whenAnswered;
