@@ -267,7 +267,13 @@ public final class NodeStorage implements AutoCloseable {
     Disk folder = disk.folder(identity.journalFolder());
     BufferedStore store = stores.current();
     return new FileJournal(
-        folder, identity.diskId(), settings, workers, store::backlog, store::bytesWorthAFlush);
+        folder,
+        disk.folder(format.label()),
+        identity.diskId(),
+        settings,
+        workers,
+        store::backlog,
+        store::bytesWorthAFlush);
   }
 
   private static Identity startBlank(

@@ -25,7 +25,12 @@ final class Restore {
     SegmentFiles.forgetSizes(store);
     deleteFolder(disk, DRAFT);
     JournalCopy.write(
-        disk.folder(old.journalFolder()), old.diskId(), disk.folder(DRAFT), diskId, settings);
+        disk.folder(old.journalFolder()),
+        store,
+        old.diskId(),
+        disk.folder(DRAFT),
+        diskId,
+        settings);
     disk.rename(DRAFT, next.journalFolder());
     disk.syncNames();
     // A store with no owner goes with either id.

@@ -8,6 +8,7 @@ import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.FileKind;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
+import dev.baton.storage.journal.CheckpointFile;
 import dev.baton.storage.packs.PackFiles;
 import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.segments.SegmentFiles;
@@ -195,8 +196,11 @@ final class Stores implements DataFolder {
   private void openSetAside(String name) throws IOException {
     Disk aside = disk.folder(name);
     BufferedStore store = open(aside, true);
-    if (List.of(StoreOwner.FILE).containsAll(aside.list())) {
-      aside.delete(StoreOwner.FILE);
+    if (List.of(StoreOwner.FILE, CheckpointFile.NAME, CheckpointFile.DRAFT)
+        .containsAll(aside.list())) {
+      for (String file : aside.list()) {
+        aside.delete(file);
+      }
       disk.delete(name);
     } else if (!store.partitions().isEmpty()) {
       LOG.warn("{} holds records of an earlier journal, which count only once proved", aside);

@@ -47,6 +47,40 @@ class LiveBackupTest {
     assertThat(replay()).isGreaterThanOrEqualTo(before);
   }
 
+  @Property(tries = 30, shrinking = ShrinkingMode.OFF)
+  void soHasOneWhoseFilesAreReusedBeforeTheCopyComesToThem(
+      @ForAll long seed, @ForAll StoreFormat format) throws IOException {
+    begin(seed, format);
+    write(node.random.nextInt(600));
+    long before = written;
+    int pace = 1 + node.random.nextInt(1_000);
+
+    copy(
+        journal,
+        () -> {
+          write(node.random.nextInt(pace));
+          checkpoint();
+        });
+    copy(format.label(), () -> {});
+
+    assertThat(replay()).isGreaterThanOrEqualTo(before);
+  }
+
+  @Property
+  void aCopyThatGotNoneOfTheJournalsFilesHasTheLastCheckpoint(@ForAll StoreFormat format)
+      throws IOException {
+    begin(1, format);
+    List<String> listed = node.disk.folder(format.label()).list();
+    write(300);
+    checkpoint();
+    node.start();
+    copy(format.label(), () -> {});
+
+    assertThat(replay()).isEqualTo(written);
+    assertThatAllCanBeRead();
+    assertThat(listed).as("the name was there all along").contains("checkpoint");
+  }
+
   @Property(tries = 50, shrinking = ShrinkingMode.OFF)
   void oneThatLacksAFrameGoesOnAtTheNextCheckpoint(@ForAll long seed) throws IOException {
     begin(seed, StoreFormat.PACKS);
@@ -134,7 +168,7 @@ class LiveBackupTest {
 
   private void checkpoint() {
     long start = node.journal().position();
-    node.journal().append(checkpointRecord());
+    node.journal().appendCheckpoint(() -> node.journal().append(checkpointRecord()));
     node.store().flush(() -> node.journal().discardBefore(start, () -> {}));
     node.settle();
   }

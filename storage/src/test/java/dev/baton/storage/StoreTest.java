@@ -9,6 +9,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.journal.CheckpointFile;
 import dev.baton.storage.simulated.MemoryDisk;
 import dev.baton.storage.simulated.TestSettings;
 import java.io.IOException;
@@ -278,7 +279,7 @@ class StoreTest {
     assertThat(digest(0, 2000)).isEqualTo(Samples.digest(batches(1800, 2000)));
     node.store().remove(PARTITION, 0, Long.MAX_VALUE);
     node.settle();
-    assertThat(folder.list()).containsExactly(StoreOwner.FILE);
+    assertThat(folder.list()).containsExactly(CheckpointFile.NAME, StoreOwner.FILE);
   }
 
   @ParameterizedTest
@@ -290,7 +291,7 @@ class StoreTest {
     node.onRest = () -> usedMebibytes.add(folder.usedBytes() >> 20);
     node.settle();
     assertThat(usedMebibytes).containsExactly(13L, 9L, 5L);
-    assertThat(folder.list()).containsExactly(StoreOwner.FILE);
+    assertThat(folder.list()).containsExactly(CheckpointFile.NAME, StoreOwner.FILE);
   }
 
   @ParameterizedTest
@@ -303,7 +304,7 @@ class StoreTest {
     assertThat(node.failures).hasSize(1);
     node.disk.heal();
     restart();
-    assertThat(folder.list()).containsExactly(StoreOwner.FILE);
+    assertThat(folder.list()).containsExactly(CheckpointFile.NAME, StoreOwner.FILE);
   }
 
   @ParameterizedTest

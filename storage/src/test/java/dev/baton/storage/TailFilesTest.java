@@ -65,7 +65,8 @@ class TailFilesTest {
   void belowLevelSixAFlushLeavesNothingThatEarlierBuildsWouldMiss() throws IOException {
     addToEachAndFlush();
 
-    assertThat(folder.list()).allMatch(name -> name.matches("owner|.*[.](segment|index)"));
+    assertThat(folder.list())
+        .allMatch(name -> name.matches("checkpoint|owner|.*[.](segment|index)"));
     assertThat(ownerVersion()).isEqualTo(1);
     cutThePowerAndCheck();
   }
@@ -89,7 +90,7 @@ class TailFilesTest {
     node.storage.folder().enterFeatureLevel(FeatureLevel.PROOFS);
     addToEachAndFlush();
 
-    assertThat(folder.list()).containsExactly("0.tails", "owner");
+    assertThat(folder.list()).containsExactly("0.tails", "checkpoint", "owner");
     assertThat(ownerVersion()).isEqualTo(2);
   }
 

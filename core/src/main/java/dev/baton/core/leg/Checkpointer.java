@@ -69,18 +69,24 @@ public final class Checkpointer {
     if (!running) {
       running = true;
       long start = host.journal().position();
-      onStart.run();
+      host.journal().appendCheckpoint(onStart);
       writeSome(replicas.partitions().iterator(), start, new Written());
     }
   }
 
   private void writeSome(Iterator<PartitionId> partitions, long start, Written written) {
     long before = host.journal().position();
-    for (int i = 0; i < PARTITIONS_PER_TURN && partitions.hasNext() && !isTurnFull(before); i++) {
-      PartitionId partition = partitions.next();
-      replicas.checkpoint(partition);
-      written.tailBytes += tailBytes(replicas.get(partition));
-    }
+    host.journal()
+        .appendCheckpoint(
+            () -> {
+              for (int i = 0;
+                  i < PARTITIONS_PER_TURN && partitions.hasNext() && !isTurnFull(before);
+                  i++) {
+                PartitionId partition = partitions.next();
+                replicas.checkpoint(partition);
+                written.tailBytes += tailBytes(replicas.get(partition));
+              }
+            });
     written.bytes += host.journal().position() - before;
     long bytes = Math.max(intervalBytes, written.journalBytesNeeded());
     allow(Math.max(bytes, allowedBytes));

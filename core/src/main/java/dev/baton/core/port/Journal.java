@@ -14,6 +14,14 @@ public interface Journal {
   }
 
   /**
+   * Runs code whose appends are part of a checkpoint: with the others since the position of the
+   * next {@link #discardBefore}, they stand for all that it discards. Backups get a copy of those.
+   */
+  default void appendCheckpoint(Runnable appends) {
+    appends.run();
+  }
+
+  /**
    * Runs the action once all records appended so far are fsynced. Actions run in order, and wait
    * for nothing but the disk, so the time that one takes is that of a real sync.
    */

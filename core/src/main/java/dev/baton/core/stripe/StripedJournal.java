@@ -32,6 +32,11 @@ final class StripedJournal implements Journal {
   }
 
   @Override
+  public void appendCheckpoint(Runnable appends) {
+    alone().appendCheckpoint(appends);
+  }
+
+  @Override
   public boolean isOverrun() {
     return stripes.isForked() ? wasOverrun : journal.isOverrun();
   }

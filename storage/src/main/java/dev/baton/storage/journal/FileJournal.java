@@ -13,6 +13,8 @@ import dev.baton.storage.host.Workers;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -44,6 +46,10 @@ public final class FileJournal implements Journal, Closeable {
   private final LongSupplier bytesWorthAFlush;
   private final long minLimitBytes;
   private final JournalChecks checks;
+  private final CheckpointFile checkpointFile;
+
+  /** Of the checkpoint that is under way. */
+  private final List<CheckpointFile.Part> checkpointParts = new ArrayList<>();
 
   // The actions that wait, and for each twice its position, plus one if it may be held back.
   private final Queue<Runnable> waiters = new ArrayDeque<>();
@@ -83,12 +89,14 @@ public final class FileJournal implements Journal, Closeable {
    */
   public FileJournal(
       Disk folder,
+      Disk storeFolder,
       long diskId,
       StorageSettings settings,
       Workers workers,
       Supplier<Backlog> storeBacklog,
       LongSupplier bytesWorthAFlush) {
     this.folder = new JournalFolder(folder, diskId, settings.journalFileBytes());
+    checkpointFile = new CheckpointFile(storeFolder, this.folder, diskId);
     this.workers = workers;
     this.storeBacklog = storeBacklog;
     this.bytesWorthAFlush = bytesWorthAFlush;
@@ -111,6 +119,7 @@ public final class FileJournal implements Journal, Closeable {
     Invariants.check(writer == null, "the journal is replayed once");
     Replay.Tail tail = new Replay(folder, reader).run();
     startPosition = folder.manifest().startPosition();
+    checkpointFile.ensure(startPosition);
     position = tail.position();
     submittedPosition = position;
     durablePosition = position;
@@ -130,6 +139,14 @@ public final class FileJournal implements Journal, Closeable {
       lingerScheduled = true;
       workers.onLoopAfter(LINGER_MS, this::endLinger);
     }
+  }
+
+  @Override
+  public void appendCheckpoint(Runnable appends) {
+    long from = position;
+    JournalWriter.Place after = Objects.requireNonNull(writer).place();
+    appends.run();
+    checkpointParts.add(new CheckpointFile.Part(from, position, after));
   }
 
   @Override
@@ -175,8 +192,16 @@ public final class FileJournal implements Journal, Closeable {
   public void discardBefore(long newStart, Runnable done) {
     Invariants.check(newStart <= position, "only appended records are discarded", newStart);
     long extraKeptBytes = extraBytes;
+    var parts = new ArrayList<CheckpointFile.Part>();
+    if (newStart > startPosition) {
+      checkpointParts.stream().filter(it -> it.from() >= newStart).forEach(parts::add);
+      checkpointParts.clear();
+    }
     Workers.Task task =
         () -> {
+          if (!parts.isEmpty()) {
+            checkpointFile.replace(parts);
+          }
           folder.discardBefore(newStart, extraKeptBytes);
           workers.onLoop(() -> discarded(newStart, done));
         };

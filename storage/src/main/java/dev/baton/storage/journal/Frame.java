@@ -2,6 +2,7 @@ package dev.baton.storage.journal;
 
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.storage.disk.Checksums;
+import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.ReadAhead;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
@@ -48,6 +49,12 @@ record Frame(long position, int bodyBytes, int bodyChecksum) {
     parts.forEach(part -> out.put(part.array(), 0, part.size()));
     ByteBuffer body = out.slice(HEADER_BYTES, out.position() - HEADER_BYTES);
     new Frame(position, body.limit(), Checksums.of(body)).seal(out.slice(0, HEADER_BYTES), salt);
+  }
+
+  /** Writes this header and its body at a place in a file. */
+  void write(ByteBuffer body, DiskFile file, JournalFile target, long at) throws IOException {
+    file.write(at, seal(ByteBuffer.allocate(HEADER_BYTES), target.salt(at)));
+    file.write(at + HEADER_BYTES, body);
   }
 
   /** Fills an empty buffer with this header. */

@@ -7,6 +7,7 @@ import dev.baton.storage.disk.DamagedFileException;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.journal.FrameScan.Records;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -54,16 +55,17 @@ public final class JournalCopy {
    *
    * @throws DamagedFileException if it has lost all its records
    */
-  public static void write(Disk from, long oldId, Disk to, long newId, StorageSettings settings)
+  public static void write(
+      Disk from, Disk store, long oldId, Disk to, long newId, StorageSettings settings)
       throws IOException {
-    var frames = new SurvivingFrames(from, oldId);
+    var frames = new SurvivingFrames(from, store, oldId);
     var copy = new JournalCopy(new JournalFolder(to, newId, settings.journalFileBytes()));
-    long discardedTo = JournalFolder.startPositionIn(from);
+    long discardedTo = Math.max(JournalFolder.startPositionIn(from), frames.checkpointPosition());
     frames.forEach(
-        (position, body) -> {
-          body.limit(Math.clamp(discardedTo - position, 0, body.limit()));
-          forEachRecord(position, body, (at, record, _) -> copy.noteDiscarded(at, record));
-        });
+        records ->
+            forEachRecord(
+                records.between(0, discardedTo),
+                (at, record, _) -> copy.noteDiscarded(at, record)));
     frames.forEach(copy::add);
     if (copy.files.isEmpty()) {
       new Replay(new JournalFolder(from, oldId, 0), _ -> {}).run(); // It may never have had any.
@@ -79,16 +81,15 @@ public final class JournalCopy {
     }
   }
 
-  private void add(long position, ByteBuffer body) throws IOException {
-    if (position != readPosition) {
+  private void add(Records records) throws IOException {
+    if (records.position() != readPosition) {
       lacksFrames = true;
       unbroken.clear();
     }
-    readPosition = position + body.limit();
-    var kept = ByteBuffer.allocate(body.limit());
+    readPosition = records.end();
+    var kept = ByteBuffer.allocate(records.body().limit());
     forEachRecord(
-        position,
-        body,
+        records,
         (at, record, encoded) -> {
           if (at >= firstPositions.getOrDefault(record.getPartition(), 0L) && follows(record)) {
             kept.put(encoded);
@@ -114,9 +115,7 @@ public final class JournalCopy {
     }
     var frame = new Frame(writtenPosition, body.limit(), Checksums.of(body));
     try (DiskFile file = target.open(files.getLast())) {
-      long salt = files.getLast().salt(filePosition);
-      file.write(filePosition, frame.seal(ByteBuffer.allocate(Frame.HEADER_BYTES), salt));
-      file.write(filePosition + Frame.HEADER_BYTES, body);
+      frame.write(body, file, files.getLast(), filePosition);
     }
     filePosition += Frame.HEADER_BYTES + frame.bodyBytes();
     writtenPosition += frame.bodyBytes();
@@ -136,12 +135,13 @@ public final class JournalCopy {
     }
   }
 
-  private static void forEachRecord(long position, ByteBuffer body, RecordVisitor visitor)
-      throws IOException {
+  private static void forEachRecord(Records records, RecordVisitor visitor) throws IOException {
+    ByteBuffer body = records.body();
     while (body.hasRemaining()) {
       int start = body.position();
       var record = JournalRecord.parseFrom(Frame.nextRecord(body));
-      visitor.accept(position + start, record, body.slice(start, body.position() - start));
+      visitor.accept(
+          records.position() + start, record, body.slice(start, body.position() - start));
     }
   }
 }

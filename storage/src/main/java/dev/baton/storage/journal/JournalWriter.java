@@ -25,6 +25,8 @@ final class JournalWriter implements Closeable {
   /** So many in one sync come from many producers, and not from a few that each await an answer. */
   private static final int BUSY_RECORDS = 16;
 
+  record Place(long file, long filePosition) {}
+
   private final JournalFolder folder;
   private final Workers workers;
   private final LongConsumer onDurable;
@@ -39,6 +41,7 @@ final class JournalWriter implements Closeable {
   private boolean awaitingFile;
 
   private volatile long lastFileToLeave = -1;
+  private volatile Place place;
 
   // Used by one task of the journal writer at a time.
   private final Scratch scratch = new Scratch();
@@ -59,6 +62,7 @@ final class JournalWriter implements Closeable {
     file = new FrameWriter(folder, prepared.remove(), tail.filePosition(), scratch);
     nextFileOrdered = !prepared.isEmpty();
     position = tail.position();
+    place = new Place(file.target().number(), file.filePosition());
     endMark = folder.openEndMark();
     endMark.set(position);
   }
@@ -83,6 +87,11 @@ final class JournalWriter implements Closeable {
     return next;
   }
 
+  /** No frame that is yet to be written will lie before it. */
+  Place place() {
+    return place;
+  }
+
   /** Has later frames go to a later file than this, as soon as one is ready. */
   void leaveFilesThrough(long number) {
     lastFileToLeave = number;
@@ -103,6 +112,7 @@ final class JournalWriter implements Closeable {
     if (file.filePosition() == JournalFile.HEADER_BYTES) {
       folder.started(file.target(), position);
     }
+    place = new Place(file.target().number(), file.filePosition());
     position += file.append(position, parts);
     endMark.set(position);
     long durable = position;
