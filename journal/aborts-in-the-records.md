@@ -40,7 +40,7 @@ It made 129,824 such reads and 409 swaps, and no reader got a wrong record.
 
 - The story that checks the search passed with a scan that stopped too early. Every node began at the same offsets, and later reads used the finished scan. Each now begins elsewhere.
 - Ports are told the offset below which aborts may lie. At first it fell to zero once compaction had removed them all, and the port heard that before it heard to drop its cached batches. It now never falls.
-- A write-off can take an abort's marker out of a span. A scan cannot tell that from a lost commit, so it hides what was open at the gap.
+- A write-off can take an abort's marker out of a span. A scan cannot tell that from a lost commit, so it hid what was open at the gap, until spans got [a sketch](bugs/write-off-hides-committed-transaction.md).
 
 ## The design as built
 

@@ -25,7 +25,7 @@ All of these were only reasoned about.
 |---|---|
 | The coordinator compares its participants' legs at each commit | Routes are hints, so a planned move could abort a transaction, and every commit would pay. The command tells the coordinators instead, and waits for all that have a quorum |
 | Abort all that is open in the recovered state itself | A survivor often lacks only the marker, which its coordinator still owes. And a partition could end in an aborted batch, which compaction would remove |
-| Keep each row's latest run of commits, not only the last | It saves the front of one transaction in a partition that has lost all later ones, for more bytes in every write of a row |
+| Keep each row's latest run of commits, not only the last | It saves the front of one transaction in a partition that has lost all later ones, for more bytes in every write of a row. It was [built later](bugs/recover-aborts-earlier-commit.md) |
 | Drop a rebuilt shard's rows | Their owed markers would go too, and a zombie could take its id back |
 
 ## Evidence
@@ -40,4 +40,4 @@ A first try got only those of the first 40. Nothing had made the stores write th
 ## What is left
 
 - The list names only transactions that a surviving log has open. Those that began and ended on the lost disks are known by their offsets alone.
-- A shard with no copy knows no zombie. Whichever instance asks first gets the id, as after an id has expired in Kafka.
+- A coordinator that has gone back aborts what it does not know to have committed, even if another partition has the commit's marker. Asking them all was not tried: partitions remember no outcomes, and an old client's marker does not name its transaction.

@@ -8,6 +8,5 @@
 | Only a shard's first terms after a recovery asked for lost markers. After a handoff, a committed transaction's offsets were dropped | The rows carry that mark | `TransactionalOffsetTest.aRecoveredShardAsksForTheMarkerThatItHasLost` |
 | The list said nothing of transactions for a write-off, or for a partition whose first one was among the lost writes | It says that they may be torn | `BackupStoriesTest.twoHolesInAStoreWithNoJournalCostOnlyTheirBlocks`, for the first |
 
-**What cannot be fixed.** A write-off inside a span can take a marker. The state and the other records are then the same whether it was a commit or an abort,
-so that transaction's earlier records stay hidden, and the list says so. `BackupStoriesTest.norDoesOneThatTakesItsMarkerFromBetweenTwoAborts` is expected to fail.
+**What was left.** A write-off inside a span [could take a marker](write-off-hides-committed-transaction.md).
 Transactions that began and ended on lost disks are still not named.

@@ -16,6 +16,7 @@ import dev.baton.core.state.History;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -123,7 +124,9 @@ public final class AbortSearch {
         var key =
             new Key(replica.id(), Math.max(span.getFrom(), records.retainedFrom()), records.gaps());
         Kept kept = scans.get(key);
-        advance(key, kept == null ? new SpanScan(key.from()) : kept.scan(), span);
+        SpanScan scan = kept == null ? new SpanScan(span.getFrom()) : kept.scan();
+        scan.skipTo(key.from());
+        advance(key, scan, span);
       }
     }
 
@@ -133,9 +136,15 @@ public final class AbortSearch {
         scan.skipTo(replica.state().data().records().skipGaps(scan.position()));
       }
       keep(key, scan);
-      if (scan.position() >= span.getTo() || scan.hasSettledAllBefore(to)) {
+      boolean needsSketch = span.getSketched() > 0 && scan.hasDoubts(from, to);
+      if (scan.position() >= span.getTo() || (scan.hasSettledAllBefore(to) && !needsSketch)) {
+        var aborted = new LinkedHashSet<>(scan.aborted(from, to));
+        if (needsSketch) {
+          Aborts aborts = replica.state().data().transactions().aborts();
+          scan.cleared(span, aborts.reachingInto(span)).forEach(aborted::remove);
+        }
         // A scan sees only the end of a transaction that began before its span.
-        scan.aborted(from, to).forEach(it -> byMarker.putIfAbsent(it.getMarkerOffset(), it));
+        aborted.forEach(it -> byMarker.putIfAbsent(it.getMarkerOffset(), it));
         proceed();
         return;
       }

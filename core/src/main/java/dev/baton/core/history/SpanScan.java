@@ -3,12 +3,18 @@ package dev.baton.core.history;
 import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.TransactionsState.Span;
+import dev.baton.core.state.AbortSketch;
 import dev.baton.core.state.Aborts;
 import dev.baton.core.state.Chunks;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The aborted transactions that the headers of consecutive batches show. */
 public final class SpanScan {
@@ -22,6 +28,12 @@ public final class SpanScan {
 
   /** Those of the aborted whose markers are lost. */
   private final List<AbortedTransaction> inDoubt = new ArrayList<>(0);
+
+  /** The producers that have had a marker since the last lost records, if any were lost. */
+  private @Nullable Set<Long> inStep;
+
+  /** Where it first saw those transactions that may have begun among lost records, or before. */
+  private final Set<Long> unsureStarts = new HashSet<>();
 
   private long position;
 
@@ -50,8 +62,16 @@ public final class SpanScan {
       AbortedTransaction.Builder ended = open.remove(producer);
       if (ended != null && kind == BatchHeaders.Kind.ABORT) {
         aborted.add(ended.setMarkerOffset(offset).build());
+      } else if (ended != null) {
+        unsureStarts.remove(ended.getFirstOffset());
+      }
+      if (inStep != null) {
+        inStep.add(producer);
       }
     } else {
+      if (inStep != null && !inStep.contains(producer) && !open.containsKey(producer)) {
+        unsureStarts.add(offset);
+      }
       open.computeIfAbsent(
               producer,
               _ -> AbortedTransaction.newBuilder().setProducerId(producer).setFirstOffset(offset))
@@ -70,6 +90,7 @@ public final class SpanScan {
       aborted.addAll(cut);
       inDoubt.addAll(cut);
       open.clear();
+      inStep = new HashSet<>();
     }
   }
 
@@ -91,7 +112,50 @@ public final class SpanScan {
     return aborted.stream().filter(it -> Aborts.overlaps(it, from, to)).toList();
   }
 
+  boolean hasDoubts(long from, long to) {
+    return inDoubt.stream().anyMatch(it -> Aborts.overlaps(it, from, to));
+  }
+
+  /**
+   * Those in doubt that the span's sketch shows not to be among its aborts. It must have passed all
+   * of the span.
+   *
+   * @param listed the aborts that overlap the span, and that its sketch lacks
+   */
+  List<AbortedTransaction> cleared(Span span, List<AbortedTransaction> listed) {
+    Set<Long> listedMarkers =
+        listed.stream().map(AbortedTransaction::getMarkerOffset).collect(Collectors.toSet());
+    Set<AbortedTransaction> doubted = new HashSet<>(inDoubt);
+    var unseen = new AbortSketch(span);
+    var unsure = new ArrayList<AbortedTransaction>();
+    for (AbortedTransaction it : aborted) {
+      if (doubted.contains(it) || unsureStarts.contains(it.getFirstOffset())) {
+        unsure.add(it);
+      } else if (!listedMarkers.contains(it.getMarkerOffset())) {
+        unseen.remove(it.getFirstOffset());
+      }
+    }
+    if (!unseen.isExact()) {
+      return List.of();
+    }
+    // One that began before the part in doubt may have aborted, under its true first offset.
+    Set<Long> abortedEarlier = new HashSet<>();
+    var cleared = new ArrayList<AbortedTransaction>();
+    for (AbortedTransaction it : unsure) {
+      if (unseen.removeIfPresent(it.getFirstOffset())) {
+        abortedEarlier.add(it.getProducerId());
+      } else if (doubted.contains(it)
+          && !(unsureStarts.contains(it.getFirstOffset())
+              && abortedEarlier.contains(it.getProducerId()))) {
+        cleared.add(it);
+      }
+    }
+    cleared.removeIf(it -> !unseen.isEmpty() && unsureStarts.contains(it.getFirstOffset()));
+    return cleared;
+  }
+
   long heapBytes() {
-    return OVERHEAD_BYTES + (aborted.size() + 2L * open.size()) * BYTES_PER_TRANSACTION;
+    long noted = unsureStarts.size() + (inStep == null ? 0L : inStep.size());
+    return OVERHEAD_BYTES + (aborted.size() + 2L * open.size() + noted) * BYTES_PER_TRANSACTION;
   }
 }

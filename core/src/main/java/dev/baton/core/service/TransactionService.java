@@ -83,6 +83,10 @@ final class TransactionService {
       marker.setTableBytes(share);
       entry.setFeatureLevel(FeatureLevel.WHOLE_TRANSACTIONS);
     }
+    if (!sent.getCommit() && isAtLevel10()) {
+      marker.setSketches(true);
+      entry.setFeatureLevel(FeatureLevel.WHOLE_TRANSACTIONS);
+    }
     term.propose(
         entry.setMarker(marker),
         reply -> {

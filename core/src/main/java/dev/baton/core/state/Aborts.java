@@ -52,6 +52,11 @@ public final class Aborts {
         .stream().filter(it -> overlaps(it, from, to)).toList();
   }
 
+  /** Those that overlap the span, though they are not its own. */
+  public List<AbortedTransaction> reachingInto(Span span) {
+    return acrossChunks.stream().filter(it -> overlaps(it, span.getFrom(), span.getTo())).toList();
+  }
+
   public List<Span> spansToSearch(long from, long to) {
     return from >= recentFrom
         ? List.of()
@@ -78,8 +83,11 @@ public final class Aborts {
     return acrossChunks.size();
   }
 
-  /** Takes the first offset of the chunk that has the marker too. */
-  void add(AbortedTransaction aborted, long chunkFrom) {
+  /**
+   * @param chunkFrom the first offset of the chunk that has the marker
+   * @param sketches whether a new span gets an {@link AbortSketch}
+   */
+  void add(AbortedTransaction aborted, long chunkFrom, boolean sketches) {
     recent.add(aborted);
     if (recent.size() > MAX_RECENT) {
       forgetOldest();
@@ -89,10 +97,18 @@ public final class Aborts {
       acrossChunks.add(aborted);
       return;
     }
-    if (!spans.isEmpty() && spans.getLast().getFrom() >= chunkFrom) {
-      from = Math.min(from, spans.removeLast().getFrom());
+    boolean isNew = spans.isEmpty() || spans.getLast().getFrom() < chunkFrom;
+    Span before = isNew ? Span.newBuilder().setFrom(from).build() : spans.removeLast();
+    Span.Builder span =
+        before.toBuilder()
+            .setFrom(Math.min(from, before.getFrom()))
+            .setTo(aborted.getMarkerOffset() + 1);
+    if (isNew ? sketches : before.getSketched() > 0) {
+      var sketch = new AbortSketch(before);
+      sketch.add(from);
+      sketch.writeTo(span);
     }
-    spans.add(Span.newBuilder().setFrom(from).setTo(aborted.getMarkerOffset() + 1).build());
+    spans.add(span.build());
   }
 
   /** For records that have expired, or from which compaction has removed the aborted ones. */

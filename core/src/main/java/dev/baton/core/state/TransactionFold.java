@@ -43,7 +43,7 @@ public record TransactionFold(DataContent data) {
   /** See {@link Aborts#add} for {@code chunkFrom}. */
   void endStored(Transaction open, boolean commit, long markerOffset, long chunkFrom) {
     Ongoing ended = data.transactions().end(Marker.newBuilder().setTransaction(open).build());
-    settle(requireNonNull(ended), commit, markerOffset, chunkFrom);
+    settle(requireNonNull(ended), commit, markerOffset, chunkFrom, /* sketches= */ false);
   }
 
   /**
@@ -100,7 +100,12 @@ public record TransactionFold(DataContent data) {
     if (ended != null) {
       long offset =
           ended.hasFirstOffset() ? append(marker, leaderEpoch, store) : DataContent.NO_OFFSET;
-      settle(ended, marker.getCommit(), offset, marker.getCommit() ? offset : chunkFrom(offset));
+      settle(
+          ended,
+          marker.getCommit(),
+          offset,
+          marker.getCommit() ? offset : chunkFrom(offset),
+          marker.getSketches());
     }
     if (marker.hasTableBytes()) {
       data.transactions().shrinkTo(marker.getTableBytes());
@@ -119,12 +124,13 @@ public record TransactionFold(DataContent data) {
         .append(1, leaderEpoch, nowMs, checksum, batch, 0, batch.length, nowMs, store);
   }
 
-  private void settle(Ongoing ended, boolean commit, long markerOffset, long chunkFrom) {
+  private void settle(
+      Ongoing ended, boolean commit, long markerOffset, long chunkFrom, boolean sketches) {
     if (ended.getWithheldCount() > 0) {
       data.schedule().settle(ended, commit);
     }
     if (!commit && ended.hasFirstOffset()) {
-      data.transactions().addAborted(ended, markerOffset, chunkFrom);
+      data.transactions().addAborted(ended, markerOffset, chunkFrom, sketches);
     }
     data.updateStability();
   }

@@ -254,14 +254,15 @@ public final class TransactionTable {
     return ongoing;
   }
 
-  void addAborted(Ongoing ongoing, long markerOffset, long chunkFrom) {
+  void addAborted(Ongoing ongoing, long markerOffset, long chunkFrom, boolean sketches) {
     aborts.add(
         AbortedTransaction.newBuilder()
             .setProducerId(ongoing.getTransaction().getProducerId())
             .setFirstOffset(ongoing.getFirstOffset())
             .setMarkerOffset(markerOffset)
             .build(),
-        chunkFrom);
+        chunkFrom,
+        sketches);
   }
 
   /** Both lists only save work: a question to a coordinator, and a search of the records. */

@@ -38,6 +38,7 @@ public final class ShardLog {
   static final ByteString ENDS_PREFIX = ByteString.fromHex("ff0b");
   static final ByteString EVICTIONS_PREFIX = ByteString.fromHex("ff0c");
   public static final ByteString TRANSACTION_CLOCK_KEY = ByteString.fromHex("ff0e");
+  public static final ByteString REBUILT_TIME_KEY = ByteString.fromHex("ff19");
   // TransactionRows has ff0f and ff10.
   public static final ByteString IMPORTS_PREFIX = ByteString.fromHex("ff12");
   private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");

@@ -132,7 +132,7 @@ final class NodeRequests {
   /**
    * Whatever is owed no marker has had it, or holds only writes that were never acknowledged. So it
    * is aborted, even if the transaction has committed elsewhere. Only a recovered partition can
-   * have lost a marker, and gets it again if the row still has it.
+   * have lost a marker, and gets it again if the row still knows it.
    */
   private Marker markerOf(@Nullable TransactionRow row, Request.Resolve question) {
     for (Owed owed : row == null ? List.<Owed>of() : row.getOwedList()) {
@@ -148,6 +148,10 @@ final class NodeRequests {
     }
     return Marker.newBuilder()
         .setTransaction(question.getTransaction())
+        .setCommit(
+            row != null
+                && question.getBeforeLoss()
+                && CommitRuns.contain(row, question.getTransaction()))
         .setCoordinatorEpoch(shard.epoch())
         .build();
   }

@@ -79,7 +79,9 @@ final class ProducerRequests {
     validate(request);
     String id = request.transactionalId();
     TransactionRow row = rows.get(id);
-    if (row == null) {
+    if (row == null && resumes(request) && transactions.mayHaveLostRows()) {
+      throw fenced(pending);
+    } else if (row == null) {
       requireRoom();
     } else {
       Producer expected = Transactions.producer(request.producerId(), request.producerEpoch());

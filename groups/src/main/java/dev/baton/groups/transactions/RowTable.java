@@ -39,7 +39,7 @@ public final class RowTable<R extends MessageLite> {
       BiFunction<R, Long, R> withWrittenMs) {}
 
   private static final int MAX_ROWS = 20_000;
-  private static final long IDLE_MS = Duration.ofDays(7).toMillis();
+  static final long IDLE_MS = Duration.ofDays(7).toMillis();
   private static final long IDLE_IF_CROWDED_MS = Duration.ofHours(1).toMillis();
   private static final int EXPIRED_PER_WRITE = 1_000;
 

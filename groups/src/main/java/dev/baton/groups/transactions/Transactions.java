@@ -10,9 +10,11 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.TransactionRows;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Marker;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Transaction;
+import dev.baton.groups.proto.ServedTime;
 import dev.baton.groups.proto.TransactionCall;
 import dev.baton.groups.proto.TransactionRow;
 import dev.baton.groups.proto.TransactionRow.Owed;
@@ -63,6 +65,7 @@ final class Transactions {
   private final ServedClock clock;
   private final RowTable<TransactionRow> rows;
   private final OwedCalls calls;
+  private long rebuiltMs;
 
   Transactions(GroupShard shard, ShardLog log, ServedClock clock) {
     this.shard = shard;
@@ -70,6 +73,9 @@ final class Transactions {
     this.clock = clock;
     rows = new RowTable<>(ROWS, shard, log, clock);
     calls = new OwedCalls(shard.broker(), log);
+    ByteString logged = shard.state().get(ShardLog.REBUILT_TIME_KEY);
+    rebuiltMs =
+        logged == null ? Long.MIN_VALUE : ShardLog.parse(ServedTime.parser(), logged).getMs();
   }
 
   /** Takes over from the last term. */
@@ -82,7 +88,20 @@ final class Transactions {
     ByteString rebuiltAt = shard.state().getOrDefault(GroupShard.REBUILT_KEY, ByteString.EMPTY);
     if (!rebuiltAt.isEmpty()) {
       fenceAllBefore(Integer.parseInt(rebuiltAt.toStringUtf8()));
+      rebuiltMs = clock.nowMs();
+      var write = KeyedWrite.newBuilder();
+      var now = ServedTime.newBuilder().setMs(rebuiltMs).build();
+      write.addPairsBuilder().setKey(ShardLog.REBUILT_TIME_KEY).setValue(now.toByteString());
+      log.append(write, () -> {});
     }
+  }
+
+  /**
+   * Whether an id with no row may have lost it in a recovery, and not by standing idle. A running
+   * producer that asks for it may then be a zombie.
+   */
+  boolean mayHaveLostRows() {
+    return clock.nowMs() - RowTable.IDLE_MS < rebuiltMs;
   }
 
   /**
@@ -238,7 +257,9 @@ final class Transactions {
             .setCoordinatorEpoch(shard.epoch())
             .build();
     row.setLast(marker);
-    if (!commit) {
+    if (commit) {
+      CommitRuns.add(row, marker.getTransaction());
+    } else {
       row.setAbortedSerial(row.getSerial());
     }
     shard.count(commit ? Event.TRANSACTION_COMMITTED : Event.TRANSACTION_ABORTED);

@@ -37,7 +37,7 @@ final class TransactionLoss {
   private final Scenario scenario;
   private final Realm realm;
   private final Dice dice;
-  private final LossesRevealNothing checks;
+  final LossesRevealNothing checks;
 
   TransactionLoss(Scenario scenario, Dice dice) {
     this.scenario = scenario;

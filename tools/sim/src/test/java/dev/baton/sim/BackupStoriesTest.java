@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery keeps every record that some file holds, whichever moments the files are of. */
 class BackupStoriesTest extends MarkerStories {
@@ -201,7 +200,6 @@ class BackupStoriesTest extends MarkerStories {
   }
 
   @Test
-  @ExpectedToFail("All that is left is the same if the lost marker was an abort")
   void norDoesOneThatTakesItsMarkerFromBetweenTwoAborts() {
     begin(3, 0);
     write(FIRST, 0, "aborted");
@@ -214,6 +212,23 @@ class BackupStoriesTest extends MarkerStories {
     recover();
 
     assertThat(keys()).containsExactly("committed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOneInTheMiddleOfATransactionWhileOneThatLostItsAbortStaysHidden(boolean commit) {
+    begin(3, 0);
+    write(FIRST, 0, "aborted");
+    write(OTHER, 0, "front");
+    end(FIRST, false);
+    write(OTHER, 1, "back");
+    end(OTHER, commit);
+    abortMany();
+
+    onStores(members(), store -> store.remove(partition, 2, 3));
+    recover();
+
+    assertThat(keys()).isEqualTo(commit ? List.of("front", "back") : List.of());
   }
 
   /** More than the state lists, so readers must search for earlier ones. */
@@ -281,6 +296,8 @@ class BackupStoriesTest extends MarkerStories {
         to.write(0, from.read(0, (int) from.size()));
       }
     }
+    // As in an earlier release's backup, the store must not bring a later state along.
+    store.delete("checkpoint");
     backup.openOrCreate("restored").close();
     return backup;
   }

@@ -25,6 +25,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -67,6 +68,25 @@ class TransactionLossStoriesTest extends OperatorStories {
         .anyMatch(it -> it.endsWith("from offset 0 on these may be aborted: 'billing'"));
 
     assertThat(committed()).isEqualTo(outcome == Outcome.COMMIT ? List.of(0) : List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"JAVA_4, COMMIT", "JAVA_2, COMMIT", "JAVA_4, ABORT", "JAVA_2, ABORT"})
+  void evenIfItsProducerHasGoneOnSince(Library library, Outcome outcome) {
+    begin(library, /* hold= */ false);
+    run(Outcome.COMMIT);
+    open();
+    var backups = backUp(NEW);
+    assertThat(end(outcome)).isEqualTo(Errors.NONE);
+    List.of(Outcome.COMMIT, Outcome.ABORT, Outcome.COMMIT).forEach(this::run);
+    restart(library);
+    run(Outcome.COMMIT);
+    scenario.runFor(3_000);
+
+    recoverFrom(backups);
+    loss.checks.recovered();
+
+    assertThat(committed()).isEqualTo(outcome == Outcome.COMMIT ? List.of(0, 1) : List.of(0));
   }
 
   @Test
