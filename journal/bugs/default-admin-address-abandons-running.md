@@ -10,4 +10,5 @@
 
 **Test.** `OperatingTest.soDoesOneOnAnotherMachineWhoseAdminAddressIsItsLoopback`.
 
-**Left, by reading.** `recover` compares admin addresses to find a replaced node's former process, and so may miss one that has the default.
+**The same in `recover`.** It compared only admin addresses to find a replaced node's former process. With a loopback one it now compares the peer hosts too (`FormerProcess`),
+and the catalog remembers those: `RecoveryStoriesTest.andOneThatHasTheDefaultAdminAddressOnBothMachines`.

@@ -223,11 +223,10 @@ final class UncleanRecovery {
     return Stream.concat(
             catalog.content().nodes().stream(), catalog.content().formerAddresses().stream())
         .filter(former -> replaced.contains(former.getId()))
-        .filter(
+        .flatMap(
             former ->
-                !requireNonNull(directory.info(former.getId()))
-                    .getAdminAddress()
-                    .equals(former.getAdminAddress()));
+                FormerProcess.of(former, requireNonNull(directory.info(former.getId()))).stream())
+        .distinct();
   }
 
   private boolean isOnAnotherDisk(Member named) {

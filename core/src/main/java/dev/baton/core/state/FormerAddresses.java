@@ -4,7 +4,7 @@ import dev.baton.core.proto.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The admin addresses that nodes have left. A process that was replaced may still run at one. */
+/** The addresses that nodes have left. A process that was replaced may still run at one. */
 final class FormerAddresses {
   private static final int MAX_FOR_A_NODE = 4;
 
@@ -31,6 +31,7 @@ final class FormerAddresses {
     return NodeInfo.newBuilder()
         .setId(node.getId())
         .setAdminAddress(node.getAdminAddress())
+        .setPeerAddress(node.getPeerAddress())
         .build();
   }
 }

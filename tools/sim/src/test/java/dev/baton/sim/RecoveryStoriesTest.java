@@ -541,6 +541,27 @@ class RecoveryStoriesTest extends Stories {
         .containsExactly(tuple(moved, "n" + moved + ":9094"));
   }
 
+  /** With five nodes, the catalog has taken the new address. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void andOneThatHasTheDefaultAdminAddressOnBothMachines(int nodes) {
+    begin(nodes, 0);
+    Machine moved = follower(0);
+    moved.kill();
+    moved.moveAdminTo("127.0.0.1:9292");
+    moved.movePeerPortTo("before:9192");
+    moved.start();
+    scenario.runFor(3_000);
+    List<Machine> others = members().stream().filter(it -> !it.equals(moved)).toList();
+    moved.movePeerPortTo("elsewhere:9192");
+    lose(List.of(moved, others.getFirst()));
+    scenario.runFor(3_000);
+
+    assertThat(((RecoveryPlan) scenario.askToRecover(others.getLast(), false)).mustBeStopped())
+        .map(UnheardNode::id, UnheardNode::admin)
+        .contains(tuple(moved.id(), "before:9292"));
+  }
+
   @Test
   void aPartitionThatStartedWithALeapKeepsStoresThatOutliveItsJournals() {
     begin(5, 0);

@@ -112,6 +112,14 @@ public final class Machine {
     info = info.toBuilder().setAdminAddress(address).build();
   }
 
+  public void movePeerPortTo(String address) {
+    info = info.toBuilder().setPeerAddress(address).build();
+  }
+
+  boolean listensAt(String address) {
+    return info.getPeerAddress().equals(address);
+  }
+
   /** Why an installed build last refused to run, if it has. */
   public String lastRefusal() {
     return lastRefusal;

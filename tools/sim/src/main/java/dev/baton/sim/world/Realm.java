@@ -268,7 +268,10 @@ public final class Realm {
   }
 
   @Nullable Machine at(String address) {
-    return byAddress.get(address);
+    Machine original = byAddress.get(address);
+    return original != null
+        ? original
+        : machines().stream().filter(it -> it.listensAt(address)).findAny().orElse(null);
   }
 
   void askedToRetire(String cluster) {
