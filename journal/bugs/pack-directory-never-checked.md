@@ -17,7 +17,9 @@ it back too (`JournalChecks`). The node still has its state in memory, so on dam
 checkpoints follow until no start would read an old one. A journal of over 8 MB is then left alone for a second for each
 8 MB. `DamageStoriesTest.journalsThatAreDamagedInTurnWithAnInspectionAfterEachLoseNothing` shows it.
 
-**Not done.** A start does not rebuild a lost directory from the blocks, whose headers do not name their partition.
+**Damage that no check had seen** still cost the whole pack, as did a copy that lacked its end. A start now looks for the directory from the file's end.
+Failing that it follows the blocks, as each run is preceded by its partition, for 8 bytes. It stops at the first break, since a search past that could take a client's
+bytes for a run. An earlier release's pack still needs its directory. `StoreTest.aStartFindsTheRecordsOfAPackThatHasLostItsDescription` shows it.
 
 **Cost.** A read of every directory, at most four times a second while a move or `verify` runs. A release can take a
 quarter of a second longer.

@@ -196,11 +196,10 @@ final class Stores implements DataFolder {
   private void openSetAside(String name) throws IOException {
     Disk aside = disk.folder(name);
     BufferedStore store = open(aside, true);
-    if (List.of(StoreOwner.FILE, CheckpointFile.NAME, CheckpointFile.DRAFT)
-        .containsAll(aside.list())) {
-      for (String file : aside.list()) {
-        aside.delete(file);
-      }
+    aside.delete(CheckpointFile.NAME);
+    aside.delete(CheckpointFile.DRAFT);
+    if (List.of(StoreOwner.FILE).containsAll(aside.list())) {
+      aside.delete(StoreOwner.FILE);
       disk.delete(name);
     } else if (!store.partitions().isEmpty()) {
       LOG.warn("{} holds records of an earlier journal, which count only once proved", aside);

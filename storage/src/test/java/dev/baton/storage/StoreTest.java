@@ -134,6 +134,30 @@ class StoreTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"header", "directory", "both", "end"})
+  void aStartFindsTheRecordsOfAPackThatHasLostItsDescription(String lost) throws IOException {
+    start(StoreFormat.PACKS);
+    PartitionId other = PARTITION.lane(0);
+    batches(0, 12).forEach(batch -> node.store().add(other, batch));
+    addAndFlush(0, 12);
+    try (DiskFile file = folder.open(recordFiles().getLast())) {
+      if (lost.matches("header|both")) {
+        file.write(0, ByteBuffer.allocate(30));
+      }
+      if (lost.matches("directory|both")) {
+        file.write(file.size() - 100, ByteBuffer.allocate(100));
+      }
+      file.truncate(file.size() - (lost.equals("end") ? 108 : 0));
+      file.sync();
+    }
+
+    restart();
+
+    assertThat(node.store().firstMissing(other, 0)).isEqualTo(12);
+    assertThat(digest(0, 12)).isEqualTo(Samples.digest(batches(0, 12)));
+  }
+
+  @ParameterizedTest
   @EnumSource
   void aStoreFromAnotherDiskIsSetAsideWithItsRealmUntilItIsEmpty(StoreFormat format)
       throws IOException {

@@ -84,7 +84,11 @@ public final class CheckpointFile {
 
   private static void copy(FrameScan frames, Queue<Part> left, DiskFile draft, JournalFile target)
       throws IOException {
-    while (!left.isEmpty() && frames.next() instanceof Records records) {
+    while (!left.isEmpty()) {
+      Records records = frames.next();
+      if (records == null) {
+        return;
+      }
       for (Part part : left) {
         if (part.from() >= records.end()) {
           break;

@@ -103,7 +103,7 @@ final class SurvivingFrames {
       try (DiskFile file = folder.open(source.name())) {
         var bytes = new ReadAhead(file, file.size());
         var frames = new FrameScan(bytes, source.file(), JournalFile.HEADER_BYTES);
-        while (frames.next() instanceof Records records) {
+        for (Records records = frames.next(); records != null; records = frames.next()) {
           visitor.accept(records);
         }
       }

@@ -9,6 +9,7 @@ import dev.baton.storage.disk.FileKind;
 import dev.baton.storage.run.Mark;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
+import dev.baton.storage.run.RunSearch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -25,10 +26,13 @@ import org.slf4j.LoggerFactory;
  * The layout of a pack. Runs are sorted by partition and offset.
  *
  * <pre>
- * pack:      header(directoryPosition runCount) (block* indexEntry*)* directory crc:4
+ * pack:      header(directoryPosition runCount) (partition:8 block* indexEntry*)* directory crc:4
  * directory: (partition:8 firstOffset:8 firstPosition:8 endOffset:8 endPosition:8 maxTimestamp:8
  *             indexEntries:4)*
  * </pre>
+ *
+ * Only a start that cannot read the directory needs the partition before each run. Earlier builds
+ * neither write nor notice it.
  */
 public final class Pack {
   private static final Logger LOG = LoggerFactory.getLogger(Pack.class);
@@ -36,12 +40,19 @@ public final class Pack {
   static final String SUFFIX = ".pack";
   static final int HEADER_BYTES = FileKind.headerBytes(2);
   private static final int DIRECTORY_ENTRY_BYTES = 52;
+  private static final int LABEL_BYTES = Long.BYTES;
 
   private Pack() {}
 
   static RunFile file(long number) {
     String name = number + SUFFIX;
     return new RunFile(number, name, name);
+  }
+
+  /** Returns where the run begins. */
+  static long writeLabel(DiskFile file, long position, PartitionId partition) throws IOException {
+    file.write(position, ByteBuffer.allocate(LABEL_BYTES).putLong(0, partition.packed()));
+    return position + LABEL_BYTES;
   }
 
   static void writeDirectory(DiskFile file, long position, List<Run> runs) throws IOException {
@@ -57,7 +68,7 @@ public final class Pack {
 
   /**
    * Gives the runs of each file whose name is a number and the suffix, lowest number first. It
-   * deletes drafts, and sets aside the files whose directories are damaged.
+   * deletes drafts, and sets aside the files in which it finds no run.
    *
    * @return a number above all of theirs
    */
@@ -82,14 +93,24 @@ public final class Pack {
       try {
         use.accept(readDirectory(folder, pack));
       } catch (DamagedFileException damage) {
-        LOG.warn("Setting a file aside in {}: {}", folder, damage.getMessage());
-        folder.rename(pack.name(), pack.name() + ".damaged");
+        List<Run> found = search(folder, pack);
+        if (found.isEmpty()) {
+          LOG.warn("Setting a file aside in {}: {}", folder, damage.getMessage());
+          folder.rename(pack.name(), pack.name() + ".damaged");
+        } else {
+          LOG.warn(
+              "Using the {} runs that are left in {}: {}",
+              found.size(),
+              folder,
+              damage.getMessage());
+          use.accept(found);
+        }
       }
     }
     return nextNumber;
   }
 
-  /** Why a start would set the file aside, if it would. */
+  /** Why a start could not read the directory, if it could not. */
   public static Optional<String> findDamage(Disk folder, RunFile pack) throws IOException {
     try {
       readDirectory(folder, pack);
@@ -101,14 +122,59 @@ public final class Pack {
 
   private static List<Run> readDirectory(Disk folder, RunFile pack) throws IOException {
     ByteBuffer header = FileKind.PACK.load(folder, pack.name());
-    long position = header.getLong();
-    int count = (int) header.getLong();
-    ByteBuffer in;
     try (DiskFile file = folder.open(pack.name())) {
-      in = file.read(position, directoryBytes(count));
+      return directoryAt(file, pack, header.getLong(), (int) header.getLong())
+          .orElseThrow(
+              () -> new DamagedFileException("file " + pack.name() + " has a damaged directory"));
     }
+  }
+
+  private static List<Run> search(Disk folder, RunFile pack) throws IOException {
+    try (DiskFile file = folder.open(pack.name())) {
+      Optional<List<Run>> listed = directoryAtTheEnd(file, pack);
+      return listed.isPresent() ? listed.get() : followRuns(file, pack);
+    }
+  }
+
+  /** Goes back through its entries, whose runs begin ever earlier, to that of the first run. */
+  private static Optional<List<Run>> directoryAtTheEnd(DiskFile file, RunFile pack)
+      throws IOException {
+    long size = file.size();
+    long later = size;
+    for (int count = 1; directoryBytes(count) < size; count++) {
+      long position = size - directoryBytes(count);
+      long runAt = file.read(position + 2 * Long.BYTES, Long.BYTES).getLong();
+      if (runAt >= later) {
+        break;
+      } else if (runAt <= HEADER_BYTES + LABEL_BYTES) {
+        return directoryAt(file, pack, position, count);
+      }
+      later = runAt;
+    }
+    return Optional.empty();
+  }
+
+  /** It stops at the first break, beyond which a client's bytes could pass for a run. */
+  private static List<Run> followRuns(DiskFile file, RunFile pack) throws IOException {
+    var runs = new ArrayList<Run>();
+    long at = HEADER_BYTES;
+    while (at + LABEL_BYTES < file.size()) {
+      PartitionId partition = PartitionId.unpack(file.read(at, LABEL_BYTES).getLong());
+      Optional<Run> run = RunSearch.at(file, pack, partition, at + LABEL_BYTES);
+      if (run.isEmpty()) {
+        break;
+      }
+      runs.add(run.get());
+      at = run.get().indexEndPosition();
+    }
+    return runs;
+  }
+
+  private static Optional<List<Run>> directoryAt(
+      DiskFile file, RunFile pack, long position, int count) throws IOException {
+    ByteBuffer in = file.read(position, directoryBytes(count));
     if (!Checksums.isSealed(in, directoryBytes(count), position)) {
-      throw new DamagedFileException("file " + pack.name() + " has a damaged directory");
+      return Optional.empty();
     }
     var runs = new ArrayList<Run>(count);
     for (int i = 0; i < count; i++) {
@@ -116,7 +182,7 @@ public final class Pack {
       var end = new Mark(in.getLong(), in.getLong(), in.getLong());
       runs.add(start.with(end, end.position(), in.getInt()));
     }
-    return runs;
+    return Optional.of(runs);
   }
 
   private static int directoryBytes(int runs) {

@@ -119,7 +119,7 @@ public final class PackWriter implements Closeable {
         || run.endOffset() != offset
         || run.runBytes() >= settings.runBytes()) {
       closeRun();
-      Run start = Run.empty(pack, partition, offset, runPosition);
+      Run start = Run.empty(pack, partition, offset, Pack.writeLabel(file, runPosition, partition));
       run = new RunWriter(file, start, settings.blockBytes(), compression);
       openRun = run;
       openPartition = partition;

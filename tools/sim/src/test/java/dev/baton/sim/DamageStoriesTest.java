@@ -192,11 +192,12 @@ class DamageStoriesTest extends Stories {
   }
 
   @Test
-  void aRealmThatIsFoundedOnAnOldStoreServesItsOwnRecordsAndKeepsTheOthers() {
+  void aRealmThatIsFoundedOnAnOldStoreServesItsOwnRecordsAndKeepsTheOthers() throws IOException {
     Scenario other = Scenario.start(2, 1, 0);
     other.write(other.createTopic("salaries", 1), 5);
     other.inspect(Inspection.Depth.ALL);
     MemoryDisk earlier = other.realm().machines().getFirst().drive().backup();
+    earlier.folder("segments").delete("checkpoint"); // It goes with the journal.
     long earlierBytes = earlier.folder("segments").usedBytes();
 
     start(

@@ -235,7 +235,7 @@ class FullDiskStoriesTest extends Stories {
   @Test
   @ExpectedToFail("the new journal and one merge are more than the room beside the reserve")
   void takingPacksBackDoesNotFillADiskWithUnderTwiceItsReserveFree() {
-    takePacksBackWithoutFillingTheDisk(ROOM_BYTES);
+    takePacksBackWithoutFillingTheDisk(ROOM_BYTES * 2 / 3);
   }
 
   @Test

@@ -31,7 +31,7 @@ public final class Disks {
     MANIFEST("journal-[^/]*/manifest"),
     JOURNAL("journal-[^/]*/\\d+\\.log"),
     /** Segments, their indexes and packs. */
-    STORE("(?!journal-).*/(?!owner$).*");
+    STORE("(?!journal-).*/(?!owner$|checkpoint).*");
 
     private final String pattern;
 
