@@ -82,4 +82,7 @@ Each scenario ran once, with six nodes, the bench and a sweep all on three cores
 | `InputsCountOnce` | Two commit the same input, or a group's offset falls |
 | `ReadersSeeOnlyCommits` | Any node gives a `read_committed` reader an open or aborted record, or hides a committed one |
 | `OneKafkaLog` | Nodes store different batches, or a record twice |
-| `Progress` | One stays open after the faults have ended |
+| `OrderAndTimesAreKept` | A transaction's records change their order, or a scheduled message comes early or passes one that is due no later |
+| `OnlyWhatIsDueGoes` | A partition's start passes a committed record that was not deleted, has not expired, and is its key's latest |
+| `DeletedStaysDeleted` | A fetch gets a record whose deletion was acknowledged before it was sent |
+| `Progress` | One stays open after the faults have ended, or compaction leaves a key two records |

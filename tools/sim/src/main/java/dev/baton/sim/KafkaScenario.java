@@ -16,6 +16,7 @@ import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Violation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -93,10 +94,27 @@ final class KafkaScenario {
     }
   }
 
+  /** Once all has settled, compaction leaves each key one record. */
+  void demandOneRecordForEachKey(PartitionId id) {
+    var partition = new TopicPartition(scenario.clients().topicName(id), id.index());
+    realm.demand(
+        "each key has one record",
+        RandomCompaction.CLEANING_LIMIT_MS,
+        () -> {
+          scenario.runFor(500);
+          var keys = new HashSet<String>();
+          return readAll(partition, scenario.route(id).getLeader()).stream()
+              .filter(it -> !keys.add(it.key()))
+              .findFirst()
+              .orElse(null);
+        });
+  }
+
   /** As kafkajs, which every node serves instead of sending it on to the leader. */
   List<SentRecord> readAll(TopicPartition partition, int node) {
+    long beganMs = realm.timeline().nowMs();
     List<SentRecord> got = readUpTo(checks.end(partition), partition, node);
-    checks.readAll(partition, got);
+    checks.readAll(partition, got, realm.timeline().nowMs() - beganMs);
     return got;
   }
 

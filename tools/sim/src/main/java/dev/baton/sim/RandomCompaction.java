@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Compaction in a seed's run: keyed records, changing configs, and cleaners that go wrong. */
 final class RandomCompaction {
   /** A pass that has failed is repeated only after a rest. */
-  private static final long CLEANING_LIMIT_MS = 4 * Scenario.STEP_LIMIT_MS;
+  static final long CLEANING_LIMIT_MS = 4 * Scenario.STEP_LIMIT_MS;
 
   private final Scenario scenario;
   private final Realm realm;

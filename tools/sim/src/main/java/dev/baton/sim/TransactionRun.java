@@ -1,13 +1,17 @@
 package dev.baton.sim;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.sim.client.Workload;
 import dev.baton.sim.fault.FaultBound;
 import dev.baton.sim.fault.Storm;
 import dev.baton.sim.kafka.TransactionalWorkload;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Realm;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * A run in which transactional applications work through the Kafka ports, while operators move the
@@ -18,6 +22,7 @@ final class TransactionRun {
   private final Realm realm;
   private final Dice dice;
   private final KafkaScenario kafka;
+  private final List<PartitionId> eagerlyCompacted = new ArrayList<>();
 
   TransactionRun(Scenario scenario, Dice dice) {
     this.scenario = scenario;
@@ -35,6 +40,11 @@ final class TransactionRun {
     var workload = new TransactionalWorkload(kafka.clients());
     var operators = new Workload(scenario.clients());
     workload.start();
+    for (TopicPartition partition : kafka.clients().partitions()) {
+      if (kafka.clients().checks().deletes(partition) && dice.chance(0.25)) {
+        workload.purge(partition);
+      }
+    }
     scenario.runFor(dice.spread(100, 1_500));
     operators.startOperators(dice.chance(0.3));
     var bound = new FaultBound(realm, dice.fork(), false);
@@ -65,6 +75,7 @@ final class TransactionRun {
     new Recovery(scenario).demandHealth();
     workload.forEachInput(kafka::stableOffset);
     kafka.demandThatAllSettles();
+    eagerlyCompacted.forEach(kafka::demandOneRecordForEachKey);
     workload.forEachInput(
         (group, input) ->
             kafka
@@ -77,19 +88,26 @@ final class TransactionRun {
   private void createTopics() {
     kafka.createTopic("a", dice.between(1, 3), Map.of());
     if (dice.chance(0.6)) {
-      kafka.createTopic(
-          "b",
-          dice.between(1, 2),
-          Map.of(
-              "cleanup.policy",
-              "compact",
-              "segment.ms",
-              "" + dice.spread(50, 2_000),
-              "min.cleanable.dirty.ratio",
-              dice.pick(List.of("0", "0.1", "0.5"))));
+      createCompactedTopic();
     }
     if (dice.chance(0.3)) {
       kafka.createTopic("c", 1, Map.of("retention.ms", "" + dice.spread(100, 5_000)));
+    }
+  }
+
+  private void createCompactedTopic() {
+    var configs = new TreeMap<String, String>();
+    String ratio = dice.pick(List.of("0", "0", "0.1", "0.5"));
+    boolean expires = dice.chance(0.3);
+    configs.put("cleanup.policy", expires ? "compact,delete" : "compact");
+    configs.put("retention.ms", "" + dice.spread(500, 30_000));
+    configs.put("segment.ms", "" + dice.spread(50, 2_000));
+    configs.put("min.cleanable.dirty.ratio", ratio);
+    configs.put("delete.retention.ms", "" + dice.spread(200, 60_000));
+    configs.put("min.compaction.lag.ms", "" + (dice.chance(0.7) ? 0 : dice.spread(100, 3_000)));
+    PartitionId first = kafka.createTopic("b", dice.between(1, 2), configs);
+    if (ratio.equals("0")) {
+      eagerlyCompacted.add(first);
     }
   }
 }

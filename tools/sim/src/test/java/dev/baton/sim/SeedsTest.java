@@ -48,6 +48,7 @@ class SeedsTest {
             "client: batches found by time",
             "client: commits acknowledged",
             "client: aborted records dropped",
+            "client: deletions among transactions",
             "transaction: offsets committed",
             "transaction: ABORT by timeout or fence",
             "COORDINATOR_ASKED",

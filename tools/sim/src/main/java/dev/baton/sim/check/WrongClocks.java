@@ -27,12 +27,12 @@ public final class WrongClocks implements Witness {
   }
 
   /** How long before it has come a time may be taken to have passed. */
-  long earlyMs() {
+  public long earlyMs() {
     return greatest(aheadMs, tolerated);
   }
 
   /** How long before its append a batch may be dated. */
-  long backdatedMs() {
+  public long backdatedMs() {
     return Math.max(greatest(behindMs, tolerated), Math.min(greatest(behindMs, 0), MAX_DELAY_MS));
   }
 

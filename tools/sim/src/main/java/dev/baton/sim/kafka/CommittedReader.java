@@ -95,6 +95,7 @@ public final class CommittedReader {
             .setPartitions(List.of(wanted));
     boolean isKnown = !session.isFull() && positionInSession == position;
     positionInSession = position;
+    long deletedTo = checks.deletedTo(partition);
     client.ask(
         server,
         new FetchRequestData()
@@ -121,7 +122,7 @@ public final class CommittedReader {
             answer
                 .as(FetchResponseData.class)
                 .responses()
-                .forEach(it -> it.partitions().forEach(this::take));
+                .forEach(it -> it.partitions().forEach(data -> take(data, deletedTo)));
           } else {
             server = new Leader(partition);
           }
@@ -184,7 +185,7 @@ public final class CommittedReader {
         });
   }
 
-  private void take(PartitionData data) {
+  private void take(PartitionData data, long deletedTo) {
     checks.stableAt(partition, data.lastStableOffset());
     checks.startsAt(partition, Math.max(data.logStartOffset(), 0));
     var aborts = new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
@@ -209,6 +210,10 @@ public final class CommittedReader {
         }
       }
       position = Math.max(position, batch.nextOffset());
+    }
+    if (!got.headMap(deletedTo).isEmpty()) {
+      throw new Violation(
+          "DeletedStaysDeleted", client + " got " + partition + "@" + got.firstKey());
     }
     if (position > from) {
       checks.read(partition, from, position, got);

@@ -49,7 +49,7 @@ public enum Library {
           case FETCH -> this == KAFKAJS ? 11 : 12;
           case LIST_OFFSETS -> this == KAFKAJS ? 3 : 6;
           case OFFSET_FETCH -> 7;
-          case CONSUMER_GROUP_HEARTBEAT -> 1;
+          case CONSUMER_GROUP_HEARTBEAT, DELETE_RECORDS -> 1;
           default -> throw new IllegalArgumentException("no simulated client sends " + api);
         };
   }

@@ -316,9 +316,7 @@ public final class TransactionalProducer {
         inTurn,
         answer -> {
           inFlight.remove(sequence);
-          if (records.stream().noneMatch(SentRecord::isScheduled)) {
-            checks.acknowledged(records.getFirst(), baseOffsetIn(answer));
-          }
+          checks.acknowledged(records, baseOffsetIn(answer));
           done.accept(Errors.NONE);
         },
         done);
@@ -356,8 +354,13 @@ public final class TransactionalProducer {
                   }
                 });
           } else {
-            boolean isOfSequence = outOfOrder || answer.error() == Errors.UNKNOWN_PRODUCER_ID;
-            boolean isExplained = isOfSequence && (mayBeForgottenBy(to) || renumbered.contains(to));
+            Errors ifRenumbered =
+                library == Library.KAFKAJS
+                    ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+                    : Errors.UNKNOWN_PRODUCER_ID;
+            boolean isExplained =
+                (outOfOrder && mayBeForgottenBy(to))
+                    || (answer.error() == ifRenumbered && renumbered.contains(to));
             if (!isExplained && !LOST_MEMBERSHIP.contains(answer.error())) {
               checks.failed(current, answer.error() + " in " + ApiKeys.forId(request.apiKey()));
             }

@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /**
@@ -45,6 +46,21 @@ public final class TransactionalWorkload {
         writePlainly(partition);
       }
     }
+  }
+
+  /** Deletes records now and then, as Kafka Streams does once it has read them. */
+  public void purge(TopicPartition partition) {
+    var reader = new CommittedReader(clients, Library.JAVA_4, partition);
+    var admin = new KafkaClient(clients, Library.JAVA_4);
+    closers.add(reader::close);
+    closers.add(admin::die);
+    repeat(
+        dice.spread(500, 8_000),
+        next ->
+            reader.listEnd(
+                end ->
+                    deleteRecords(
+                        admin, partition, Math.max(end + 1 - dice.spread(1, 30), 0), next)));
   }
 
   /** No new transaction begins. Those under way carry on. */
@@ -91,20 +107,44 @@ public final class TransactionalWorkload {
         });
   }
 
+  private void deleteRecords(KafkaClient admin, TopicPartition partition, long to, Runnable next) {
+    Runnable acknowledged = clients.checks.deletionAsked(partition, to);
+    var wanted =
+        new DeleteRecordsRequestData.DeleteRecordsPartition()
+            .setPartitionIndex(partition.partition())
+            .setOffset(to);
+    var topic =
+        new DeleteRecordsRequestData.DeleteRecordsTopic()
+            .setName(partition.topic())
+            .setPartitions(List.of(wanted));
+    admin.ask(
+        new KafkaClient.Leader(partition),
+        new DeleteRecordsRequestData().setTimeoutMs(30_000).setTopics(List.of(topic)),
+        answer -> {
+          if (answer.isOk()) {
+            clients.realm.trace().count("client: deletions among transactions");
+            acknowledged.run();
+          }
+          next.run();
+        });
+  }
+
   private void writePlainly(TopicPartition partition) {
     var client = new KafkaClient(clients, Library.JAVA_4);
     closers.add(client::die);
     repeat(
         dice.spread(500, 5_000),
         next -> {
-          SentRecord record = clients.newRecord(partition, 0, null);
+          long dueMs = dice.chance(0.3) ? clients.realm.wallClockMs() + dice.spread(1, 5_000) : 0;
+          SentRecord record = clients.newRecord(partition, dueMs, null);
           var batch = MemoryRecords.withRecords(Compression.NONE, clients.encode(List.of(record)));
           client.ask(
               new KafkaClient.Leader(partition),
               TransactionalProducer.produceRequest(partition, batch),
               answer -> {
                 if (answer.isOk()) {
-                  clients.checks.acknowledged(record, TransactionalProducer.baseOffsetIn(answer));
+                  clients.checks.acknowledged(
+                      List.of(record), TransactionalProducer.baseOffsetIn(answer));
                 }
                 next.run();
               });

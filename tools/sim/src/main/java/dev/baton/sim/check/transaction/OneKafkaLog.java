@@ -6,9 +6,11 @@ import dev.baton.sim.check.transaction.SentTransaction.Outcome;
 import dev.baton.sim.world.Garbling;
 import dev.baton.sim.world.Violation;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -17,6 +19,7 @@ import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition, as nodes have stored it. They agree on one batch at each offset, with no gap, and
@@ -33,6 +36,9 @@ final class OneKafkaLog {
   final NavigableMap<Long, SentRecord> records = new TreeMap<>();
   private final IntFunction<SentRecord> sent;
   private final Verdicts verdicts;
+  private final @Nullable OneKafkaLog deleted;
+  private final OrderAndTimesAreKept order;
+  private final Set<Integer> acknowledged = new HashSet<>();
   private final Map<Long, ByteString> payloads = new HashMap<>();
   private final Map<Integer, Long> offsets = new HashMap<>();
 
@@ -41,7 +47,17 @@ final class OneKafkaLog {
 
   private long end;
 
-  OneKafkaLog(TopicPartition partition, IntFunction<SentRecord> sent, Verdicts verdicts) {
+  /**
+   * @param deleted the log of an earlier topic of this name, if there was one
+   */
+  OneKafkaLog(
+      TopicPartition partition,
+      @Nullable OneKafkaLog deleted,
+      IntFunction<SentRecord> sent,
+      Verdicts verdicts,
+      OrderAndTimesAreKept order) {
+    this.deleted = deleted;
+    this.order = order;
     this.partition = partition;
     this.sent = sent;
     this.verdicts = verdicts;
@@ -57,6 +73,23 @@ final class OneKafkaLog {
 
   boolean has(SentRecord record) {
     return offsets.containsKey(record.number());
+  }
+
+  void acknowledged(SentRecord record) {
+    acknowledged.add(record.number());
+  }
+
+  /** False for a record that a deleted topic of this name has taken. */
+  boolean isHomeOf(SentRecord record) {
+    return deleted == null
+        ? record.partition().equals(partition)
+        : deleted.isHomeOf(record) && !deleted.acknowledged.contains(record.number());
+  }
+
+  boolean mayBeCleaned(long offset, SentRecord record) {
+    return record.tombstone()
+        || records.tailMap(offset, false).values().stream()
+            .anyMatch(later -> later.key().equals(record.key()) && later.isCommitted());
   }
 
   void stored(Batch stored) {
@@ -93,6 +126,7 @@ final class OneKafkaLog {
         earlier == null && record.partition().equals(partition),
         () -> "has %s at both %d and %d".formatted(record, earlier, end));
     records.put(end, record);
+    order.appended(this, record);
     if (batch.isTransactional()) {
       open.put(end, batch.producerId());
     } else if (record.transaction() != null) {

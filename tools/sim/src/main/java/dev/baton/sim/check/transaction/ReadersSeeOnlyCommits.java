@@ -26,7 +26,7 @@ final class ReadersSeeOnlyCommits {
                     () -> "got the aborted " + record + " at " + offset + ", reading from " + from);
               } else {
                 demand(
-                    !record.isCommitted() || (compacted && mayBeCleaned(log, offset, record)),
+                    !record.isCommitted() || (compacted && log.mayBeCleaned(offset, record)),
                     log,
                     () -> "skipped " + record + " at " + offset + ", reading from " + from);
               }
@@ -52,12 +52,6 @@ final class ReadersSeeOnlyCommits {
     var table = new TreeMap<String, Integer>();
     records.forEach(it -> table.compute(it.key(), (_, _) -> it.tombstone() ? null : it.number()));
     return table;
-  }
-
-  private static boolean mayBeCleaned(OneKafkaLog log, long offset, SentRecord record) {
-    return record.tombstone()
-        || log.records.tailMap(offset, false).values().stream()
-            .anyMatch(later -> later.key().equals(record.key()) && later.isCommitted());
   }
 
   private void demand(boolean holds, OneKafkaLog log, Supplier<String> otherwise) {

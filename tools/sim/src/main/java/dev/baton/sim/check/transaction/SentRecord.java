@@ -20,6 +20,7 @@ public record SentRecord(
     TopicPartition partition,
     String key,
     boolean tombstone,
+    long madeMs,
     long dueMs,
     @Nullable SentTransaction transaction) {
   public SimpleRecord encode(long timestamp, int valueBytes) {

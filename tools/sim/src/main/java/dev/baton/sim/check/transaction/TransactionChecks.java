@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Member;
+import dev.baton.sim.check.WrongClocks;
 import dev.baton.sim.check.transaction.SentTransaction.Input;
 import dev.baton.sim.check.transaction.SentTransaction.Outcome;
 import dev.baton.sim.world.Realm;
@@ -29,7 +30,9 @@ public final class TransactionChecks implements Witness {
   private final List<SentRecord> records = new ArrayList<>();
   private final Map<PartitionId, OneKafkaLog> logsById = new HashMap<>();
   private final Map<TopicPartition, OneKafkaLog> logs = new LinkedHashMap<>();
-  private final Map<String, Map<String, String>> configs = new HashMap<>();
+  private final Map<TopicPartition, OnlyWhatIsDueGoes> removals = new HashMap<>();
+  private final WrongClocks clocks = new WrongClocks();
+  private final OrderAndTimesAreKept order;
   private final TransactionsAreAtomic atomicity = new TransactionsAreAtomic();
   private final InputsCountOnce inputs = new InputsCountOnce();
   private final ReadersSeeOnlyCommits readers = new ReadersSeeOnlyCommits();
@@ -38,16 +41,15 @@ public final class TransactionChecks implements Witness {
 
   public TransactionChecks(Realm realm) {
     this.realm = realm;
+    order = new OrderAndTimesAreKept(clocks, realm::wallClockMs);
     causes = new NothingEndsUnasked(realm.timeline()::nowMs);
   }
 
   public void watch(PartitionId id, TopicPartition partition, Map<String, String> topicConfigs) {
-    // Any earlier records under this name went with their deleted topic.
-    transactions.forEach(it -> it.records.removeIf(sent -> sent.partition().equals(partition)));
-    var log = new OneKafkaLog(partition, records::get, this::ended);
+    var log = new OneKafkaLog(partition, logs.get(partition), records::get, this::ended, order);
     logsById.put(id, log);
     logs.put(partition, log);
-    configs.put(partition.topic(), topicConfigs);
+    removals.put(partition, new OnlyWhatIsDueGoes(log, topicConfigs, clocks, realm::wallClockMs));
   }
 
   /** From now on only the result is checked. The others rest on logs that lose nothing. */
@@ -65,6 +67,11 @@ public final class TransactionChecks implements Witness {
     }
   }
 
+  @Override
+  public void clockSet(int node, long skewMs) {
+    clocks.clockSet(node, skewMs);
+  }
+
   /** Before its first request is sent. */
   public SentTransaction begin(String name, int timeoutMs, BooleanSupplier mayBeFenced) {
     long timesOutAtMs = realm.timeline().nowMs() + timeoutMs;
@@ -79,7 +86,9 @@ public final class TransactionChecks implements Witness {
       boolean tombstone,
       long dueMs,
       @Nullable SentTransaction transaction) {
-    records.add(new SentRecord(records.size(), partition, key, tombstone, dueMs, transaction));
+    records.add(
+        new SentRecord(
+            records.size(), partition, key, tombstone, realm.wallClockMs(), dueMs, transaction));
     if (transaction != null) {
       transaction.records.add(records.getLast());
     }
@@ -90,10 +99,35 @@ public final class TransactionChecks implements Witness {
     return records.get(SentRecord.numberOf(record));
   }
 
-  public void acknowledged(SentRecord record, long offset) {
-    if (losses == null) {
-      log(record.partition()).placed(record, offset);
+  /** A batch with a message that must wait has no offset yet. */
+  public void acknowledged(List<SentRecord> batch, long offset) {
+    if (losses != null) {
+      return;
     }
+    OneKafkaLog log = log(batch.getFirst().partition());
+    boolean waits = offset < 0 && batch.stream().anyMatch(SentRecord::isScheduled);
+    for (SentRecord record : batch) {
+      log.acknowledged(record);
+      if (!waits) {
+        log.placed(record, offset + batch.indexOf(record));
+      } else if (record.transaction() == null) {
+        order.accepted(record, records.size());
+      }
+    }
+  }
+
+  public boolean deletes(TopicPartition partition) {
+    return removals(partition).deletes();
+  }
+
+  /** Gives what to run if the DeleteRecords is acknowledged. */
+  public Runnable deletionAsked(TopicPartition partition, long beforeOffset) {
+    return removals(partition).deletionAsked(beforeOffset);
+  }
+
+  /** A fetch that is sent from now on must get no record below this. */
+  public long deletedTo(TopicPartition partition) {
+    return losses == null ? removals(partition).deletedTo() : 0;
   }
 
   /** Its client got this answer. */
@@ -133,7 +167,7 @@ public final class TransactionChecks implements Witness {
   /** A {@code read_committed} reader went from one offset to another, and got these records. */
   public void read(TopicPartition partition, long from, long to, Map<Long, SentRecord> got) {
     if (losses == null) {
-      readers.read(log(partition), from, to, got, sets(partition, "cleanup.policy"));
+      readers.read(log(partition), from, to, got, removals(partition).compacts());
     } else {
       losses.read(got.values());
     }
@@ -146,12 +180,15 @@ public final class TransactionChecks implements Witness {
   }
 
   public void startsAt(TopicPartition partition, long offset) {
-    read(partition, sets(partition, "retention.ms") ? offset : 0, offset, Map.of());
+    if (losses == null) {
+      readers.stableAt(log(partition), offset);
+      removals(partition).startsAt(offset);
+    }
   }
 
-  /** A reader has come from the start to the end, while nothing was written. */
-  public void readAll(TopicPartition partition, Collection<SentRecord> got) {
-    if (!sets(partition, "retention.ms")) {
+  /** A reader has come from the start to the end in so long, while nothing was written. */
+  public void readAll(TopicPartition partition, Collection<SentRecord> got, long tookMs) {
+    if (removals(partition).showsTableWithin(tookMs)) {
       readers.builtTable(log(partition), got);
     }
   }
@@ -168,11 +205,10 @@ public final class TransactionChecks implements Witness {
         .orElse(null);
   }
 
-  /** A scheduled message of a committed transaction that has yet to appear, if there is one. */
+  /** A scheduled message, committed or acknowledged, that has yet to appear, if there is one. */
   public @Nullable SentRecord firstUndelivered() {
-    return transactions.stream()
-        .flatMap(it -> it.records.stream())
-        .filter(it -> it.isCommitted() && !log(it.partition()).has(it))
+    return Stream.concat(order.accepted(), transactions.stream().flatMap(it -> it.records.stream()))
+        .filter(it -> it.isCommitted() && isMissing(it))
         .findFirst()
         .orElse(null);
   }
@@ -185,7 +221,7 @@ public final class TransactionChecks implements Witness {
     boolean asked = transaction.asked.contains(outcome);
     realm.trace().count("transaction: " + outcome + (asked ? "" : " by timeout or fence"));
     if (outcome == Outcome.COMMIT) {
-      transaction.records.forEach(it -> atomicity.committed(it, log(it.partition()).has(it)));
+      transaction.records.forEach(it -> atomicity.committed(it, !isMissing(it)));
       for (Input input : transaction.inputs) {
         realm.trace().count("transaction: offsets committed");
         inputs.committed(transaction, input);
@@ -193,8 +229,13 @@ public final class TransactionChecks implements Witness {
     }
   }
 
-  private boolean sets(TopicPartition partition, String config) {
-    return requireNonNull(configs.get(partition.topic())).containsKey(config);
+  private boolean isMissing(SentRecord record) {
+    OneKafkaLog log = log(record.partition());
+    return log.isHomeOf(record) && !log.has(record);
+  }
+
+  private OnlyWhatIsDueGoes removals(TopicPartition partition) {
+    return requireNonNull(removals.get(partition));
   }
 
   private OneKafkaLog log(TopicPartition partition) {
