@@ -54,6 +54,9 @@ public final class FeatureLevel {
   /** The catalog remembers where the clocks jumped forward, so that no record ages by it. */
   public static final int CLOCK_STEPS = 10;
 
+  /** No release can run whose leaps ignore the clock. */
+  public static final int TIMED_LEAPS = 10;
+
   public static final int LATEST = 10;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
