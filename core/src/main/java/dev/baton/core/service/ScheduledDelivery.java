@@ -7,6 +7,7 @@ import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.ScheduleHorizon;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Batch;
@@ -136,15 +137,16 @@ final class ScheduledDelivery {
   /**
    * Gives the batch as it is to be appended now. Records whose time is past stay in their places
    * among their producer's others, unless that would put them ahead of one that is due no later. It
-   * is still marked as too far ahead only if most members' clocks find it so.
+   * is marked as too far ahead if most members' clocks find it so, whatever its port found.
    */
   Records settleTimes(Records sent) {
     if (sent.getScheduledCount() == 0) {
       return sent;
     }
     Records.Builder records = sent.toBuilder().clearPast();
-    if (clocks.appendMs() >= sent.getTooFar().getUntilMs()) {
-      records.clearTooFar();
+    long nowMs = clocks.appendMs();
+    if (nowMs >= sent.getTooFar().getUntilMs()) {
+      ScheduleHorizon.markIfTooFar(records.clearTooFar(), nowMs);
     }
     Records.Past past = sent.getPast();
     if (sent.hasPast() && past.getDueMs() <= latestPassedMs() && !wouldOvertake(sent)) {

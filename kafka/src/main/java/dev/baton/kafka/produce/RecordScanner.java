@@ -2,6 +2,7 @@ package dev.baton.kafka.produce;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.baton.core.model.ScheduleHorizon;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,7 +14,7 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
  * which would make half a dozen objects for each.
  */
 final class RecordScanner {
-  private static final byte[] SCHEDULE_HEADER = ScheduleSplitter.HEADER.getBytes(US_ASCII);
+  private static final byte[] SCHEDULE_HEADER = ScheduleHorizon.HEADER.getBytes(US_ASCII);
 
   private final Fingerprint fingerprint = new Fingerprint();
   private long baseTimestamp;

@@ -1,15 +1,16 @@
 package dev.baton.kafka.produce;
 
+import static dev.baton.core.model.ScheduleHorizon.HEADER;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.ScheduleHorizon;
 import dev.baton.core.model.SplitBatches;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Scheduled;
 import dev.baton.kafka.memory.Limits;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the scheduled records out of one Produce request's batches. */
 final class ScheduleSplitter {
-  static final String HEADER = "baton-deliver-at";
-  private static final Duration HORIZON = Duration.ofDays(366);
-
   /** Eighteen digits always fit a long. */
   private static final Pattern MILLISECONDS = Pattern.compile("[0-9]{1,18}");
 
@@ -67,21 +65,12 @@ final class ScheduleSplitter {
   /** Gives each scheduled record a batch of its own, and the others one batch between them. */
   void split(RecordBatch batch, Iterator<Record> records, Records.Builder entry) {
     Compression codec = Compression.of(batch.compressionType()).build();
-    long latestMs = wallClockMs.getAsLong() + HORIZON.toMillis();
     entry.setMaxTimestamp(RecordBatch.NO_TIMESTAMP);
     try (MemoryRecordsBuilder others = restBuilder(codec, batch, entry)) {
       while (records.hasNext()) {
         Record record = records.next();
         if (isScheduled(record)) {
           long dueMs = dueMs(record);
-          if (dueMs > latestMs) {
-            latestMs = dueMs;
-            entry
-                .getTooFarBuilder()
-                .setUntilMs(dueMs - HORIZON.toMillis())
-                .setRefusal(
-                    complaint("" + dueMs, "is more than " + HORIZON.toDays() + " days ahead"));
-          }
           ByteString payload = alone(record, codec);
           entry
               .addScheduledBuilder()
@@ -97,6 +86,8 @@ final class ScheduleSplitter {
       ByteString payload = bytesOf(others);
       entry.setPayload(payload).setChecksum(Digests.checksum(payload));
     }
+    // A leader of feature level 9 refuses only what is marked.
+    ScheduleHorizon.markIfTooFar(entry, wallClockMs.getAsLong());
   }
 
   /**
@@ -232,10 +223,6 @@ final class ScheduleSplitter {
   }
 
   private static InvalidRecordException refusal(String value, String fault) {
-    return new InvalidRecordException(complaint(value, fault));
-  }
-
-  private static String complaint(String value, String fault) {
-    return "The header " + HEADER + "=\"" + value + "\" " + fault;
+    return new InvalidRecordException(ScheduleHorizon.complaint(value, fault));
   }
 }

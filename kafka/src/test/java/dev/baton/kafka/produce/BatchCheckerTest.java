@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.baton.core.codec.ProtoWriter;
+import dev.baton.core.model.ScheduleHorizon;
 import dev.baton.core.proto.Records;
 import dev.baton.kafka.wire.StoredRecords;
 import java.lang.management.ManagementFactory;
@@ -58,8 +59,8 @@ class BatchCheckerTest {
   @Test
   void onlyABatchThatMustBeSplitHasALimitOnHeaders() {
     var gzip = CompressionType.GZIP;
-    assertThat(check(withHeaders(gzip, 2, 10_000, ScheduleSplitter.HEADER))).isPresent();
-    assertThat(check(withHeaders(gzip, 1, 10_001, ScheduleSplitter.HEADER))).isEmpty();
+    assertThat(check(withHeaders(gzip, 2, 10_000, ScheduleHorizon.HEADER))).isPresent();
+    assertThat(check(withHeaders(gzip, 1, 10_001, ScheduleHorizon.HEADER))).isEmpty();
     assertThat(check(withHeaders(gzip, 1, 10_001, "other"))).isPresent();
   }
 

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A port finds a scheduled record's time past, or too far ahead, and the leader decides. */
 class PastRecordStoriesTest extends Stories {
@@ -85,9 +84,6 @@ class PastRecordStoriesTest extends Stories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the leader never marks a batch as too far ahead",
-      withExceptions = AssertionError.class)
   void aTimeIsTooFarAheadThoughThePortsFastClockFindsItNearEnough() {
     long dueMs = realm.wallClockMs() + Duration.ofDays(400).toMillis();
 
