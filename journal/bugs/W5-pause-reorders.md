@@ -26,7 +26,7 @@ Fencing after a confirmation too. Default client ids are shared, and other produ
 
 **Cost.** One round trip for each plain producer and partition that moves, and up to 750 ms more. Those waits add up for librdkafka with few
 requests in flight, as each of its requests has one partition. Up to 10 s after a leader has fallen silent or
-been cut off, also for a producer that never wrote there. A producer that shares its client id and address can be refused by another's fence, and across clusters the id is enough. An earlier
+been cut off, also for a producer that never wrote there. A producer that shares its client id can be refused by another's fence. Within a cluster a fence once went by address too, and so missed a producer that each node sees at another, as behind SNAT. An earlier
 release just passes the question on, which shows only that the node runs.
 
 **What remains.** Three cases. (1) A batch reaches the old leader after it has confirmed. Take two runs: a producer

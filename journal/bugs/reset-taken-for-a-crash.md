@@ -13,6 +13,9 @@ however the process ends. After a reset the peer is silent, as behind a firewall
 
 **Cost.** Where a middlebox turns a crash's close into a reset, failover waits for missed heartbeats, and producers that a retry harms for up to 10 s.
 
-**What remains.** A proxy between nodes that closes its connections in order, and then stays away, looks like a crash.
+**A proxy's orderly close** still looked like a crash. Now a close shows nothing while another member of the partition reaches that node, or while no other node of its cluster is in reach, as when a proxy
+between two clusters goes. So if a whole cluster is killed just after a handoff, a new connection's first batch without idempotence waits up to 10 s, as after a loss of power.
 
-**Tests.** `PeerTransportTest.aConnectionThatIsResetDoesNot`. `PlainBatchesTest.andAcrossACutAtAProxyThatClosesItsConnectionsInOrder` shows what remains.
+**What remains.** A proxy that closes all the connections of one node, and of no other. Every other node then sees just what it sees at a crash.
+
+**Tests.** `PeerTransportTest.aConnectionThatIsResetDoesNot`, and in `PlainBatchesTest`, `andAcrossACutAtAProxyThatClosesItsConnectionsInOrder` and `aCloseIsNoCrashWhileAnotherMemberReachesTheLeader`.

@@ -1,13 +1,11 @@
 package dev.baton.core.call;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Call;
-import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
@@ -26,8 +24,8 @@ import java.util.function.Consumer;
  * does confirm, all that it forwards for that producer is refused, as a deposed Kafka leader's is.
  *
  * <p>Nothing in a plain batch names its producer, and every Java process calls its first one {@code
- * producer-1}. So a fence goes by client id and address, or by the id alone for a node of another
- * cluster, which may see the producer at another address.
+ * producer-1}. A fence goes by that id all the same, since behind SNAT or proxies each node sees
+ * the producer at another address.
  */
 final class FormerLeaders {
   static final Reply OVERTAKEN =
@@ -41,9 +39,7 @@ final class FormerLeaders {
    */
   private static final long LAST_TIMEOUT_MS = 600_000;
 
-  private static final int ANY_HOST = 0;
-
-  private record Key(int node, PartitionId partition, int writer, int writerHost) {}
+  private record Key(int node, PartitionId partition, int writer) {}
 
   private final Host host;
   private final NumberedCalls numbered;
@@ -61,7 +57,7 @@ final class FormerLeaders {
     Request.Barrier question = barrier.getBarrier();
     int node = question.getBehindWritesAt();
     var wait = new Wait(keyOf(node, partition, barrier), done);
-    long leftMs = numbered.patienceMs(node) - host.directory().downForMs(node);
+    long leftMs = numbered.patienceMs(node, partition) - host.directory().downForMs(node);
     if (leftMs > 0) {
       wait.limit = host.scheduler().after(leftMs, wait::endUnlessUp);
       ask(partition, question, reply -> wait.end(Replies.isOk(reply)));
@@ -84,15 +80,8 @@ final class FormerLeaders {
     return !fenced.isEmpty() && fenced.contains(keyOf(node, partition, batch));
   }
 
-  /** A node of feature level 5 does not say which address its batches came from. */
-  private Key keyOf(int node, PartitionId partition, Request signed) {
-    NodeInfo info = host.directory().info(node);
-    boolean seesSameAddress =
-        info != null
-            && info.getCluster().equals(host.cluster())
-            && info.getMaxFeatureLevel() >= FeatureLevel.PROOFS;
-    return new Key(
-        node, partition, signed.getWriter(), seesSameAddress ? signed.getWriterHost() : ANY_HOST);
+  private static Key keyOf(int node, PartitionId partition, Request signed) {
+    return new Key(node, partition, signed.getWriter());
   }
 
   void onReset(int node) {

@@ -1,14 +1,19 @@
 package dev.baton.core.call;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Answer;
 import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +53,10 @@ final class NumberedCalls {
     long downMs;
 
     boolean checkDue;
+
+    PartitionId oldestPartition() {
+      return PartitionId.unpack(unanswered.firstEntry().getValue().message().getPartition());
+    }
   }
 
   private static final class Incoming {
@@ -66,10 +75,30 @@ final class NumberedCalls {
   }
 
   /** For how long the node's link may be down before its answers are given up. */
-  long patienceMs(int node) {
-    return host.peers().isHeard(node) || host.peers().isSilent(node)
+  long patienceMs(int node, PartitionId partition) {
+    return host.peers().isHeard(node) || host.peers().isSilent(node) || mayRunOn(node, partition)
         ? NodeDirectory.STALL_MS
         : REDIAL_MS;
+  }
+
+  /**
+   * A proxy closes a connection just as the end of a process does. So a close shows nothing while
+   * another member reaches the node, or while all of its cluster is out of reach.
+   */
+  private boolean mayRunOn(int node, PartitionId partition) {
+    NodeDirectory directory = host.directory();
+    NodeInfo info = directory.info(node);
+    if (info == null || !directory.isStalled(node)) {
+      return false;
+    }
+    Route route = host.routes().get(partition);
+    Collection<Integer> members = route == null ? List.of() : Routes.nodes(route.getLeg());
+    boolean isReached =
+        members.contains(node)
+            && members.stream().anyMatch(it -> it != host.node() && directory.reaches(it, node));
+    return isReached
+        || directory.nodesOf(info.getCluster()).stream()
+            .noneMatch(it -> it.getId() != host.node() && directory.isUp(it.getId()));
   }
 
   /** If the link is down, the call waits for it. */
@@ -160,7 +189,7 @@ final class NumberedCalls {
     out.downMs += CHECK_MS;
     if (out.unanswered.isEmpty() || host.directory().isUp(node)) {
       out.downMs = 0;
-    } else if (out.downMs >= patienceMs(node)) {
+    } else if (out.downMs >= patienceMs(node, out.oldestPartition())) {
       giveUp(out);
     } else {
       checkLater(node, out);

@@ -18,10 +18,10 @@ import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches without sequence numbers, between an old leader and a new one whose link fails. */
 class PlainBatchesTest {
@@ -64,9 +64,6 @@ class PlainBatchesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the end of a process looks the same, after which writes may stall for only 3 s",
-      withExceptions = AssertionError.class)
   void andAcrossACutAtAProxyThatClosesItsConnectionsInOrder() {
     write("first");
     takeCalls(fresh);
@@ -81,6 +78,38 @@ class PlainBatchesTest {
 
     assertThat(taken).containsExactly("first");
     assertThat(answers).containsExactly(Status.OK);
+  }
+
+  @Test
+  void aCrashThatANodeOfItsClusterCanBearOutIsNotWaitedOut() {
+    start(3);
+    realm.settle();
+    write("first");
+
+    realm.setWeather((from, to) -> from == 2 || to == 2 ? List.of() : List.of(1));
+    realm.scheduler.runFor(5);
+    old.host.peers().connectionLost(fresh.host.self());
+    realm.scheduler.runFor(700);
+
+    assertThat(answers).containsExactly(Status.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aCloseIsNoCrashWhileAnotherMemberReachesTheLeader() {
+    TestNode witness = start(3);
+    realm.settle();
+    witness.host.directory().setNeighbours(Set.of(2));
+    var route = Route.newBuilder().setPartition(Samples.PARTITION.packed()).setLeader(2);
+    route.getLegBuilder().addMembers(fresh.host.self()).addMembers(witness.host.self());
+    old.host.routes().offer(route.setVersion(2).build());
+    write("first");
+
+    realm.setWeather((from, to) -> from != 3 && to != 3 ? List.of() : List.of(1));
+    realm.scheduler.runFor(5);
+    old.host.peers().connectionLost(fresh.host.self());
+    realm.scheduler.runFor(5_000);
+
+    assertThat(answers).isEmpty();
   }
 
   @Test
@@ -193,15 +222,14 @@ class PlainBatchesTest {
   }
 
   @Test
-  void butNotForItsNamesakeOnAnotherHost() {
-    Request.Builder namesake = batch("any", WRITER).toBuilder();
+  void alsoIfItSeesThatProducerAtAnotherAddress() {
+    Request.Builder batch = batch("any", WRITER).toBuilder();
     realm.setWeather(SILENCE);
     realm.scheduler.runFor(30_000);
-    fresh.calls.call(Samples.PARTITION, namesake.setWriterHost(1).build(), _ -> {});
+    fresh.calls.call(Samples.PARTITION, batch.setWriterHost(1).build(), _ -> {});
     heal();
 
-    assertThat(isRefused(namesake.setWriterHost(1).build())).isTrue();
-    assertThat(isRefused(namesake.setWriterHost(2).build())).isFalse();
+    assertThat(isRefused(batch.setWriterHost(2).build())).isTrue();
   }
 
   @Test
