@@ -11,9 +11,11 @@ producers sent them again. A retired node dropped its clients in the same way be
 **Fix.** Both now close the port, start no more requests, and close each connection behind its answers (`KafkaListener.dismissClients`). They wait until
 every producer has closed, or has had 250 ms to read. What is not answered has then not been stored. The same load had 0 of 88,590 stored twice. Each figure is of one run.
 
-**Cost.** A stop or a retirement takes up to 2 s longer if a producer is still writing there, with the port closed meanwhile.
+That wait first ended after 2 s, so a write that took longer, as at a paused leader, was still repeated. A producer that a retry harms is now awaited for 11 s, which outlasts a stall.
+
+**Cost.** A stop or a retirement takes that much longer if such a write is under way, with the port closed meanwhile. A supervisor that kills after 30 s can cut the wait short.
 
 **What remains.** Sarama 1.45 [can still reorder](sarama-145-refusal-reorders.md) at that close, as one message did. A write that has no outcome
-within the 2 s, or whose answer is not read in time, is repeated as after a crash.
+by then, or whose answer is not read in time, is repeated as after a crash.
 
 **Test.** `OldSaramaTest.aNodeThatStopsAnswersWhatItHasStored`.

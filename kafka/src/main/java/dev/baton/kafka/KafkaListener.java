@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Invariants;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.listener.Listener;
@@ -25,8 +26,8 @@ import java.util.stream.StreamSupport;
  * A node's Kafka port: the sockets of all its listeners, and the {@link KafkaService} behind them.
  */
 public final class KafkaListener implements AutoCloseable {
-  /** After a drain of 25 s, this still fits into the 30 s that a supervisor waits. */
-  private static final long LAST_ANSWERS_MS = 2_000;
+  /** By then a write that is held through a stall has its outcome. */
+  private static final long LAST_ANSWERS_MS = NodeDirectory.STALL_MS + 1_000;
 
   private final KafkaService service;
   private final SocketAcceptor sockets;
@@ -95,8 +96,8 @@ public final class KafkaListener implements AutoCloseable {
   }
 
   /**
-   * For a planned end. Starts no more requests, and waits a little for the writes under way to be
-   * answered, as their producers would store them again. Call it off the event loops.
+   * For a planned end. Starts no more requests, and waits for the writes under way to be answered,
+   * as their producers would store them again. Call it off the event loops.
    */
   public void dismissClients() {
     ports.forEach(Port::close);

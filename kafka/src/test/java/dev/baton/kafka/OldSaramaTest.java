@@ -15,6 +15,8 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sarama before 1.50, with a client id of its own. Any retry can reorder its messages. */
@@ -61,8 +63,9 @@ class OldSaramaTest extends OnFakeRealm {
         .isEqualTo(Errors.NONE);
   }
 
-  @Test
-  void aNodeThatStopsAnswersWhatItHasStored() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3_000})
+  void aNodeThatStopsAnswersWhatItHasStored(int writeMs) throws Exception {
     moveAway();
     var replies = new ArrayList<Runnable>();
     realm.run(() -> realm.old.heldReplies = replies);
@@ -74,6 +77,7 @@ class OldSaramaTest extends OnFakeRealm {
       idle.call(metadata(TOPIC), 13, MetadataResponseData.class);
       var stopped = CompletableFuture.runAsync(realm::stopOld);
       assertThat(idle.isClosedByBroker()).isTrue();
+      Thread.sleep(writeMs);
       realm.run(() -> replies.forEach(Runnable::run));
 
       assertThat(nextError()).isEqualTo(Errors.NONE);

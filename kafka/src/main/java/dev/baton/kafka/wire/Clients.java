@@ -41,6 +41,9 @@ public final class Clients {
   /** A process that exits resets its sockets, and a client may then drop answers that it has. */
   private static final long READING_MS = 250;
 
+  /** How long a node that ends waits for a producer that loses only time by a retry. */
+  private static final long COURTESY_MS = 2_000;
+
   private static final long DEPARTURE_CHECK_MS = 10;
 
   private final Mirror mirror;
@@ -129,23 +132,25 @@ public final class Clients {
   /** Closes every connection behind its answers. {@code done} runs once producers have theirs. */
   public void dismissAll(Runnable done) {
     connected.forEach(Client::closeAfterAnswers);
-    awaitProducers(done);
+    awaitProducers(nowMs(), done);
   }
 
-  private void awaitProducers(Runnable done) {
+  private void awaitProducers(long sinceMs, Runnable done) {
     scheduler.after(
         DEPARTURE_CHECK_MS,
         () -> {
-          if (connected.stream().anyMatch(Clients::mayLackAnswers)) {
-            awaitProducers(done);
+          if (connected.stream().anyMatch(client -> needsAnswers(client, nowMs() - sinceMs))) {
+            awaitProducers(sinceMs, done);
           } else {
             done.run();
           }
         });
   }
 
-  private static boolean mayLackAnswers(Client client) {
-    return client.profile().produceVersion() >= 0 && client.quietMs() < READING_MS;
+  private static boolean needsAnswers(Client client, long waitedMs) {
+    return client.profile().produceVersion() >= 0
+        && client.quietMs() < READING_MS
+        && (waitedMs < COURTESY_MS || client.profile().isHarmedByUnknownOutcome());
   }
 
   public Collection<Client> all() {
