@@ -48,8 +48,8 @@ One entry for each final refusal. A refused batch that is sent again on another 
 ## What remains
 
 - Below feature level 6 nothing is logged, and the verdict is as it was.
-- A refusal for a missing right or topic is not logged. A copy that another node had let in can still be stored, as on Kafka.
-- A forgotten producer's oversized retry is called too large without a search of the log.
+- A refusal for a missing right is not logged, so a copy that was let in before the revocation can be stored, earlier or later. To bar it, a client with no right would have to write to the log,
+  and could bar any producer's batch. To report it, a node would tell such a client what the log holds. The error for a missing topic is retriable, and promises nothing.
 - By reading, kafkajs keeps its socket when a request times out, so two of its copies can lie on one connection, and the second can get the first's index.
   It never renumbers, so the harm is a record that is stored after its send has failed.
 

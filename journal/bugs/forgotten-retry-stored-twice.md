@@ -16,7 +16,10 @@ That still trusted two clocks: a retry looked new if its producer's was over hal
 notes the producers that store timestamps over 25 minutes ahead, and the latest such timestamp (`StampedAhead`). The leader says after which
 timestamp a batch is new (`new_after_ms`): half an hour ago by most members' clocks, or that latest one if the producer is among those.
 
-**What is left.** A retry that its client has given new timestamps, as kafkajs does and Sarama can, after the process has stood still for an hour.
+kafkajs gives a retry new timestamps, and Sarama can. So for any library but Java and librdkafka, the search also goes back through 16 MiB from the batch's time.
+Each such producer that wakes costs those reads, once for each partition that has forgotten it.
+
+**What is left.** Such a retry after its process has stood still for an hour, if its first copy has been removed or lies further back.
 It is byte for byte the new batch that every woken producer sends, and refusing those would fail an ordinary send after each idle hour. Kafka
 takes any batch of a producer that it has forgotten, by default after a day. And no earlier release notes whose clock is ahead.
 
@@ -27,6 +30,6 @@ Rows on disk need a lane in the store that moves, is verified and is recovered w
 **Cost.** A forgotten producer's new batch with old timestamps fails if the partition has since removed records of that age. So does that of a
 producer whose clock is ahead, while it is behind the latest timestamp of any other such producer.
 
-**Tests.** `ProduceTest.startsNoNewEpochForAForgottenProducersBatchThatMayHaveBeenRemoved`, `searchesFarForAForgottenProducersBatchThatOnlySeemsNew`
+**Tests.** `ProduceTest.findsAForgottenProducersRetryThoughItHasNewTimestamps`, `startsNoNewEpochForAForgottenProducersBatchThatMayHaveBeenRemoved`, `searchesFarForAForgottenProducersBatchThatOnlySeemsNew`
 and `norForOneThatSeemsNewAsItsProducersClockIsAhead`, and `ProducerStoriesTest.aForgottenProducersRetryDoesNotSeemNewThoughItsClockIsAhead`.
 What is left has `ProduceTest.norForOneThatItsProducerHasStampedAnew`, expected to fail.

@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -120,6 +122,17 @@ class CompactedTopicTest extends OnFakeRealm {
     assertThat(appendTimeOfRetry(0, retry)).isEqualTo(10);
     realm.run(() -> realm.old.callStatus = Status.PRODUCER_FORGOTTEN);
     assertThat(appendTimeOfRetry(0, retry)).isEqualTo(10);
+  }
+
+  @Test
+  void aBatchWhoseScheduledTimeIsPastIsToldItsAppendTime() throws IOException {
+    write(client, 0, keyed(1, 10, "a"));
+    stampWithTheirOwnTimes();
+    Header[] due = {new RecordHeader("baton-deliver-at", new byte[] {'1'})};
+    var record = new SimpleRecord(10, new byte[1], new byte[1], due);
+    var past = MemoryRecords.withIdempotentRecords(Compression.NONE, 1, (short) 0, 0, record);
+
+    assertThat(appendTimeOfRetry(0, past)).isEqualTo(10);
   }
 
   @Test

@@ -146,15 +146,44 @@ class ProduceTest extends OnFakeRealm {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the table has forgotten the batch, and the log may no longer have it",
-      withExceptions = AssertionError.class)
-  void aRetryThatTheLogCannotConfirmGetsItsOffset() throws IOException {
+  void aRetryGetsItsOffsetFromANodeWithNoReplica() throws IOException {
     client.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
     write(client, 0, sentAt(1, 7, 0));
     realm.run(() -> realm.old.hasReplicas = false);
 
     assertThat(write(client, 0, sentAt(1, 7, 0)).baseOffset()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the table has forgotten the batch, and the log no longer has it",
+      withExceptions = AssertionError.class)
+  void aRetryThatTheLogCannotConfirmGetsItsOffset() throws IOException {
+    client.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+    storeRemoveAndForget(sentAt(1, 7, 0));
+    realm.run(() -> realm.old.callStatus = Status.OK);
+
+    assertThat(write(client, 0, sentAt(1, 7, 0)).baseOffset()).isZero();
+  }
+
+  @Test
+  void aRetryThatWaitsTooLongForItsSearchIsToldToComeAgain() throws Exception {
+    write(client, 0, sentAt(1, 7, 0));
+    client.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+    var reads = new ArrayList<Runnable>();
+    realm.run(() -> realm.old.heldReads = reads);
+    for (int i = 0; i < 5; i++) {
+      client.send(produce(0, sentAt(1, 7, 0)), BY_NAME);
+    }
+    realm.await(() -> reads.size() == 4);
+    Thread.sleep(600);
+    realm.run(() -> realm.old.heldReads = null);
+    realm.run(() -> reads.forEach(Runnable::run));
+
+    for (int i = 0; i < 5; i++) {
+      assertThat(only(client.receive(ProduceResponseData.class)))
+          .matches(it -> it.baseOffset() == 0 || it.errorCode() == Errors.REQUEST_TIMED_OUT.code());
+    }
   }
 
   @Test
@@ -210,8 +239,10 @@ class ProduceTest extends OnFakeRealm {
     assertThat(lastError(both)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
   }
 
-  @Test
-  void acknowledgesTheRetryOfABatchThatIsOverALimitWhichWasLoweredSince() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acknowledgesTheRetryOfABatchThatIsOverALimitWhichWasLoweredSince(boolean isForgotten)
+      throws IOException {
     var large = new SimpleRecord(1, new byte[2 << 20]);
     MemoryRecords stored =
         MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, large);
@@ -222,6 +253,10 @@ class ProduceTest extends OnFakeRealm {
             .setMaxTimestamp(1)
             .setPayload(ByteString.copyFrom(stored.buffer()));
     realm.run(() -> FakeRealm.append(realm.log(Samples.TOPIC, 0), asAppended.build()));
+    if (isForgotten) {
+      realm.run(() -> realm.old.callStatus = Status.REFUSED);
+      realm.run(() -> realm.old.newAfterMs = 1);
+    }
 
     var retry = write(client, 0, stored);
     var next =
@@ -282,6 +317,19 @@ class ProduceTest extends OnFakeRealm {
 
     assertThat(write(client, 0, sentAt(realm.wallClockMs(), 7, 0)).errorCode())
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+  }
+
+  @Test
+  void findsAForgottenProducersRetryThoughItHasNewTimestamps() throws IOException {
+    write(client, 0, sentAt(1, 7, 0));
+    for (int sequence = 0; sequence < 100; sequence++) {
+      write(client, 0, sentAt(2, 8, sequence));
+    }
+    realm.run(() -> realm.old.callStatus = Status.PRODUCER_FORGOTTEN);
+
+    assertThat(write(client, 0, sentAt(realm.wallClockMs(), 7, 0)).baseOffset()).isZero();
+    assertThat(write(client, 0, sentAt(realm.wallClockMs(), 7, 1)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_PRODUCER_ID.code());
   }
 
   private void storeRemoveAndForget(MemoryRecords batch) throws IOException {

@@ -248,7 +248,9 @@ final class DataService implements Service {
     refusals.refuse(
         records,
         verdict,
-        Replies.then(needsMore ? stored -> minInSync.confirm(stored, true, done) : done, done));
+        Replies.then(
+            needsMore ? stored -> minInSync.confirm(stored, true, done) : done,
+            refusal -> done.accept(withEvidence(records, refusal))));
   }
 
   /** The batch's first copy may still be waiting for room, so the question waits behind it. */
@@ -422,7 +424,8 @@ final class DataService implements Service {
     if (reply.getStatus() == Status.SEQUENCE_GAP) {
       return reply.toBuilder().setKnowsProducer(hasLostNothingBefore(records)).build();
     }
-    if (reply.getStatus() != Status.PRODUCER_FORGOTTEN) {
+    if (reply.getStatus() != Status.PRODUCER_FORGOTTEN
+        && !(reply.getStatus() == Status.REFUSED && isOfForgottenProducer(records))) {
       return reply;
     }
     DataContent data = replica.state().data();
@@ -432,6 +435,14 @@ final class DataService implements Service {
         .setNewAfterMs(Math.max(aheadUntilMs, clocks.appendMs() - StampedAhead.SURELY_NEW_MS))
         .setRetainedSinceMs(oldest == null || aheadUntilMs > 0 ? 0 : oldest.getLastAppendMs())
         .build();
+  }
+
+  /** None is forgotten inside its transaction. */
+  private boolean isOfForgottenProducer(Records records) {
+    ProducerTable table = replica.state().data().producers();
+    return records.hasProducerId()
+        && !records.hasTransactional()
+        && table.hasForgotten(records.getProducerId(), records.getProducerEpoch());
   }
 
   private Stamp stamp(Records records) {

@@ -185,7 +185,7 @@ public final class ProducerTable {
     return row != null && Sequences.isBehind(row, epoch, sequence);
   }
 
-  boolean hasForgotten(long id, int epoch) {
+  public boolean hasForgotten(long id, int epoch) {
     return !forgotten.isEmpty()
         && !rows.containsKey(id)
         && ProducerRanges.cover(forgotten, id, epoch);

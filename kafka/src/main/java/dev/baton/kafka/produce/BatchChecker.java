@@ -159,6 +159,7 @@ final class BatchChecker {
             .setProducerEpoch(batch.producerEpoch())
             .setFirstSequence(batch.baseSequence())
             .setCount(batch.count())
+            .setMaxTimestamp(batch.maxTimestamp())
             .setAnyQuorum(acks >= 0);
     return Requests.write(Entry.newBuilder().setRecords(header));
   }

@@ -89,6 +89,10 @@ public record BatchHeader(ByteBuffer bytes) {
     bytes.putShort(ATTRIBUTES, (short) ((bytes.getShort(ATTRIBUTES) & ~CODEC_BITS) | codec.id));
   }
 
+  long maxTimestamp() {
+    return bytes.getLong(MAX_TIMESTAMP);
+  }
+
   long baseTimestamp() {
     return bytes.getLong(BASE_TIMESTAMP);
   }

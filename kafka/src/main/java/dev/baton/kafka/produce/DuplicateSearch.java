@@ -3,6 +3,7 @@ package dev.baton.kafka.produce;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
@@ -65,17 +66,15 @@ final class DuplicateSearch {
     if (retry.getScheduledCount() > 0 || queued.size() == MAX_QUEUED) {
       done.accept(
           unfound(
-              client,
-              retry,
-              verdict,
-              retry.getScheduledCount() > 0 ? Miss.UNKNOWN : Miss.NOT_SEARCHED));
+              client, retry, verdict, retry.getScheduledCount() > 0 ? Miss.UNKNOWN : Miss.BUSY));
       return;
     }
     var search = new Search(client, partition, retry, verdict, done);
     queued.add(search);
     startNext();
     if (!search.started) {
-      mirror.scheduler().after(MAX_WAIT_MS, search::giveUpIfQueued);
+      long waitMs = client.profile().isHarmedByRetry() ? NodeDirectory.STALL_MS : MAX_WAIT_MS;
+      mirror.scheduler().after(waitMs, search::giveUpIfQueued);
     }
   }
 
@@ -106,6 +105,8 @@ final class DuplicateSearch {
     /** The first look is by time, and finds nothing only if there is nothing. */
     long readFrom = Long.MAX_VALUE;
 
+    long startOffset;
+    boolean searchedByTime;
     boolean reachedEnd;
     boolean wasTrimmed;
 
@@ -123,6 +124,7 @@ final class DuplicateSearch {
       this.done = done;
       this.verdict = verdict;
       before = verdict.getStoredBefore();
+      startOffset = verdict.getStartOffset();
       if (!Replies.isOk(verdict)
           && OldRetries.seemsNew(verdict, retry, mirror.scheduler().wallClockMs())) {
         bytesLeft = MAX_SEARCHED_BYTES_IF_NEW;
@@ -132,7 +134,7 @@ final class DuplicateSearch {
     void giveUpIfQueued() {
       if (!started) {
         queued.remove(this);
-        done.accept(unfound(client, retry, verdict, Miss.NOT_SEARCHED));
+        done.accept(unfound(client, retry, verdict, Miss.BUSY));
       }
     }
 
@@ -149,7 +151,31 @@ final class DuplicateSearch {
             bytesLeft = MAX_SEARCHED_BYTES;
             goBack();
           };
-      mirror.readByTime(partition, 0, firstTimeMs(), first -> scan(first, until, otherwise));
+      mirror.readByTime(
+          partition,
+          0,
+          firstTimeMs(),
+          first -> {
+            if (first.status() != Status.OK && verdict.getPresumedRetry() && before > 0) {
+              // This node has no replica to search by time, but the leader can be read.
+              goBack();
+              return;
+            }
+            searchedByTime = true;
+            startOffset = Math.max(startOffset, first.startOffset());
+            if (!Replies.isOk(verdict) && mayBeStampedAnew()) {
+              before =
+                  first.batches().isEmpty()
+                      ? first.endOffset()
+                      : first.batches().getFirst().getBaseOffset();
+            }
+            scan(first, until, otherwise);
+          });
+    }
+
+    /** The libraries that number their records once also stamp them once. */
+    boolean mayBeStampedAnew() {
+      return !client.profile().has(Trait.NUMBERS_RECORDS_ONCE);
     }
 
     /**
@@ -166,17 +192,23 @@ final class DuplicateSearch {
     }
 
     void goBack() {
-      if (before <= verdict.getStartOffset() || bytesLeft < 0) {
-        miss(
-            !reachedEnd || wasCompacted
-                ? Miss.UNKNOWN
-                : wasTrimmed ? Miss.ABSENT : Miss.NEVER_STORED);
+      if (before <= startOffset || bytesLeft < 0) {
+        miss(whatTheMissShows());
         return;
       }
       long until = before;
-      before = Math.max(before - stepBack, verdict.getStartOffset());
+      before = Math.max(before - stepBack, startOffset);
       stepBack *= 2;
       read(before, until, this::goBack);
+    }
+
+    Miss whatTheMissShows() {
+      if (!searchedByTime) {
+        return Miss.NOT_SEARCHED;
+      } else if (!reachedEnd || wasCompacted) {
+        return Miss.UNKNOWN;
+      }
+      return wasTrimmed ? Miss.ABSENT : Miss.NEVER_STORED;
     }
 
     void read(long offset, long until, Runnable otherwise) {
@@ -241,10 +273,12 @@ final class DuplicateSearch {
           || (ahead >= sequences && behind >= retry.getCount())) {
         return NO_MATCH;
       }
+      // One that was not read can be compared only by its sequences: see OldRetries.ofUnread.
       boolean same =
           ahead == 0
               && stored.countOrNull() == retry.getCount()
-              && (batch.getPayload().equals(retry.getPayload())
+              && (retry.getPayload().isEmpty()
+                  || batch.getPayload().equals(retry.getPayload())
                   || Fingerprint.of(stored) == retry.getFingerprint());
       return same ? stored.baseOffset() : batch.getBaseOffset() < cleanedTo ? NO_MATCH : TAKEN;
     }

@@ -21,11 +21,23 @@ final class OldRetries {
     /** The same, and no batch has ever been removed. */
     NEVER_STORED,
 
-    /** This node cannot read the log, or has no time. Another try may find it. */
-    NOT_SEARCHED
+    /** This node cannot read the log. Another try may find it. */
+    NOT_SEARCHED,
+    /** Too many other searches are under way. */
+    BUSY
   }
 
   private OldRetries() {}
+
+  /** Only the refusal of a forgotten producer's batch says from when on a batch is new. */
+  static boolean needsSearch(Reply verdict) {
+    return switch (verdict.getStatus()) {
+      case OK -> verdict.getOffset() < 0;
+      case PRODUCER_FORGOTTEN -> true;
+      case REFUSED -> verdict.getNewAfterMs() > 0;
+      default -> false;
+    };
+  }
 
   /**
    * The table knows only that something is stored under the batch's sequences. A library that never
@@ -35,10 +47,10 @@ final class OldRetries {
     if (!verdict.getPresumedRetry()) {
       return verdict;
     }
-    if (numbersRecordsOnce) {
+    if (numbersRecordsOnce && miss != Miss.BUSY) {
       return Replies.of(Status.SEQUENCE_TAKEN, "records are stored under this batch's sequences");
     }
-    return miss == Miss.NOT_SEARCHED
+    return miss == Miss.NOT_SEARCHED || miss == Miss.BUSY
         ? Replies.of(Status.OUTCOME_UNKNOWN, "this node cannot look for the batch's first copy now")
         : Replies.of(
             Status.MAY_BE_STORED,
@@ -57,7 +69,7 @@ final class OldRetries {
    * copy, or it has gone as far as it can and they are too young.
    */
   static Reply ofForgotten(Reply verdict, Miss miss, Records batch, long nowMs) {
-    if (miss == Miss.NOT_SEARCHED) {
+    if (miss == Miss.NOT_SEARCHED || miss == Miss.BUSY) {
       return Replies.of(Status.NOT_YET, "this node cannot look for the batch's first copy now");
     }
     boolean wouldBeRetained =

@@ -25,6 +25,7 @@ import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.RefusedBatches;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidRequiredAcksException;
@@ -340,18 +341,23 @@ public final class ProduceApi {
       mirror.call(
           partition,
           Request.newBuilder().setFindRetry(Requests.headerOf(write.records())).build(),
-          reply -> {
-            noteIfBarred(write, partition, reply);
-            if (reply.getStatus() == Status.REFUSED) {
-              write.fail(error, cause);
-              partDone();
-            } else if (write.overLimit == null) {
-              written(write, partition, reply);
-            } else {
-              boolean once = exchange.client().profile().has(Trait.NUMBERS_RECORDS_ONCE);
-              answer(write, partition, OldRetries.ofUnread(reply, once));
-            }
-          });
+          verdict ->
+              searchIfTooOld(
+                  write,
+                  partition,
+                  verdict,
+                  reply -> {
+                    noteIfBarred(write, partition, reply);
+                    if (reply.getStatus() == Status.REFUSED) {
+                      write.fail(error, cause);
+                      partDone();
+                    } else if (write.overLimit == null) {
+                      answer(write, partition, reply);
+                    } else {
+                      boolean once = exchange.client().profile().has(Trait.NUMBERS_RECORDS_ONCE);
+                      answer(write, partition, OldRetries.ofUnread(reply, once));
+                    }
+                  }));
     }
 
     private void noteIfBarred(PartitionWrite write, PartitionId partition, Reply reply) {
@@ -467,19 +473,15 @@ public final class ProduceApi {
     }
 
     private void written(PartitionWrite write, PartitionId partition, Reply reply) {
-      boolean tooOld =
-          Replies.isOk(reply)
-              ? reply.getOffset() < 0
-              : reply.getStatus() == Status.PRODUCER_FORGOTTEN;
-      if (tooOld) {
-        firstOffsets.find(
-            exchange.client(),
-            partition,
-            write.records(),
-            reply,
-            better -> answer(write, partition, better));
+      searchIfTooOld(write, partition, reply, better -> answer(write, partition, better));
+    }
+
+    private void searchIfTooOld(
+        PartitionWrite write, PartitionId partition, Reply verdict, Consumer<Reply> done) {
+      if (OldRetries.needsSearch(verdict)) {
+        firstOffsets.find(exchange.client(), partition, write.records(), verdict, done);
       } else {
-        answer(write, partition, reply);
+        done.accept(verdict);
       }
     }
 
@@ -537,7 +539,6 @@ public final class ProduceApi {
         write.baseOffset = hasOffset ? reply.getOffset() : noOffset(write.records());
         write.logStartOffset = reply.getStartOffset();
         if (hasOffset
-            && write.records().getScheduledCount() == 0
             && (write.records().hasSentTimestamp()
                 || reply.getOffset() < reply.getAppendTimesTo())) {
           tellAppendTime(write, partition, reply);

@@ -266,6 +266,9 @@ class ProducerStoriesTest extends Stories {
     assertThat(doubted.getNewAfterMs()).isGreaterThan(stampMs);
     assertThat(doubted.getRetainedSinceMs()).isZero();
     assertThat(believed.getNewAfterMs()).isBetween(1L, leader().wallClockMs());
+    assertThat(ahead.findRetry(0).orElseThrow().getNewAfterMs())
+        .as("a refusal, for which the port must search too")
+        .isGreaterThan(stampMs);
   }
 
   @Test
