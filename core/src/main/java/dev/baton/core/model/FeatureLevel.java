@@ -57,6 +57,9 @@ public final class FeatureLevel {
   /** No release can run whose leaps ignore the clock. */
   public static final int TIMED_LEAPS = 10;
 
+  /** Only its coordinator raises the epoch of a transactional producer. */
+  public static final int OWNED_EPOCHS = 10;
+
   public static final int LATEST = 10;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
