@@ -16,7 +16,7 @@ the leader lives. Only a crash during that validation is left.
 **Cost.** The partition pauses for `fetch.error.backoff.ms`, 500 ms by default, at each such change.
 
 **Test.** `LeaderEpochsTest.librdkafkaIsToldOnceOfEachNewEpochOfItsLeader`. In runs of an upgrade and two kills under 48 consumers,
-43 and 47 validations were failed by their broker's removal before the fix, with one deadlock. After it there were none, in two runs.
+43, 47 and 57 validations were failed by their broker's removal before the fix, and two consumers hung. After it there were none, in three runs.
 
 **Not built.** Hiding the epoch of a dead leader: a node that has not yet noticed the death would show it again, and that would make even an
 up-to-date consumer validate. Listing the dead node for longer: the queued request would then wait for its timeout of 60 s.
