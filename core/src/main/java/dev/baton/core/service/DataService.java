@@ -450,11 +450,22 @@ final class DataService implements Service {
     long monotonicMs = host.scheduler().nowMs();
     long nowMs = scheduledDelivery.appendMsFor(records, clocks.appendMs(monotonicMs));
     return new Stamp(
-        records.hasTransactional() ? FeatureLevel.TRANSACTIONS : ages ? FeatureLevel.FENCES : 0,
+        levelOf(records),
         nowMs,
         retention.chunkToClose(nowMs),
         records.getReceivedBy() == 0 ? host.node() : records.getReceivedBy(),
         ages ? admission.takeElapsedMs(monotonicMs) : Stamp.ABSENT);
+  }
+
+  /** The lowest whose fold has all the rules that apply to the batch. */
+  private int levelOf(Records records) {
+    if ((records.hasTransactional() || records.getProducerEpoch() > 0)
+        && host.directory().nodeState().getFeatureLevel() >= FeatureLevel.OWNED_EPOCHS) {
+      return FeatureLevel.OWNED_EPOCHS;
+    } else if (records.hasTransactional()) {
+      return FeatureLevel.TRANSACTIONS;
+    }
+    return records.hasProducerId() ? FeatureLevel.FENCES : 0;
   }
 
   private void commit(Request request, Consumer<Reply> done) {

@@ -307,6 +307,9 @@ public final class DataContent implements Content {
               sent.firstSequence,
               resumes,
               sent.sentAfterIndex);
+      if (barred == null && featureLevel >= FeatureLevel.OWNED_EPOCHS) {
+        barred = producers.keepEpochForCoordinator(sent);
+      }
       if (barred != null) {
         producers.advance(sent.elapsedMs, sent.appendTimeMs);
         return barred;

@@ -179,6 +179,26 @@ public final class ProducerTable {
     return verdict;
   }
 
+  /**
+   * A plain batch passes no coordinator, so anyone may give it any id and epoch. That epoch must
+   * not fence a transactional producer, whether it comes after that one's first batch or before.
+   *
+   * @return the answer for a batch that must not be stored, or null
+   */
+  @Nullable Reply keepEpochForCoordinator(RecordsView sent) {
+    byte[] row = rows.get(sent.producerId);
+    int epoch = row == null ? sent.producerEpoch : Sequences.of(row).epoch();
+    if (sent.transactional == null) {
+      return sent.producerEpoch > epoch && transactional.contains(sent.producerId)
+          ? Replies.refused("only a transaction can start an epoch of a transactional producer")
+          : null;
+    }
+    if (sent.producerEpoch < epoch && !transactional.contains(sent.producerId)) {
+      rows.remove(sent.producerId);
+    }
+    return null;
+  }
+
   /** Whether the producer's next sequence in that epoch lies beyond this one. */
   boolean hasPassed(long id, int epoch, int sequence) {
     byte[] row = rows.get(id);
