@@ -23,7 +23,14 @@ abort before every fifth commit, and kafkajs fell behind. These are their worst 
 | kafkajs | 0.8 | 4.1 | 2.6 | 5.4 |
 | Sarama | 0.5 | 1.9 | 4.8 | 4.6 |
 
-**What remains.** A client that aborts with a request unanswered and its connection open, as kafkajs can. If the network holds that request until the next transaction, it is byte for byte a new one.
-A node's own pause hides in the error of its measure if it is short: the batch was kept out after pauses of 1.2 and 3 s, and stored after one of 0.3 s.
+**kafkajs keeps its connection,** and still awaits the request, so neither a probe nor a retry proves anything. Stock kafkajs was tried with one write held back across an abort. Under one leader nothing joined, in 5 runs:
+it enrols a partition only when it has no request at that leader, and after a timeout its next batch has the same sequence and fails. After a reassignment, the late batch committed in 4 runs of 8.
 
-**Tests.** `LateBatchStoriesTest`, where what remains is expected to fail, and in `TransactionFoldTest`, `afterAnAbortEveryBatchMustHaveBeenAwaitedSince` and `aForgottenProducersOldCopyIsNotStoredAgain`.
+There the next transaction's batch has come first, through another node. So until a transaction has a batch, its partition notes the latest sequence that has come, and refuses an earlier one of kafkajs
+from another node with `INVALID_TXN_STATE`. None of 8 runs then had the late record, and all committed. The cost is an abort if two sends of one transaction overtake each other so, just after an abort.
+
+**What remains.** A library that has no such lock, or kafkajs if the network holds its next batch too. The late request is then byte for byte a new one, and so is [kafkajs's offset](aborted-offset-joins-next-transaction.md), which has no sequence.
+A node's own pause hides in the error of its measure if it is short: a raw client's batch was kept out after pauses of 1.2 and 3 s, and stored after one of 0.3 s.
+
+**Tests.** `LateBatchStoriesTest`, where what remains is expected to fail, and in `TransactionFoldTest`, `afterAnAbortEveryBatchMustHaveBeenAwaitedSince`,
+`aBatchThatOutlivesAnAbortIsRefusedOnceALaterOneHasComeByAnotherNode` and `aForgottenProducersOldCopyIsNotStoredAgain`.

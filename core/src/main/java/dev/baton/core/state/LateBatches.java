@@ -25,6 +25,9 @@ record LateBatches(DataContent data) {
           .setOfEarlierTransaction(true)
           .build();
 
+  private static final Reply OUTLIVED_ABORT =
+      Replies.of(Status.NOT_IN_TRANSACTION, "the batch may have been sent before an abort");
+
   /** Overrules the verdict on a batch that is not stored, if only its sequence can be at fault. */
   Reply review(long producerId, int epoch, int sequence, Reply verdict) {
     return reusesSequence(producerId, epoch, sequence) ? SEQUENCE_REUSED : verdict;
@@ -52,6 +55,15 @@ record LateBatches(DataContent data) {
     }
     long serial = open.getTransaction().getSerial();
     long awaitedIn = transactional.getAwaitedInSerial();
+    if (transactional.getMayOutliveAbort()
+        && open.getAbortedSerial() > 0
+        && !open.hasFirstSequence()) {
+      noteIfLatest(sent);
+      boolean hasServedSince = open.getAbortedSerial() < awaitedIn && awaitedIn < serial;
+      if (!hasServedSince && isOvertaken(sent, open)) {
+        return OUTLIVED_ABORT;
+      }
+    }
     boolean mayBeLate =
         data.producers().hasForgotten(sent.producerId, 0)
             // No sequence keeps out the copies of its earlier transactions' batches.
@@ -64,6 +76,24 @@ record LateBatches(DataContent data) {
         .setDoubtedInSerial(serial)
         .setOpenForMs(sent.appendTimeMs - open.getBeganMs())
         .build();
+  }
+
+  private void noteIfLatest(RecordsView sent) {
+    var open = data.transactions().ongoing(sent.producerId);
+    if (!open.hasLatestSequence()
+        || Sequences.precedes(open.getLatestSequence(), sent.firstSequence)) {
+      open.setLatestSequence(sent.firstSequence).setLatestReceivedBy(sent.receivedBy);
+    }
+  }
+
+  /**
+   * kafkajs still awaits a batch after its abort, so neither a probe nor a retry proves anything.
+   * But it enrols a partition only when it has no request at that leader, and then sends at once.
+   * So a late batch finds a transaction open only after a change of leader, behind a later batch.
+   */
+  private static boolean isOvertaken(RecordsView sent, OngoingOrBuilder open) {
+    return sent.receivedBy != open.getLatestReceivedBy()
+        && Sequences.precedes(sent.firstSequence, open.getLatestSequence());
   }
 
   private boolean isUsed(long producerId, int epoch, int sequence) {

@@ -35,6 +35,7 @@ class TransactionFoldTest {
   private final List<Batch> stored = new ArrayList<>();
   private PartitionState state = new PartitionState(Samples.emptyPartition());
   private boolean throughSnapshots = true;
+  private int level = FeatureLevel.TRANSACTIONS;
 
   @Test
   void aPartitionWithoutTransactionsWritesNothingThatEarlierBuildsLack() {
@@ -170,6 +171,37 @@ class TransactionFoldTest {
     assertThat(write(awaitedIn(4, batch(name, 0)))).isEqualTo(Status.OK);
     assertThat(write(batch(name, 1))).as("one that was behind it").isEqualTo(Status.NOT_YET);
     assertThat(state.data().endOffset()).isOne();
+  }
+
+  @Test
+  void aBatchThatOutlivesAnAbortIsRefusedOnceALaterOneHasComeByAnotherNode() {
+    Transaction name = name(1, 0, 5);
+    beginAfterAbort(name, 4);
+    assertThat(write(outliving(2, 0, batch(name, 1)))).isEqualTo(Status.NOT_YET);
+
+    assertThat(write(outliving(1, 0, batch(name, 0)))).isEqualTo(Status.NOT_IN_TRANSACTION);
+    assertThat(write(outliving(1, 5, batch(name, 0)))).isEqualTo(Status.NOT_IN_TRANSACTION);
+    assertThat(write(outliving(2, 5, batch(name, 0))))
+        .as("the later one, under the sequence that is now free")
+        .isEqualTo(Status.OK);
+  }
+
+  @Test
+  void butNotIfItsConnectionHasServedATransactionSince() {
+    Transaction name = name(1, 0, 5);
+    beginAfterAbort(name, 3);
+    write(outliving(2, 0, batch(name, 1)));
+
+    assertThat(write(outliving(1, 4, batch(name, 0)))).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void norIfItsLibraryEndsItsRequestsBeforeAnAbort() {
+    Transaction name = name(1, 0, 5);
+    beginAfterAbort(name, 4);
+    write(batch(name, 1).setReceivedBy(2));
+
+    assertThat(write(awaitedIn(5, batch(name, 0)).setReceivedBy(1))).isEqualTo(Status.OK);
   }
 
   @Test
@@ -322,16 +354,37 @@ class TransactionFoldTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a partition takes any higher epoch from a plain batch",
-      withExceptions = AssertionError.class)
   void aPlainBatchWithItsIdDoesNotFenceATransactionalProducer() {
+    level = FeatureLevel.OWNED_EPOCHS;
     write(batch(name(1, 0, 0), 0));
     end(name(1, 0, 0), true);
 
     write(Samples.records("another's", 1).setProducerId(1).setProducerEpoch(30_000));
 
     assertThat(write(batch(name(1, 1, 0), 0))).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void norDoesOneThatComesBeforeItsFirst() {
+    write(Samples.records("another's", 1).setProducerId(1).setProducerEpoch(30_000));
+
+    assertThat(write(batch(name(1, 0, 0), 0))).isEqualTo(Status.STALE_PRODUCER_EPOCH);
+    level = FeatureLevel.OWNED_EPOCHS;
+    assertThat(write(batch(name(1, 0, 0), 0))).isEqualTo(Status.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it is byte for byte that producer's own new epoch",
+      withExceptions = AssertionError.class)
+  void norDoesItFenceAnIdempotentProducer() {
+    level = FeatureLevel.OWNED_EPOCHS;
+    write(Samples.records("own", 1).setProducerId(1));
+
+    write(Samples.records("another's", 1).setProducerId(1).setProducerEpoch(30_000));
+
+    assertThat(write(Samples.records("own", 1).setProducerId(1).setFirstSequence(1)))
+        .isEqualTo(Status.OK);
   }
 
   private static Records.Builder scheduling(Transaction name, int sequence, long dueMs) {
@@ -378,6 +431,11 @@ class TransactionFoldTest {
     return batch;
   }
 
+  private static Records.Builder outliving(int node, long awaitedIn, Records.Builder batch) {
+    batch.setReceivedBy(node).getTransactionalBuilder().setMayOutliveAbort(true);
+    return awaitedIn(awaitedIn, batch);
+  }
+
   private void end(Transaction name, boolean commit) {
     assertThat(apply(Entry.newBuilder().setMarker(marker(name, commit)))).isEqualTo(Status.OK);
   }
@@ -387,7 +445,7 @@ class TransactionFoldTest {
     if (throughSnapshots) {
       state = new PartitionState(state.snapshot());
     }
-    entry.setLeg(1).setTerm(1).setFeatureLevel(FeatureLevel.TRANSACTIONS);
+    entry.setLeg(1).setTerm(1).setFeatureLevel(level);
     return state.apply(entry.build(), (_, batch) -> stored.add(batch)).getStatus();
   }
 }

@@ -26,10 +26,11 @@ final class Vouching {
     delayedMs = ageMs < SURELY_DELAYED_MS ? 0 : ageMs;
   }
 
-  /** Adds what earlier probes have shown of the connection. */
+  /** Adds what its library and earlier probes have shown of the connection. */
   Request vouchFor(Request write) {
     long serial = doubted.awaitedInSerial(write.getWrite().getRecords());
-    if (serial == 0) {
+    boolean mayOutliveAbort = exchange.client().profile().has(Trait.RETRIES_PARTLY);
+    if (serial == 0 && !mayOutliveAbort) {
       return write;
     }
     Request.Builder vouched = write.toBuilder();
@@ -37,7 +38,8 @@ final class Vouching {
         .getWriteBuilder()
         .getRecordsBuilder()
         .getTransactionalBuilder()
-        .setAwaitedInSerial(serial);
+        .setAwaitedInSerial(serial)
+        .setMayOutliveAbort(mayOutliveAbort);
     return vouched.build();
   }
 
