@@ -7,14 +7,18 @@ import dev.baton.adopt.importer.KafkaSource.Refusal;
 import dev.baton.adopt.importer.KafkaSource.Role;
 import dev.baton.adopt.importer.KafkaSource.Wanted;
 import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Reply;
+import dev.baton.groups.adopted.PageWriter;
 import dev.baton.groups.proto.ImportPage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,9 +30,9 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * Kafka's leader  Kafka may elect  step
- * a Kafka broker  its brokers      read its log, at last as the follower that the envoy has added
+ * a Kafka broker  its brokers      read its log, reserve room, and follow as the envoy's new replica
  * a Baton node    its brokers      have all of them prove that they follow, read the rest, and lock
- * a Baton node    only Baton's     the same without the lock, and then send the shards their pages
+ * a Baton node    only Baton's     the same with most of them, and then send the shards their pages
  * </pre>
  *
  * A cut that cannot get to the lock is just left, and the envoy cancels it.
@@ -49,6 +53,12 @@ final class GroupCut {
     /** See {@link ImportPages#of}. */
     List<List<ImportPage>> sort(OffsetsLog log);
 
+    /** See {@link KafkaView#hasOldCoordinator}. */
+    boolean hasOldCoordinator();
+
+    /** See {@link PageWriter#reserve}. */
+    void reserve(ImportPage page, Consumer<Reply> done);
+
     void store(int shard, ImportPage page, Consumer<Reply> done);
 
     /** Lets Kafka delete its copies. */
@@ -59,7 +69,9 @@ final class GroupCut {
   private final KafkaSource kafka;
   private final IsrRules rules;
   private final Target target;
+  private final RebalanceHold rebalances;
   private OffsetsLog log = new OffsetsLog(0);
+  private boolean hasRoom;
   private boolean ready;
   private boolean stopped;
   private int failures;
@@ -72,12 +84,17 @@ final class GroupCut {
     this.kafka = kafka;
     this.rules = rules;
     this.target = target;
+    rebalances = new RebalanceHold(scheduler);
     scheduler.soon(this::step);
   }
 
   /** Whether the log has been read to its end, and its groups could then have been imported. */
   boolean isReady() {
     return ready;
+  }
+
+  boolean allowsElection() {
+    return rebalances.isQuiet();
   }
 
   /** The cause of its latest failures, if that has lasted. */
@@ -118,31 +135,62 @@ final class GroupCut {
           } else if (ready) {
             scheduler.after(PAUSE_MS, this::step);
           } else {
-            sort()
-                .ifPresent(
-                    _ -> {
-                      ready = true;
-                      step();
-                    });
+            sort().ifPresent(this::getReady);
           }
         });
+  }
+
+  /** After the lock nothing may refuse an offset, so groups stay on Kafka until there is room. */
+  private void getReady(List<List<ImportPage>> pages) {
+    if (hasRoom) {
+      ready = true;
+      step();
+      return;
+    }
+    var refusals = new TreeSet<String>();
+    var gather = new Gather();
+    pages.forEach(
+        ofShard ->
+            reserve(
+                ofShard, gather.part(Replies.then(_ -> {}, it -> refusals.add(it.getReason())))));
+    gather.then(
+        () -> {
+          hasRoom = refusals.isEmpty();
+          if (hasRoom) {
+            step();
+          } else {
+            retry(refusals.getFirst(), this::step);
+          }
+        });
+  }
+
+  private void reserve(List<ImportPage> pages, Consumer<Reply> done) {
+    if (pages.isEmpty() || stopped) {
+      done.accept(Replies.OK);
+    } else {
+      target.reserve(
+          pages.getFirst(), Replies.then(_ -> reserve(pages.subList(1, pages.size()), done), done));
+    }
   }
 
   /**
    * A broker gives its log's end under the new epoch only once that is final. Its coordinator
    * resigns some time later, and until then would answer OffsetFetch below what Baton acknowledges.
    * All are asked, so nobody has to remember which of them led, or were in sync.
+   *
+   * <p>The lock shows that all had resigned and were in sync, so then most of them will do.
    */
   private void prove(KafkaPartition seen) {
-    List<Integer> brokers = seen.replicas().stream().filter(rules::isKafkas).toList();
+    List<Integer> brokers = rules.kafkasReplicas(seen);
+    int needed = isLocked(seen) ? Math.min(brokers.size(), brokers.size() / 2 + 1) : brokers.size();
     var best = new ArrayList<LogEnd>();
     var resigned = new ArrayList<Boolean>();
     var gather = new Gather();
     brokers.forEach(it -> kafka.hasResigned(it, seen, gather.part(resigned::add)));
-    LogEnd.ofBest(kafka, seen, brokers, gather.part(end -> end.ifPresent(best::add)));
+    LogEnd.ofBest(kafka, seen, brokers, needed, gather.part(end -> end.ifPresent(best::add)));
     gather.then(
         () -> {
-          if (best.isEmpty() || resigned.contains(false)) {
+          if (best.isEmpty() || Collections.frequency(resigned, true) < needed) {
             retry(
                 "not all of Kafka's brokers "
                     + brokers
@@ -152,6 +200,11 @@ final class GroupCut {
             readTail(seen, best.getFirst());
           }
         });
+  }
+
+  /** Only one node fetches, so nothing but the lock puts a second in the ISR. */
+  private boolean isLocked(KafkaPartition seen) {
+    return rules.electable(seen).noneMatch(rules::isKafkas) && rules.electable(seen).count() > 1;
   }
 
   /** It reads even at the end, to hear whether an earlier leader gave it more than this log has. */
@@ -178,7 +231,7 @@ final class GroupCut {
     Runnable refused = () -> retry("Kafka's brokers cannot be taken out of its ISR", this::step);
     if (rules.electable(seen).noneMatch(rules::isKafkas)) {
       store(pages);
-    } else if (isr.isEmpty()) {
+    } else if (isr.isEmpty() || hasLostReplica(seen)) {
       refused.run();
     } else {
       kafka.setIsr(
@@ -192,6 +245,12 @@ final class GroupCut {
             }
           });
     }
+  }
+
+  /** And can still be cancelled. A successor could not tell that replica's log from a whole one. */
+  private boolean hasLostReplica(KafkaPartition seen) {
+    return seen.isr().stream().anyMatch(rules::isKafkas)
+        && !seen.isr().containsAll(rules.kafkasReplicas(seen));
   }
 
   private void store(List<List<ImportPage>> pages) {
@@ -231,7 +290,7 @@ final class GroupCut {
         log.next(seen),
         fetched -> {
           if (fetched instanceof Batches got) {
-            add(got, then);
+            add(got, role, then);
           } else if (fetched == Refusal.TRY_AGAIN) {
             retry("Kafka's broker " + broker + " does not give its log", this::step);
           } else {
@@ -253,8 +312,13 @@ final class GroupCut {
   }
 
   /** Kafka's classes throw all kinds of exceptions at bad records, which must not stop the node. */
-  private void add(Batches got, Consumer<Batches> then) {
+  private void add(Batches fetched, Role role, Consumer<Batches> then) {
+    Batches got;
     try {
+      got =
+          role != Role.LOCAL_COPY && target.hasOldCoordinator()
+              ? rebalances.admit(fetched)
+              : fetched;
       got.batches().forEach(log::add);
     } catch (RuntimeException e) {
       giveWay(e);

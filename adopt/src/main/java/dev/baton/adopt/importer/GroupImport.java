@@ -20,10 +20,9 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Upstream;
 import dev.baton.groups.adopted.PageWriter;
 import dev.baton.groups.proto.ImportPage;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
@@ -37,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * GroupCut} has ended.
  */
 public final class GroupImport implements AutoCloseable {
-  /** Each holds up to {@link OffsetsLog#MAX_BYTES}. */
-  private static final int AT_ONCE = 4;
-
   private static final long TICK_MS = 50;
 
   /** Until the release, as a look may take in every route. */
@@ -52,7 +48,7 @@ public final class GroupImport implements AutoCloseable {
   private final KafkaCluster kafka;
   private final KafkaRelay relay;
   private final Context context;
-  private final Map<Integer, GroupCut> cuts = new HashMap<>();
+  private final GroupCutQueue cuts;
   private boolean closed;
 
   /** Call it on the protocol loop. It shares the importer's connections. */
@@ -63,6 +59,14 @@ public final class GroupImport implements AutoCloseable {
     this.kafka = kafka;
     this.relay = relay;
     context = importer.context();
+    cuts =
+        new GroupCutQueue(
+            it ->
+                new GroupCut(
+                    context.scheduler,
+                    context.kafka,
+                    new IsrRules(context, shard(it)),
+                    new Shards(it)));
     broker.scheduler().soon(this::tick);
   }
 
@@ -80,39 +84,64 @@ public final class GroupImport implements AutoCloseable {
       return Optional.empty();
     }
     boolean imported = adopted.getImportedGroupPartitionsList().contains(partition.index());
-    GroupCut cut = cuts.get(partition.index());
+    GroupCut cut = cuts.running(partition.index());
     var upstream =
         Upstream.newBuilder()
             .setPhase(imported ? Upstream.Phase.ADOPTED : Upstream.Phase.SHADOWING)
             .setWish(Upstream.Wish.newBuilder().setOnBaton(true).setReleased(imported))
             .setCaughtUp(cut != null && cut.isReady());
-    return Optional.of(
-        seats.toBuilder().setLeaderEpoch(partition.leaderEpoch()).setUpstream(upstream).build());
+    // The envoy elects only in the epoch that the route has.
+    int epoch = cut == null || cut.allowsElection() ? partition.leaderEpoch() : -1;
+    return Optional.of(seats.toBuilder().setLeaderEpoch(epoch).setUpstream(upstream).build());
   }
 
   /** What keeps some groups on Kafka. Only the envoy's node knows. */
   public Optional<String> obstacle() {
-    return cuts.values().stream().flatMap(cut -> cut.obstacle().stream()).findFirst();
+    return cuts.obstacle();
+  }
+
+  /** Becomes true once each cut that is now under way has ended, or has been cancelled. */
+  public BooleanSupplier endOfPresentCuts() {
+    List<Integer> present = left().stream().filter(this::isBeingCut).toList();
+    return () -> left().stream().filter(present::contains).noneMatch(this::isBeingCut);
+  }
+
+  private List<Integer> left() {
+    AdoptedKafka adopted = broker.catalog().adoptedKafka();
+    return IntStream.range(0, adopted.getGroupPartitions())
+        .filter(it -> !adopted.getImportedGroupPartitionsList().contains(it))
+        .boxed()
+        .toList();
+  }
+
+  private boolean isBeingCut(int index) {
+    KafkaPartition seen = new Shards(index).partition();
+    return seen != null && seen.replicas().stream().anyMatch(kafka.view()::isBaton);
+  }
+
+  private boolean isClosed(int index) {
+    KafkaPartition seen = new Shards(index).partition();
+    return seen != null && kafka.view().isBaton(seen.leader());
   }
 
   @Override
   public void close() {
     closed = true;
-    stopCuts();
+    cuts.stop();
   }
 
   private void tick() {
     AdoptedKafka adopted = broker.catalog().adoptedKafka();
     if (closed || !Adoptions.hasGroupsOnKafka(adopted)) {
-      stopCuts();
+      cuts.stop();
       return;
     }
     boolean released = adopted.getGroupPartitions() > 0;
     broker.scheduler().after(released ? TICK_MS : IDLE_TICK_MS, this::tick);
     if (!adopter.isEnvoy()) {
-      stopCuts();
+      cuts.stop();
     } else if (released) {
-      runCuts(adopted);
+      cuts.advance(left(), this::isClosed);
     } else if (kafka.problem().isEmpty() && areAllRecordsReleased()) {
       release();
     }
@@ -151,31 +180,6 @@ public final class GroupImport implements AutoCloseable {
       int count = topic.partitions().size();
       adopter.change(AdoptionChange.newBuilder().setReleaseGroupPartitions(count).build(), _ -> {});
     }
-  }
-
-  /** A cut that another node has begun does not wait its turn, as its groups are closed. */
-  private void runCuts(AdoptedKafka adopted) {
-    for (int index = 0; index < adopted.getGroupPartitions(); index++) {
-      var target = new Shards(index);
-      KafkaPartition seen = target.partition();
-      if (adopted.getImportedGroupPartitionsList().contains(index)) {
-        GroupCut ended = cuts.remove(index);
-        if (ended != null) {
-          ended.stop();
-        }
-      } else if (cuts.size() < AT_ONCE || (seen != null && kafka.view().isBaton(seen.leader()))) {
-        cuts.computeIfAbsent(
-            index,
-            it ->
-                new GroupCut(
-                    context.scheduler, context.kafka, new IsrRules(context, shard(it)), target));
-      }
-    }
-  }
-
-  private void stopCuts() {
-    cuts.values().forEach(GroupCut::stop);
-    cuts.clear();
   }
 
   private static PartitionId shard(int index) {
@@ -217,6 +221,16 @@ public final class GroupImport implements AutoCloseable {
       if (route == null || broker.isSilent(route.getLeader())) {
         throw new KafkaException("Baton's partition " + partition + " has no leader");
       }
+    }
+
+    @Override
+    public boolean hasOldCoordinator() {
+      return kafka.view().hasOldCoordinator();
+    }
+
+    @Override
+    public void reserve(ImportPage page, Consumer<Reply> done) {
+      PageWriter.reserve(broker, page, done);
     }
 
     @Override

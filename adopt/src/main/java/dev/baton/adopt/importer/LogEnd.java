@@ -24,12 +24,13 @@ import java.util.function.Consumer;
 record LogEnd(int broker, int epoch, long offset) {
   /**
    * Finds the longest log of the latest epoch, which has all that Kafka has committed. It gives
-   * nothing unless every broker answers.
+   * nothing unless so many brokers answer.
    */
   static void ofBest(
       KafkaSource kafka,
       KafkaPartition seen,
       List<Integer> brokers,
+      int needed,
       Consumer<Optional<LogEnd>> done) {
     var ends = new ArrayList<LogEnd>();
     var gather = new Gather();
@@ -39,7 +40,7 @@ record LogEnd(int broker, int epoch, long offset) {
             done.accept(
                 ends.stream()
                     .max(comparingInt(LogEnd::epoch).thenComparingLong(LogEnd::offset))
-                    .filter(_ -> ends.size() == brokers.size())));
+                    .filter(_ -> ends.size() >= needed)));
   }
 
   private static void ask(

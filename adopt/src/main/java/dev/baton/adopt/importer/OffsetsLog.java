@@ -1,5 +1,6 @@
 package dev.baton.adopt.importer;
 
+import static org.apache.kafka.coordinator.group.generated.CoordinatorRecordType.GROUP_METADATA;
 import static org.apache.kafka.coordinator.group.generated.CoordinatorRecordType.LEGACY_OFFSET_COMMIT;
 import static org.apache.kafka.coordinator.group.generated.CoordinatorRecordType.OFFSET_COMMIT;
 
@@ -56,9 +57,7 @@ public final class OffsetsLog {
     if (bytes > MAX_BYTES) {
       throw new KafkaException("its groups take more than " + (MAX_BYTES >> 20) + " MiB");
     }
-    var records =
-        MemoryRecords.readableRecords(ByteBuffer.wrap(fetched.getPayload().toByteArray()));
-    for (RecordBatch batch : records.batches()) {
+    for (RecordBatch batch : recordsOf(fetched).batches()) {
       for (Record record : batch) {
         if (record.offset() >= nextOffset) {
           add(batch, record);
@@ -67,6 +66,20 @@ public final class OffsetsLog {
     }
     nextOffset = fetched.getBaseOffset() + fetched.getCount();
     lastEpoch = fetched.getLeaderEpoch();
+  }
+
+  /** Whether a classic group's members may be told their partitions once the batch commits. */
+  static boolean endsRebalance(KafkaBatch fetched) {
+    for (Record record : recordsOf(fetched).records()) {
+      if (record.key().getShort() == GROUP_METADATA.id()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static MemoryRecords recordsOf(KafkaBatch fetched) {
+    return MemoryRecords.readableRecords(ByteBuffer.wrap(fetched.getPayload().toByteArray()));
   }
 
   boolean hasOpenTransaction() {

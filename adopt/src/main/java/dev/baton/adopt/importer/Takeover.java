@@ -396,10 +396,12 @@ final class Takeover {
     dropCopy();
     shutOutAtMs = -1;
     busy = true;
+    List<Integer> brokers = rules.kafkasReplicas(seen);
     LogEnd.ofBest(
         kafka,
         seen,
-        rules.kafkasReplicas(seen),
+        brokers,
+        brokers.size(),
         found -> found.ifPresentOrElse(best -> undo(seen, best), () -> endStep(false)));
   }
 

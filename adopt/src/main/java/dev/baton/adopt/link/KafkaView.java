@@ -116,6 +116,11 @@ public record KafkaView(MetadataImage image, String listener) {
         .collect(Collectors.toSet());
   }
 
+  /** Whether a read that crosses a coordinator's resignation can be told of no offset. */
+  public boolean hasOldCoordinator() {
+    return image.features().metadataVersionOrThrow().isLessThan(MetadataVersion.IBP_4_0_IV0);
+  }
+
   /** For each release that Kafka's brokers run, whether it takes an ACL's host for a CIDR range. */
   public Set<Boolean> matchesRanges() {
     MetadataVersion least = image.features().metadataVersionOrThrow();
@@ -152,13 +157,15 @@ public record KafkaView(MetadataImage image, String listener) {
   public Optional<String> topicOnOwnBrokers() {
     return image.topics().topicsById().values().stream()
         .filter(it -> !isInternal(it.name()) || it.name().equals(GROUP_METADATA_TOPIC_NAME))
-        .filter(
-            it ->
-                !it.partitions().values().stream()
-                    .flatMapToInt(each -> IntStream.of(each.replicas))
-                    .allMatch(this::isBaton))
+        .filter(it -> !isOnBatonAlone(it))
         .map(TopicImage::name)
         .findFirst();
+  }
+
+  public boolean isOnBatonAlone(TopicImage topic) {
+    return topic.partitions().values().stream()
+        .flatMapToInt(it -> IntStream.of(it.replicas))
+        .allMatch(this::isBaton);
   }
 
   /** The configs that are set on the topic itself. */

@@ -60,11 +60,8 @@ public record Objections(
             "coordinators",
             Result.WARNING,
             when(
-                view.image()
-                    .features()
-                    .metadataVersionOrThrow()
-                    .isLessThan(MetadataVersion.IBP_4_0_IV0),
-                "as at any restart of a broker, Kafka 3.9 can tell a consumer that joins just as its group moves that it has no offset; hold deployments during the release"),
+                view.hasOldCoordinator(),
+                "as at any restart of a broker, Kafka 3.9 can tell a consumer that reads its offsets just as its group moves that it has none; start no consumer with partitions of its own choice during the release"),
             "Kafka hands its groups over cleanly"),
         check("nodes", unfitNodes(), "no id is used on both sides"),
         check(

@@ -12,12 +12,16 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.testing.ManualScheduler;
 import dev.baton.groups.proto.ImportPage;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +38,8 @@ class GroupCutTest implements GroupCut.Target {
   private GroupCut cut = start();
   private int downShard = -1;
   private boolean finished;
+  private boolean oldCoordinator;
+  private boolean full;
 
   @BeforeEach
   void join() {
@@ -146,6 +152,84 @@ class GroupCutTest implements GroupCut.Target {
   }
 
   @Test
+  void aSuccessorGoesOnAfterTheLockWithMostOfKafkasReplicas() {
+    cut.stop();
+    brokerApart(100);
+    ModelKafka late = brokerApart(101);
+    kafka.elect(1);
+    kafka.isr = NODES;
+    cut = start();
+    assertThat(settle()).isEmpty();
+
+    late.heardEpoch = kafka.leaderEpoch;
+
+    assertThat(settle()).containsExactly("g=1");
+  }
+
+  @Test
+  void nothingIsLockedOnceAReplicaHasLeftTheIsr() {
+    kafka.isr = List.of(100, 101, 1);
+    kafka.elect(1);
+
+    assertThat(settle()).isEmpty();
+    assertThat(kafka.isr).contains(100);
+  }
+
+  @Test
+  void groupsStayOnKafkaUntilTheirOffsetsHaveRoom() {
+    cut.stop();
+    full = true;
+    cut = start();
+    scheduler.runFor(6_000);
+    assertThat(cut.isReady()).isFalse();
+    assertThat(cut.obstacle().orElseThrow()).contains("no room");
+
+    full = false;
+    settle();
+
+    assertThat(cut.isReady()).isTrue();
+  }
+
+  @Test
+  void blockedCutsLetOthersPass() {
+    full = true;
+    var started = new HashSet<Integer>();
+    var queue =
+        new GroupCutQueue(
+            partition -> {
+              started.add(partition);
+              return start();
+            });
+    List<Integer> all = IntStream.rangeClosed(0, 2 * GroupCutQueue.AT_ONCE).boxed().toList();
+
+    for (int second = 0; second < 20; second++) {
+      queue.advance(all, _ -> false);
+      assertThat(all).filteredOn(it -> queue.running(it) != null).hasSize(GroupCutQueue.AT_ONCE);
+      scheduler.runFor(1_000);
+    }
+
+    assertThat(started).containsAll(all);
+    assertThat(queue.obstacle().orElseThrow()).contains("no room");
+  }
+
+  @Test
+  void onKafka39NoRebalanceEndsJustBeforeTheElection() {
+    oldCoordinator = true;
+    endRebalance();
+    kafka.commit();
+    scheduler.runFor(100);
+    assertThat(cut.allowsElection()).isFalse();
+
+    endRebalance();
+    scheduler.runFor(RebalanceHold.QUIET_MS);
+    assertThat(kafka.followedTo).as("the next cannot commit").isEqualTo(kafka.highWatermark);
+    assertThat(cut.allowsElection()).isTrue();
+
+    kafka.elect(1);
+    assertThat(settle()).containsExactly("g=1");
+  }
+
+  @Test
   void anOpenTransactionKeepsTheGroupsOnKafka() {
     kafka.log.addAll(
         KafkaBatches.of(
@@ -174,6 +258,16 @@ class GroupCutTest implements GroupCut.Target {
   @Override
   public List<List<ImportPage>> sort(OffsetsLog log) {
     return ImportPages.of(log, 0, sides.view(), sides);
+  }
+
+  @Override
+  public boolean hasOldCoordinator() {
+    return oldCoordinator;
+  }
+
+  @Override
+  public void reserve(ImportPage page, Consumer<Reply> done) {
+    done.accept(full ? Replies.refused("no room") : Replies.OK);
   }
 
   @Override
@@ -207,6 +301,12 @@ class GroupCutTest implements GroupCut.Target {
         OffsetRecords.batch(
             broker.log.size(), broker.heardEpoch, OffsetRecords.commit("g", offset)));
     broker.commit();
+  }
+
+  private void endRebalance() {
+    var group =
+        OffsetRecords.record(new GroupMetadataKey().setGroup("g"), new GroupMetadataValue());
+    kafka.log.add(OffsetRecords.batch(kafka.log.size(), kafka.heardEpoch, group));
   }
 
   private List<String> settle() {

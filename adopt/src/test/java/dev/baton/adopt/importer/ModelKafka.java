@@ -40,6 +40,7 @@ final class ModelKafka implements KafkaSource {
   int minInSync = 2;
   long logStart;
   long highWatermark;
+  long followedTo;
 
   /** The leader epoch that the broker has heard of. */
   int heardEpoch;
@@ -155,6 +156,7 @@ final class ModelKafka implements KafkaSource {
       int broker, Role role, List<Wanted> wanted, int maxWaitMs, Consumer<List<Fetched>> done) {
     rolesSeen.add(role);
     fetches++;
+    followedTo = role == Role.FIRST_REPLICA ? wanted.getFirst().offset() : followedTo;
     scheduler.after(
         1,
         () -> done.accept(List.of(apart.getOrDefault(broker, this).read(role, wanted.getFirst()))));

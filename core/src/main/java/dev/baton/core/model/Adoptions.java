@@ -16,6 +16,9 @@ public final class Adoptions {
   /** Baton's own leader epochs lie so far above those that a retired Kafka goes on giving out. */
   public static final int EPOCH_LEAP = 1_000;
 
+  /** The generation of a commit that was taken over from Kafka. */
+  public static final int IMPORTED_GENERATION = Integer.MAX_VALUE;
+
   private static final int DEFAULT_CUTS_PER_SECOND = 50;
 
   private Adoptions() {}

@@ -5,6 +5,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
@@ -72,11 +73,12 @@ public final class GroupBudget {
   }
 
   /**
-   * The answer for a commit that there is no room for, or null. That of a committed transaction
-   * always passes, as it was promised room.
+   * The answer for a commit that there is no room for, or null. That of a committed transaction or
+   * of a group that has left Kafka always passes, as it was promised room.
    */
   @Nullable Reply admit(Replica replica, Commit commit) {
-    Reply refusal = commit.getDecided() ? null : refusal(replica, commit);
+    boolean isOwed = commit.getDecided() || commit.getGeneration() == Adoptions.IMPORTED_GENERATION;
+    Reply refusal = isOwed ? null : refusal(replica, commit);
     PromisedCommits promised = promises.get(replica.id());
     if (refusal == null && promised != null) {
       promised.remove(commit.getGroup());

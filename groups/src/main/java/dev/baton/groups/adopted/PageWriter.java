@@ -1,6 +1,7 @@
 package dev.baton.groups.adopted;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -12,7 +13,6 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
-import dev.baton.groups.offsets.Committer;
 import dev.baton.groups.offsets.Committers;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.proto.ImportPage;
@@ -69,6 +69,30 @@ public final class PageWriter {
     return Request.newBuilder().setGroup(call.build().toByteString()).build();
   }
 
+  /** Has each partition set room aside for the page's offsets. It may be repeated. */
+  public static void reserve(Broker broker, ImportPage page, Consumer<Reply> done) {
+    var failures = new ArrayList<Reply>();
+    var gather = new Gather();
+    for (ImportedGroup group : page.getGroupsList()) {
+      for (ImportedGroup.Offset offset : group.getOffsetsList()) {
+        PartitionId partition = PartitionId.unpack(offset.getPartition());
+        broker.call(
+            partition,
+            Requests.promiseOf(commitOf(group, offset).setLeaderEpoch(-1).build()),
+            gather.part(Replies.then(_ -> {}, it -> failures.add(unstored(partition, it)))));
+      }
+    }
+    gather.then(() -> done.accept(failures.isEmpty() ? Replies.OK : failures.getFirst()));
+  }
+
+  private static Commit.Builder commitOf(ImportedGroup group, ImportedGroup.Offset offset) {
+    return Commit.newBuilder()
+        .setGroup(group.getName())
+        .setGeneration(Adoptions.IMPORTED_GENERATION)
+        .setOffset(offset.getOffset())
+        .setMetadata(offset.getMetadata());
+  }
+
   /** After any reply but {@code OK}, the page must be sent again. */
   public void write(ImportPage page, Consumer<Reply> done) {
     int partition = page.getPartition();
@@ -117,13 +141,9 @@ public final class PageWriter {
       if (topic != null) {
         commits.put(
             partition,
-            Commit.newBuilder()
-                .setGroup(group.getName())
+            commitOf(group, offset)
                 .setToken(sequencer.next())
-                .setGeneration(Committer.IMPORTED)
-                .setOffset(offset.getOffset())
-                .setLeaderEpoch(knownEpoch(topic, partition, offset.getLeaderEpoch()))
-                .setMetadata(offset.getMetadata()));
+                .setLeaderEpoch(knownEpoch(topic, partition, offset.getLeaderEpoch())));
       }
     }
     long creation = committers.enterTopics(group.getName(), List.copyOf(commits.keySet()));
@@ -151,7 +171,7 @@ public final class PageWriter {
   private static Reply unstored(PartitionId partition, Reply reply) {
     return Replies.of(
         Status.OVERLOADED,
-        "partition %s did not store a commit: %s %s"
+        "partition %s does not take a commit: %s %s"
             .formatted(partition, reply.getStatus(), reply.getReason()));
   }
 }

@@ -1,6 +1,7 @@
 package dev.baton.groups.offsets;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.Origin;
@@ -22,9 +23,6 @@ public final class Committer {
 
   /** For how long librdkafka repeats a commit: three tries of a minute. */
   private static final long REPLAY_MS = 180_000;
-
-  /** The generation of an offset from an adopted Kafka, which does not say who committed it. */
-  public static final int IMPORTED = Integer.MAX_VALUE;
 
   private static final int NOT_STORED = -1;
 
@@ -189,7 +187,9 @@ public final class Committer {
    * be newer than that. One that lowers nothing need not be.
    */
   boolean isImportedAndNotLoweredBy(Commit.Builder commit) {
-    return generation == IMPORTED && commit.hasOffset() && !isAbove(commit.getOffset());
+    return generation == Adoptions.IMPORTED_GENERATION
+        && commit.hasOffset()
+        && !isAbove(commit.getOffset());
   }
 
   boolean isAbove(long other) {

@@ -16,6 +16,7 @@ import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
+import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.KafkaAnswer;
 import dev.baton.core.proto.KafkaBatch;
@@ -99,6 +100,41 @@ class AdoptionStoriesTest extends Stories {
     lease(60_000);
     depose(Machine::kill);
     assertThat(write(partition).getStatus()).isEqualTo(Status.LED_BY_KAFKA);
+  }
+
+  @Test
+  void anOffsetThatHasLeftKafkaIsStoredBeyondTheLimit() {
+    Entry.Builder entry = Entry.newBuilder();
+    Commit.Builder commit = entry.getCommitBuilder().setOffset(1).setMetadata("x".repeat(100_000));
+    Status status = Status.OK;
+    for (int group = 0; group < 100 && status != Status.REFUSED; group++) {
+      commit.setGroup("g" + group);
+      status = call(partition, entry).getStatus();
+      scenario.runFor(200);
+    }
+    assertThat(status).isEqualTo(Status.REFUSED);
+
+    commit.setGeneration(Adoptions.IMPORTED_GENERATION);
+
+    assertThat(call(partition, entry).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aCleanedBatchPutsTheCopyInDoubtHoweverSoonItComes() {
+    Reply reply =
+        step(
+            partition,
+            it ->
+                it.getImportBuilder()
+                    .setEpoch(EPOCH)
+                    .setFromOffset(1)
+                    .setTombstoneMs(Long.MAX_VALUE)
+                    .addBatchesBuilder()
+                    .setBaseOffset(1)
+                    .setCount(1)
+                    .setHasHoles(true));
+
+    assertThat(reply.getImports().getDoubtedTo()).isEqualTo(2);
   }
 
   @Test
