@@ -5,8 +5,8 @@ import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.CatalogChange;
-import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Upstream;
@@ -27,9 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class FreshCopies {
   /** What a topic's partitions may do, by the routes of all of them. */
   enum State {
-    /**
-     * Some that the move takes are still on Kafka, so none is released: all may have to go back.
-     */
+    /** Some are still on Kafka, so none is released: all may have to go back. */
     ARRIVING,
     ARRIVED,
     STARTS_AFRESH
@@ -74,14 +72,12 @@ public final class FreshCopies {
         || (Adoptions.isGivenUp(upstream) && !upstream.getDiscarded());
   }
 
-  static State stateOf(List<Survey.Item> partitions, MoveScope scope) {
+  static State stateOf(List<Survey.Item> partitions) {
     if (partitions.stream().anyMatch(it -> Adoptions.isGivenUp(it.route().getUpstream()))
         && partitions.stream().allMatch(it -> Adoptions.isUnreleased(it.route()))) {
       return State.STARTS_AFRESH;
     }
-    boolean awaitsSome =
-        scope.move().getState() != Move.State.CANCELLED
-            && partitions.stream().anyMatch(scope::isToTake);
+    boolean awaitsSome = partitions.stream().anyMatch(it -> Routes.isOnKafka(it.route()));
     return awaitsSome ? State.ARRIVING : State.ARRIVED;
   }
 
@@ -93,14 +89,14 @@ public final class FreshCopies {
       states.clear();
       pauses.values().removeIf(it -> nowMs - it.untilMs() > MAX_PAUSE_MS);
     }
-    State state = states.computeIfAbsent(topic.getNumber(), _ -> look(topic, scope));
+    State state = states.computeIfAbsent(topic.getNumber(), _ -> look(topic));
     if (state == State.STARTS_AFRESH) {
       lookAgain.run();
     }
     return state;
   }
 
-  private State look(Topic topic, MoveScope scope) {
+  private State look(Topic topic) {
     // Groups' commits lie in the partitions from now on, and would go with the topic.
     if (catalog.adoptedKafka().getGroupPartitions() > 0 || catalog.adoptedKafka().getRetired()) {
       return State.ARRIVED;
@@ -117,7 +113,7 @@ public final class FreshCopies {
     if (partitions.stream().allMatch(it -> it.route().getUpstream().getDiscarded())) {
       delete(topic);
     }
-    return stateOf(partitions, scope);
+    return stateOf(partitions);
   }
 
   private void delete(Topic topic) {

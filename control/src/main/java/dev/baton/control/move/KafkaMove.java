@@ -47,10 +47,16 @@ public record KafkaMove(Move move) {
     if (isOnSource(route)) {
       return Phase.PLANNED;
     }
-    if (move.getHold()) {
+    if (move.getHold() || (isToBaton() && splitsTopics())) {
       return Phase.HELD;
     }
     return isToBaton() ? Phase.DRAINING : Phase.RELEASED;
+  }
+
+  /** A topic is released only whole, so such a move does not wait for that. */
+  private boolean splitsTopics() {
+    return (move.getPercent() > 0 && move.getPercent() < 100)
+        || move.getState() == Move.State.CANCELLED;
   }
 
   /**

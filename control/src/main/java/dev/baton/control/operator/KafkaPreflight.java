@@ -196,7 +196,7 @@ record KafkaPreflight(
               : new Check(
                   "way back",
                   Result.WARNING,
-                  "without --hold, Kafka deletes each partition that has moved, and none can go back"));
+                  "without --hold, Kafka deletes each topic that has moved whole, and it cannot go back"));
     }
     long seconds =
         Math.ceilDiv(

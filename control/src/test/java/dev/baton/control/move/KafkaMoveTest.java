@@ -86,6 +86,21 @@ class KafkaMoveTest {
     assertThat(tell(true).getOnBaton()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTopicThatAShareOrACancelHasSplitStaysHeld(boolean cancels) {
+    move.setHold(false).setPercent(cancels ? 100 : 1);
+    tell(true);
+    adopt();
+    if (cancels) {
+      move.setState(Move.State.CANCELLED).setId(4);
+    }
+    topic = stateBeside(Upstream.newBuilder());
+
+    assertThat(tell(true).getReleased()).isFalse();
+    assertThat(phase()).isEqualTo(Phase.HELD);
+  }
+
   @Test
   void onlyAMoveToKafkaGivesUpRecordsThatKafkaLacks() {
     tell(true);
@@ -105,8 +120,7 @@ class KafkaMoveTest {
         List.of(
             new Survey.Item(new PartitionId(100, 0), adopted, route.build()),
             new Survey.Item(
-                new PartitionId(100, 1), adopted, Route.newBuilder().setUpstream(other).build())),
-        new MoveScope(move.build()));
+                new PartitionId(100, 1), adopted, Route.newBuilder().setUpstream(other).build())));
   }
 
   private void adopt() {
