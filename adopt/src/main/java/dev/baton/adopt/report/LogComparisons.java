@@ -89,7 +89,8 @@ public final class LogComparisons {
       BooleanSupplier isWanted,
       Consumer<Compared> done) {
     Topic topic = broker.catalog().topic(partition.topic());
-    Mode mode = topic != null && CleanupPolicy.compacts(topic) ? Mode.COMPACTED : Mode.PLAIN;
+    boolean isCleaned = topic != null && (CleanupPolicy.compacts(topic) || topic.getWasCompacted());
+    Mode mode = isCleaned ? Mode.COMPACTED : Mode.PLAIN;
     start(partition, mode, bytesPerSecond, isWanted, done);
   }
 

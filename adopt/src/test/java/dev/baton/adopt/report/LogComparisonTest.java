@@ -60,8 +60,10 @@ class LogComparisonTest {
   })
   void compactedLogsMustGiveTheSameTable(
       String kafka, String baton, long cleanedTo, String difference) throws InterruptedException {
-    assertThat(compare(kafka, log(baton, 0, cleanedTo, List.of()), Mode.COMPACTED))
-        .isEqualTo(Optional.ofNullable(difference));
+    for (Mode mode : List.of(Mode.COMPACTED, Mode.DOUBTED)) {
+      assertThat(compare(kafka, log(baton, 0, cleanedTo, List.of()), mode))
+          .isEqualTo(Optional.ofNullable(difference));
+    }
   }
 
   @ParameterizedTest

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a real Apache Kafka has made of its logs over time comes through an adoption. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -252,9 +251,6 @@ class AdoptedLogsIT {
 
   @Test
   @EnabledIfSystemProperty(named = "baton.adoption", matches = "true")
-  @ExpectedToFail(
-      value = "the report goes by today's policy",
-      withExceptions = AssertionError.class)
   void theReportPassesOnceCompactionIsOff() throws Exception {
     kafka.up("log.cleaner.backoff.ms=86400000");
     create(COMPACTED, cleanedAtOnce("86400000"));
