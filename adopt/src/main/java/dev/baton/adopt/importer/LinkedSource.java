@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
@@ -29,6 +30,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
@@ -44,6 +46,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeGroupsRequest;
 import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -57,6 +60,7 @@ import org.slf4j.LoggerFactory;
 /** Asks Kafka's brokers in their protocol. Answers are checked and copied on the links' threads. */
 final class LinkedSource implements KafkaSource {
   private static final int MAX_ANSWER_BYTES = 4 << 20;
+  private static final long RECONNECT_MS = 50;
   private static final Logger LOG = LoggerFactory.getLogger(LinkedSource.class);
 
   private record OffsetQuestion(KafkaPartition partition, Bound bound) {
@@ -189,14 +193,43 @@ final class LinkedSource implements KafkaSource {
                   .setLogStartOffset(it.logStartOffset())
                   .setPartitionMaxBytes(Copy.IMPORT_BYTES));
     }
-    ask(
-        link,
-        broker,
-        new FetchRequest.SimpleBuilder(request),
-        answer -> inOrder(wanted, (FetchResponseData) answer),
-        got ->
-            done.accept(
-                got.orElseGet(() -> Collections.nCopies(wanted.size(), Refusal.TRY_AGAIN))));
+    CompletableFuture<List<Fetched>> answer =
+        send(link, broker, new FetchRequest.SimpleBuilder(request))
+            .thenApply(it -> inOrder(wanted, (FetchResponseData) it));
+    onLoop(
+        answer,
+        got -> {
+          if (got.isEmpty() && answer.exceptionNow() instanceof RecordTooLargeException cause) {
+            fetchApart(broker, role, wanted, cause, done);
+          } else {
+            done.accept(got.orElseGet(() -> Collections.nCopies(wanted.size(), Refusal.TRY_AGAIN)));
+          }
+        });
+  }
+
+  /** Finds the partition whose batch fits no answer, so that it holds up no other. */
+  private void fetchApart(
+      int broker,
+      Role role,
+      List<Wanted> wanted,
+      KafkaException cause,
+      Consumer<List<Fetched>> done) {
+    if (wanted.size() == 1) {
+      complain(wanted.getFirst().partition().name(), cause);
+      done.accept(List.of(Refusal.TRY_AGAIN));
+      return;
+    }
+    int half = wanted.size() / 2;
+    BiConsumer<List<Wanted>, Consumer<List<Fetched>>> fetch =
+        (some, then) ->
+            realm.scheduler().after(RECONNECT_MS, () -> sendFetch(broker, role, some, 0, then));
+    // Each half's batches are left to the next fetch, as all together could fill the heap.
+    fetch.accept(
+        wanted.subList(0, half),
+        _ ->
+            fetch.accept(
+                wanted.subList(half, wanted.size()),
+                _ -> done.accept(Collections.nCopies(wanted.size(), Refusal.TRY_AGAIN))));
   }
 
   @Override
@@ -368,12 +401,15 @@ final class LinkedSource implements KafkaSource {
       AbstractRequest.Builder<?> request,
       Function<ApiMessage, T> read,
       Consumer<Optional<T>> done) {
+    onLoop(send(link, broker, request).thenApply(read), done);
+  }
+
+  private CompletableFuture<ApiMessage> send(
+      KafkaLink link, int broker, AbstractRequest.Builder<?> request) {
     KafkaView.Broker known = cluster.view().broker(broker);
-    if (known == null) {
-      loop.execute(() -> done.accept(Optional.empty()));
-    } else {
-      onLoop(link.send(known.node(), request).thenApply(it -> read.apply(it.data())), done);
-    }
+    return known == null
+        ? CompletableFuture.failedFuture(Errors.BROKER_NOT_AVAILABLE.exception())
+        : link.send(known.node(), request).thenApply(AbstractResponse::data);
   }
 
   private <T> void onLoop(CompletableFuture<T> answer, Consumer<Optional<T>> done) {

@@ -20,6 +20,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -37,10 +38,6 @@ import org.slf4j.helpers.NOPLogger;
 public final class KafkaLink implements AutoCloseable {
   /** For a connection, and then again for the answer. */
   static final int TIMEOUT_MS = 5_000;
-
-  /** A fetch gets its first batch whatever its size. This fails the request, and not the node. */
-  private static final int MAX_ANSWER_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 8, 16 << 20, 1 << 30);
 
   private static final int MAX_UNANSWERED = 10_000;
   private static final int MAX_IN_FLIGHT_TO_A_NODE = 100;
@@ -68,6 +65,7 @@ public final class KafkaLink implements AutoCloseable {
       CompletableFuture<AbstractResponse> answer) {}
 
   private final Metrics metrics = new Metrics();
+  private final AnswerLimit answers = new AnswerLimit();
   private final NetworkClient client;
   private final int timeoutMs;
   private final Queue<Call> arrived = new ConcurrentLinkedQueue<>();
@@ -87,14 +85,16 @@ public final class KafkaLink implements AutoCloseable {
     client =
         new NetworkClient(
             new Selector(
-                MAX_ANSWER_BYTES,
+                NetworkReceive.UNLIMITED,
                 MAX_IDLE_CONNECTION_MS,
                 metrics,
                 Time.SYSTEM,
                 name,
                 Map.of(),
                 /* metricsPerConnection= */ false,
+                /* recordTimePerConnection= */ false,
                 channels,
+                answers,
                 context),
             new ManualMetadataUpdater(),
             "baton-" + name,
@@ -196,13 +196,14 @@ public final class KafkaLink implements AutoCloseable {
     }
   }
 
-  private static void finish(Call call, ClientResponse response) {
+  private void finish(Call call, ClientResponse response) {
     if (response.hasResponse()) {
       call.answer().complete(response.responseBody());
     } else if (response.versionMismatch() != null) {
       call.answer().completeExceptionally(response.versionMismatch());
     } else {
-      call.answer().completeExceptionally(noAnswer(call.node()));
+      call.answer()
+          .completeExceptionally(answers.takeRefusal().orElseGet(() -> noAnswer(call.node())));
     }
   }
 
