@@ -25,11 +25,14 @@ import dev.baton.core.proto.KafkaNotes;
 import dev.baton.core.proto.Reply;
 import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.routing.Endpoint;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -52,6 +55,11 @@ public final class Adoption implements KafkaSide, AutoCloseable {
 
   /** A retired Kafka that has been silent for so long is taken to be switched off. */
   private static final long GONE_AFTER_MS = 600_000;
+
+  /** Longer than a cut may take. */
+  private static final long MAX_AWAIT_MS = 3_000;
+
+  private static final long POLL_MS = 20;
 
   private final Broker broker;
   private final Adopter adopter;
@@ -176,6 +184,43 @@ public final class Adoption implements KafkaSide, AutoCloseable {
   @Override
   public Optional<String> placeholder(Uuid id) {
     return Optional.ofNullable(parts).flatMap(it -> RetiredTopics.placeholder(it.kafka.view(), id));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> awaitTopics(List<String> names) {
+    return await(
+        running ->
+            () -> {
+              var topics = new RetiredTopics(running.kafka.view(), broker.catalog());
+              return !broker.catalog().adoptedKafka().getRetired()
+                  || running.kafka.problem().isPresent()
+                  || names.stream().allMatch(topics::describes);
+            });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> awaitGroups() {
+    return await(running -> running.groups.endOfPresentCuts());
+  }
+
+  private CompletableFuture<Boolean> await(Function<Parts, BooleanSupplier> condition) {
+    Parts running = parts;
+    if (running == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    var held = new CompletableFuture<Boolean>();
+    loop.execute(
+        () -> poll(condition.apply(running), broker.scheduler().nowMs() + MAX_AWAIT_MS, held));
+    return held;
+  }
+
+  private void poll(BooleanSupplier condition, long deadlineMs, CompletableFuture<Boolean> held) {
+    boolean holds = condition.getAsBoolean();
+    if (holds || broker.scheduler().nowMs() >= deadlineMs) {
+      held.complete(holds);
+    } else {
+      broker.scheduler().after(POLL_MS, () -> poll(condition, deadlineMs, held));
+    }
   }
 
   @Override

@@ -98,6 +98,7 @@ public final class BothSides implements Catalog {
         new PartitionRecord()
             .setTopicId(topic)
             .setPartitionId(index)
+            .setLeaderEpoch(0)
             .setReplicas(List.of(0))
             .setIsr(List.of(0)));
   }

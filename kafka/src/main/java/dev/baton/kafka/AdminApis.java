@@ -12,12 +12,14 @@ import dev.baton.kafka.admin.QuotasApi;
 import dev.baton.kafka.admin.ReassignmentsApi;
 import dev.baton.kafka.admin.TopicsApi;
 import dev.baton.kafka.admin.UsersApi;
+import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.stranding.Detours;
 import dev.baton.kafka.wire.Api;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
@@ -51,8 +53,9 @@ final class AdminApis {
       Mirror mirror,
       MetadataCache metadataCache,
       Redirects redirects,
-      Detours detours) {
-    var topics = new TopicsApi(mirror, metadataCache);
+      Detours detours,
+      Optional<KafkaSide> adopted) {
+    var topics = new TopicsApi(mirror, metadataCache, adopted);
     var records = new DeleteRecordsApi(mirror, metadataCache, redirects);
     var configs = new ConfigsApi(mirror, metadataCache);
     apis.put(ApiKeys.CREATE_TOPICS, Api.of(2, 7, CreateTopicsRequestData.class, topics::create));

@@ -139,7 +139,7 @@ final class ClientServices implements AutoCloseable {
             shared.shedding().loops());
     addMetadataApis();
     addDataApis();
-    AdminApis.addTo(apis, mirror, metadataCache, redirects, detours);
+    AdminApis.addTo(apis, mirror, metadataCache, redirects, detours, shared.adopted());
     AdminApis.addUsersAndAcls(apis, mirror);
     addCoordinatorApis();
     shared.adopted().ifPresent(kafka -> new AdoptedApis(mirror, kafka).wrap(apis));

@@ -14,15 +14,27 @@ import dev.baton.groups.request.TopicIds;
 import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.routing.Endpoint;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarkerTopic;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Until an adopted Kafka is retired, clients believe only the leaders that it names. */
 class AdoptedLeadersTest extends OnFakeRealm {
@@ -78,6 +90,77 @@ class AdoptedLeadersTest extends OnFakeRealm {
 
       assertThat(only(producer.call(request, 13, ProduceResponseData.class)).errorCode()).isZero();
     }
+  }
+
+  @Test
+  void groupsAreNotListedWhileThoseInACutHaveYetToArrive() throws Exception {
+    var cutting =
+        new AnyBroker() {
+          @Override
+          public CompletableFuture<Boolean> awaitGroups() {
+            return CompletableFuture.completedFuture(false);
+          }
+        };
+    try (var adopting = new FakeRealm(cutting);
+        var admin = new RawClient(adopting.old)) {
+      adopting.beginAdoption();
+
+      var listed = admin.call(new ListGroupsRequestData(), 4, ListGroupsResponseData.class);
+
+      assertThat(listed.errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
+  }
+
+  @Test
+  void aNewTopicIsAcknowledgedOnceARetiredKafkaDescribesIt() throws Exception {
+    var described = new CompletableFuture<Boolean>();
+    var retired =
+        new AnyBroker() {
+          @Override
+          public CompletableFuture<Boolean> awaitTopics(List<String> names) {
+            return described.completeOnTimeout(true, 100, TimeUnit.MILLISECONDS);
+          }
+        };
+    try (var adopted = new FakeRealm(retired);
+        var admin = new RawClient(adopted.old)) {
+      adopted.retireKafka();
+      var request = new CreateTopicsRequestData();
+      request
+          .topics()
+          .add(
+              new CreateTopicsRequestData.CreatableTopic()
+                  .setName("fresh")
+                  .setNumPartitions(6)
+                  .setReplicationFactor((short) -1));
+
+      var created = admin.call(request, 7, CreateTopicsResponseData.class);
+
+      assertThat(created.topics().find("fresh").errorCode()).isZero();
+      assertThat(described).isDone();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ADOPTED, false, NONE",
+    "ADOPTED, true, NONE",
+    "PROVED, true, NOT_LEADER_OR_FOLLOWER"
+  })
+  void kafkasCoordinatorCanEndATransactionThatHasNoRecordsHere(
+      Upstream.Phase phase, boolean commits, Errors expected) throws IOException {
+    realm.beginAdoption();
+    realm.reroute(TOPIC, 0, route -> route.setUpstream(Upstream.newBuilder().setPhase(phase)));
+    var topic = new WritableTxnMarkerTopic().setName(TOPIC).setPartitionIndexes(List.of(0));
+    var marker = new WritableTxnMarker().setTransactionResult(commits).setTopics(List.of(topic));
+
+    var answer =
+        client.call(
+            new WriteTxnMarkersRequestData().setMarkers(List.of(marker)),
+            1,
+            WriteTxnMarkersResponseData.class);
+
+    assertThat(answer.markers().getFirst().topics().getFirst().partitions().getFirst().errorCode())
+        .isEqualTo(expected.code());
   }
 
   static class AnyBroker implements KafkaSide {

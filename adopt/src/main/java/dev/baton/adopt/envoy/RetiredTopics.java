@@ -53,7 +53,7 @@ public record RetiredTopics(KafkaView view, Catalog catalog) {
         .toList();
   }
 
-  /** Those that Kafka lacks, or has with too few partitions. */
+  /** Those that Kafka lacks, or has with too few partitions or without the mark. */
   List<Topic> toExtend() {
     return catalog.topics().stream()
         .filter(
@@ -61,10 +61,21 @@ public record RetiredTopics(KafkaView view, Catalog catalog) {
               TopicImage named = view.image().topics().getTopic(ours.getName());
               return named == null
                   ? ours.getKafkaId().isEmpty()
-                  : !lacksCounterpart(named)
-                      && named.partitions().size() < ours.getFirstLegsCount();
+                  : lacksMark(named)
+                      || (!lacksCounterpart(named)
+                          && named.partitions().size() < ours.getFirstLegsCount());
             })
         .toList();
+  }
+
+  /** Whether Kafka's brokers describe the catalog's topic of that name, if it has one, as it is. */
+  public boolean describes(String name) {
+    Topic ours = catalog.topic(name);
+    TopicImage named = view.image().topics().getTopic(name);
+    return ours == null
+        || (named != null
+            && !lacksCounterpart(named)
+            && named.partitions().size() == ours.getFirstLegsCount());
   }
 
   /** Whether a client has created, grown or deleted a topic in Kafka since the retirement. */
@@ -73,11 +84,20 @@ public record RetiredTopics(KafkaView view, Catalog catalog) {
             .anyMatch(
                 it ->
                     lacksCounterpart(it)
-                        ? !isExpected(it)
+                        ? !isExpected(it) && !lacksMark(it)
                         : !isPlaceholder(it.name()) && isLarger(it))
         || catalog.topics().stream()
             .filter(it -> !it.getKafkaId().isEmpty())
             .anyMatch(it -> view.image().topics().getTopic(TopicIds.of(catalog, it)) == null);
+  }
+
+  /** Whether a client has had Kafka create one of Baton's new topics before the envoy could. */
+  boolean lacksMark(TopicImage topic) {
+    Topic ours = catalog.topic(topic.name());
+    return ours != null
+        && ours.getKafkaId().isEmpty()
+        && !isExpected(topic)
+        && view.isOnBatonAlone(topic);
   }
 
   private Stream<TopicImage> theirs() {
@@ -96,7 +116,15 @@ public record RetiredTopics(KafkaView view, Catalog catalog) {
 
   private boolean isExpected(TopicImage topic) {
     return isPlaceholder(topic.name())
-        || catalog.adoptedKafka().containsLastDigests(LateChanges.keyOf(topic));
+        || catalog.adoptedKafka().containsLastDigests(LateChanges.keyOf(topic))
+        || wasRetiredAtLevel9(topic);
+  }
+
+  /** That release had one digest for all topics. But a cut raises each partition's leader epoch. */
+  private boolean wasRetiredAtLevel9(TopicImage topic) {
+    return catalog.adoptedKafka().containsLastDigests("topics")
+        && view.isOnBatonAlone(topic)
+        && topic.partitions().values().stream().allMatch(it -> it.leaderEpoch > 0);
   }
 
   private boolean isPlaceholder(String name) {

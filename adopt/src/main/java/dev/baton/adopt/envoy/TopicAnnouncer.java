@@ -8,10 +8,14 @@ import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
@@ -19,6 +23,7 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.DeleteTopicsRequest;
+import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
 import org.apache.kafka.image.TopicImage;
 
 /** Makes the changes in a retired Kafka that {@link RetiredTopics} finds, some at a time. */
@@ -83,7 +88,21 @@ final class TopicAnnouncer {
 
   private AbstractRequest.Builder<?> extension(Topic ours, KafkaView view, List<Integer> nodes) {
     TopicImage theirs = view.image().topics().getTopic(ours.getName());
-    return theirs == null ? creation(ours, nodes) : growth(ours, theirs, nodes);
+    if (theirs == null) {
+      return creation(ours, nodes);
+    }
+    return new RetiredTopics(view, realm.catalog()).lacksMark(theirs)
+        ? marking(theirs)
+        : growth(ours, theirs, nodes);
+  }
+
+  private static AbstractRequest.Builder<?> marking(TopicImage topic) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
+    var mark = new ConfigEntry(RetiredTopics.MARK.getKey(), RetiredTopics.MARK.getValue());
+    return new IncrementalAlterConfigsRequest.Builder(
+        List.of(resource),
+        Map.of(resource, List.of(new AlterConfigOp(mark, AlterConfigOp.OpType.SET))),
+        /* validateOnly= */ false);
   }
 
   private AbstractRequest.Builder<?> creation(Topic ours, List<Integer> nodes) {

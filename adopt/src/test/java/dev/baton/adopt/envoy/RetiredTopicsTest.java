@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetiredTopicsTest {
   private final BothSides sides = new BothSides();
@@ -79,22 +78,33 @@ class RetiredTopicsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it lacks the mark of a placeholder",
-      withExceptions = AssertionError.class)
   void aNewTopicThatKafkaAutoCreatedFirstIsMended() {
     sides.topics.add(topic("fresh", 6).build());
-    createOnBatonNode("fresh");
+    Uuid fresh = createOnBatonNode("fresh");
+    assertThat(both().toExtend()).extracting(Topic::getName).containsExactly("fresh");
+    assertThat(lateChange()).isEmpty();
 
-    assertThat(both())
-        .satisfiesAnyOf(
-            it -> assertThat(it.toExtend()).hasSize(1), it -> assertThat(it.toDelete()).hasSize(1));
+    sides.configureInKafka("fresh", RetiredTopics.MARK.getKey(), RetiredTopics.MARK.getValue());
+    for (int index = 1; index < 6; index++) {
+      assertThat(both().describes("fresh")).isFalse();
+      sides.addPartition(fresh, index);
+    }
+
+    assertThat(both().describes("fresh")).isTrue();
+    assertAgreed();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "level 9 recorded no digest for each topic",
-      withExceptions = AssertionError.class)
+  void aTopicWithRecordsOnABrokerNeverBecomesAPlaceholder() {
+    sides.topics.add(topic("fresh", 6).build());
+    sides.createInKafka("fresh");
+
+    assertThat(both().toExtend()).isEmpty();
+    assertThat(both().toDelete()).isEmpty();
+    assertThat(lateChange()).isPresent();
+  }
+
+  @Test
   void aTopicThatWasRetiredAtLevel9IsDeletedInKafkaToo() {
     Uuid old = createOnBatonNode("old");
     sides.adopted.clearLastDigests().putLastDigests("topics", 1).putLastDigests("configs", 1);

@@ -2,13 +2,17 @@ package dev.baton.cli.endtoend;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.cli.local.NodeListing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -227,6 +231,59 @@ class AdoptionRemediesIT {
     both.awaitMove();
     assertThat(read(FIRST)).extracting(ConsumerRecord::value).containsExactly("committed");
     realm.assertUnharmed();
+  }
+
+  @Test
+  void aTransactionalProducerThatComesAfterTheCutIsRefusedAndCanAbort() throws Exception {
+    kafka.up("transaction.state.log.num.partitions=1", "offsets.topic.num.partitions=2");
+    create(new NewTopic("orders", 1, (short) 3));
+    kafka.adoptBy(realm, 3);
+    try (var producer = producer(Map.of("transactional.id", "payments", "max.block.ms", "20000"))) {
+      producer.initTransactions();
+      both.move("start", "--from", "kafka", "--to", "new", "--hold");
+      assertRefusedAndAborted(producer);
+      both.move("release", "--accept=clients", "--accept=health");
+      assertRefusedAndAborted(producer);
+    }
+    assertThat(read(FIRST)).isEmpty();
+    realm.assertUnharmed();
+  }
+
+  private static void assertRefusedAndAborted(KafkaProducer<String, String> producer) {
+    for (int round = 0; round < 3; round++) {
+      producer.beginTransaction();
+      var sent = producer.send(new ProducerRecord<>("orders", "late"));
+      assertThatThrownBy(() -> sent.get(20, TimeUnit.SECONDS))
+          .isInstanceOf(ExecutionException.class);
+      producer.abortTransaction();
+    }
+  }
+
+  @Test
+  void aBatchThatFitsNoAnswerIsNamedAndHoldsOnlyItsOwnCut() throws Exception {
+    kafka.up();
+    create(
+        new NewTopic("other", Map.of(0, List.of(0)))
+            .configs(Map.of("max.message.bytes", "90000000", "min.insync.replicas", "1")));
+    create(
+        new NewTopic(
+                "orders",
+                IntStream.range(0, 9).boxed().collect(Collectors.toMap(it -> it, _ -> List.of(0))))
+            .configs(Map.of("min.insync.replicas", "1")));
+    try (var producer =
+        producer(Map.of("max.request.size", "90000000", "buffer.memory", "90000000"))) {
+      producer.send(new ProducerRecord<>("other", "x".repeat(70_000_000))).get();
+    }
+    configure(
+        new ConfigResource(ConfigResource.Type.TOPIC, "other"), "max.message.bytes", "1000000");
+    kafka.adoptBy(realm, 3);
+
+    realm.baton("move", "start", "--from", "kafka", "--to", "new", "--hold");
+
+    awaitStatus("Kafka's answer has 7000");
+    Program.await("the others are cut", () -> both.ledByBaton() == 9);
+    kafka.admin().deleteRecords(Map.of(OTHER, RecordsToDelete.beforeOffset(1))).all().get();
+    both.awaitMove();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.baton.cli.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.cli.local.NodeListing;
 import dev.baton.cli.local.RealmFolder;
@@ -9,6 +10,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -17,9 +20,12 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -69,9 +75,10 @@ class GroupAdoptionIT {
       commits.awaitProgress("In the hold");
       assertThat(offsetPartitions())
           .allMatch(it -> TestKafka.BROKERS.containsAll(it.replicaNodes()));
+      List<String> groups = idsOfGroups(kafka.admin());
 
       realm.baton("move", "release", "--accept=clients");
-      Program.await("Kafka keeps no group", () -> !any(GroupAdoptionIT::isOnKafka));
+      listGroupsUntilAllHaveMoved(groups);
       commits.awaitProgress("After the release");
       commits.addGroupWithMember("late static", Map.of("group.instance.id", "one"));
       commits.addGroupWithMember("late modern", Map.of("group.protocol", NEWEST_PROTOCOL));
@@ -109,7 +116,7 @@ class GroupAdoptionIT {
       commits.awaitProgress("After the release");
 
       kafka.killAll();
-      realm.baton("abandon", "kafka", "--accept-loss");
+      abandonUnderAWaitingWrite();
 
       try (var newcomer = new CountingWriter(realm.bootstrap("new"), List.of(ORDERS))) {
         newcomer.awaitProgress();
@@ -224,6 +231,38 @@ class GroupAdoptionIT {
     kafka.up(configs);
     kafka.admin().createTopics(List.of(new NewTopic(ORDERS.topic(), 1, (short) 3))).all().get();
     kafka.adoptBy(realm, 3);
+  }
+
+  private void listGroupsUntilAllHaveMoved(List<String> groups) throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrap()))) {
+      Program.await(
+          "Kafka keeps no group",
+          () -> {
+            assertThat(idsOfGroups(admin)).containsAll(groups);
+            return !any(GroupAdoptionIT::isOnKafka);
+          });
+    }
+  }
+
+  private static List<String> idsOfGroups(Admin admin) throws Exception {
+    return admin.listGroups().all().get().stream().map(GroupListing::groupId).toList();
+  }
+
+  /** Without Kafka, nodes name leaders and coordinators themselves, but acknowledge nothing. */
+  private void abandonUnderAWaitingWrite() throws Exception {
+    Map<String, Object> config = Map.of("bootstrap.servers", realm.bootstrap("new"));
+    try (Admin admin = Admin.create(config);
+        var producer =
+            new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      assertThat(admin.describeConsumerGroups(List.of("g0")).all().get()).containsKey("g0");
+      assertThat(producer.partitionsFor("other").getFirst().leader()).isNotNull();
+      var sent = producer.send(new ProducerRecord<>("other", "without Kafka"));
+      assertThatThrownBy(() -> sent.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+      realm.baton("abandon", "kafka", "--accept-loss");
+
+      assertThat(sent.get().offset()).isZero();
+    }
   }
 
   /** A name of one character is its own hash, so these lie in the partitions that are cut first. */

@@ -82,6 +82,11 @@ final class Outcomes {
     gather.then(answer);
   }
 
+  /** The same after one more step, which is given the answer to run. */
+  void answerWhenDone(Consumer<Runnable> lastStep) {
+    gather.then(() -> lastStep.accept(answer));
+  }
+
   /** The topic, or else a refusal. */
   Topic existing(@Nullable String name, Uuid id) {
     Topic topic = metadataCache.topic(name, id);

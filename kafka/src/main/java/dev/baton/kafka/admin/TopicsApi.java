@@ -5,6 +5,7 @@ import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.ReplicationFactor;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -51,10 +53,12 @@ public final class TopicsApi {
 
   private final Mirror mirror;
   private final MetadataCache metadataCache;
+  private final Optional<KafkaSide> adopted;
 
-  public TopicsApi(Mirror mirror, MetadataCache metadataCache) {
+  public TopicsApi(Mirror mirror, MetadataCache metadataCache, Optional<KafkaSide> adopted) {
     this.mirror = mirror;
     this.metadataCache = metadataCache;
+    this.adopted = adopted;
   }
 
   public void create(Exchange exchange, CreateTopicsRequestData request) {
@@ -92,7 +96,7 @@ public final class TopicsApi {
             }
           });
     }
-    outcomes.answerWhenDone();
+    outcomes.answerWhenDone(answer -> onceKafkaDescribes(names, answer));
   }
 
   public void grow(Exchange exchange, CreatePartitionsRequestData request) {
@@ -125,7 +129,16 @@ public final class TopicsApi {
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
-    outcomes.answerWhenDone();
+    outcomes.answerWhenDone(answer -> onceKafkaDescribes(names, answer));
+  }
+
+  /** A client that starts at a retired Kafka would else get another count of partitions there. */
+  private void onceKafkaDescribes(List<String> names, Runnable answer) {
+    adopted.ifPresentOrElse(
+        kafka -> {
+          var _ = kafka.awaitTopics(names).thenRunAsync(answer, mirror::fromAnyThread);
+        },
+        answer);
   }
 
   private void growOnNamedNodes(

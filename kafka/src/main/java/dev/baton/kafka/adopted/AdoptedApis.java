@@ -30,6 +30,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -83,6 +84,29 @@ public final class AdoptedApis {
   public void wrap(Map<ApiKeys, Api> apis) {
     RELAYED.forEach(key -> apis.put(key, relayed(requireNonNull(apis.get(key)))));
     apis.put(ApiKeys.FETCH, withFollowers(requireNonNull(apis.get(ApiKeys.FETCH))));
+    apis.put(ApiKeys.LIST_GROUPS, afterCuts(requireNonNull(apis.get(ApiKeys.LIST_GROUPS))));
+  }
+
+  /** In its cut, neither Kafka nor a shard lists a group. */
+  private Api afterCuts(Api own) {
+    return own.withHandler(
+        (exchange, request) -> {
+          Runnable list = own.handler().prepare(exchange, request);
+          return Adoptions.hasGroupsOnKafka(mirror.catalog().adoptedKafka())
+              ? () -> listAfterCuts(exchange, list)
+              : list;
+        });
+  }
+
+  private void listAfterCuts(Exchange exchange, Runnable list) {
+    var notYet =
+        new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    var _ =
+        kafka
+            .awaitGroups()
+            .thenAcceptAsync(
+                arrived -> exchange.guard(arrived ? list : () -> exchange.answer(notYet)),
+                mirror::fromAnyThread);
   }
 
   private Api relayed(Api own) {

@@ -2,6 +2,7 @@ package dev.baton.kafka.adopted;
 
 import dev.baton.core.api.Sender;
 import dev.baton.kafka.routing.Endpoint;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
@@ -29,6 +30,16 @@ public interface KafkaSide {
    */
   default Optional<String> placeholder(Uuid id) {
     return Optional.empty();
+  }
+
+  /** Completes once a retired Kafka describes these topics as Baton does, or after some seconds. */
+  default CompletableFuture<Boolean> awaitTopics(List<String> names) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /** Whether the groups that are now changing sides have arrived within some seconds. */
+  default CompletableFuture<Boolean> awaitGroups() {
+    return CompletableFuture.completedFuture(true);
   }
 
   /**

@@ -1,8 +1,13 @@
 package dev.baton.kafka.transaction;
 
+import static org.apache.kafka.common.internals.Topic.GROUP_METADATA_TOPIC_NAME;
+
 import dev.baton.core.api.Sender;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.mirror.Mirror;
@@ -26,6 +31,9 @@ import org.apache.kafka.common.protocol.Errors;
 /**
  * WriteTxnMarkers, as {@code kafka-transactions abort} sends it. A marker in one partition would
  * tear a transaction, so its coordinator aborts all of it instead, and nobody can commit one.
+ *
+ * <p>The coordinator of a Kafka that is being adopted also sends markers, for transactions whose
+ * records Baton has refused. At an error it gives up, and their producers hang.
  */
 public final class MarkersApi {
   private record Abort(
@@ -59,8 +67,10 @@ public final class MarkersApi {
           var result = new WritableTxnMarkerPartitionResult().setPartitionIndex(index);
           ofTopic.partitions().add(result);
           PartitionId partition = MetadataCache.partition(topic, index);
-          if (marker.transactionResult()) {
+          if (marker.transactionResult() && !isKafkaCoordinating()) {
             result.setErrorCode(Errors.INVALID_REQUEST.code());
+          } else if (areImportedGroups(asked.name(), index)) {
+            result.setErrorCode(Errors.NONE.code());
           } else if (partition == null) {
             result.setErrorCode(
                 MetadataCache.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID).code());
@@ -79,9 +89,12 @@ public final class MarkersApi {
       exchange.answer(response);
       return;
     }
+    Errors ifNoneIsOpen =
+        isKafkaCoordinating() ? answerToKafka(next.partition) : Errors.INVALID_TXN_STATE;
     mirror.<Errors>ask(
         (core, done) ->
-            core.producers(next.partition, producers -> abort(producers, exchange, next, done)),
+            core.producers(
+                next.partition, producers -> abort(producers, exchange, next, ifNoneIsOpen, done)),
         error -> {
           next.result.setErrorCode(error.code());
           abortInTurn(exchange, aborts, response);
@@ -92,6 +105,7 @@ public final class MarkersApi {
       Optional<List<ProducerPosition>> producers,
       Sender sender,
       Abort abort,
+      Errors ifNoneIsOpen,
       Consumer<Errors> done) {
     // An old client's next transaction has the same epoch, so a late request would abort that.
     if (producers.isEmpty() || !sender.isWaiting()) {
@@ -104,9 +118,29 @@ public final class MarkersApi {
         .findAny()
         .map(ProducerPosition::transaction)
         .ifPresentOrElse(
-            open ->
+            open -> {
+              if (abort.marker.transactionResult()) {
+                done.accept(Errors.INVALID_REQUEST);
+              } else {
                 coordinators.abort(
-                    open.toBuilder().setProducerEpoch(abort.marker.producerEpoch()).build(), done),
-            () -> done.accept(Errors.INVALID_TXN_STATE));
+                    open.toBuilder().setProducerEpoch(abort.marker.producerEpoch()).build(), done);
+              }
+            },
+            () -> done.accept(ifNoneIsOpen));
+  }
+
+  private boolean isKafkaCoordinating() {
+    return Adoptions.isUnderWay(mirror.catalog().adoptedKafka());
+  }
+
+  private boolean areImportedGroups(String topic, int index) {
+    return isKafkaCoordinating()
+        && topic.equals(GROUP_METADATA_TOPIC_NAME)
+        && mirror.catalog().adoptedKafka().getImportedGroupPartitionsList().contains(index);
+  }
+
+  private Errors answerToKafka(PartitionId partition) {
+    Route route = mirror.route(partition);
+    return route == null || Routes.isOnKafka(route) ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.NONE;
   }
 }
