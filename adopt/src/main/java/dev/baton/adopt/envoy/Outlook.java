@@ -335,7 +335,9 @@ public final class Outlook implements Adopter.KafkaSide {
       Upstream upstream = route.getUpstream();
       Optional<String> objection =
           upstream.getCaughtUp() && upstream.getPhase() == Upstream.Phase.SHADOWING
-              ? objectionToCluster().or(() -> objections.toTopic(topic).findFirst())
+              ? objectionToCluster()
+                  .or(() -> objections.toTopic(topic).findFirst())
+                  .or(() -> adopter.misfit(topic, route, brokers.ofKafka(theirs.replicas()).size()))
               : Optional.empty();
       return new Comparison(
           route,

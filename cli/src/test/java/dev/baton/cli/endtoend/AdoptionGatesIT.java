@@ -3,6 +3,7 @@ package dev.baton.cli.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.cli.local.NodeListing;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -16,14 +17,19 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -101,6 +107,65 @@ class AdoptionGatesIT {
         .contains("the offsets in __consumer_offsets-0 take");
     assertThat(realm.refusal("move", "plan", "--from", "kafka", "--to", "new"))
         .contains("node 1001 needs", "of heap for groups' offsets");
+  }
+
+  @Test
+  void aLogThatEndsInAnEmptyBatchStallsNobodyAndALaterTopicMustFitToo() throws Exception {
+    kafka.up("log.retention.ms=-1");
+    create(
+        new NewTopic("orders", Map.of(0, List.of(0))).configs(Map.of("min.insync.replicas", "1")));
+    Path log = kafka.propertiesFile(Map.of()).resolveSibling("0/data/orders-0");
+    Program.await("the log exists", () -> Files.exists(log.resolve("partition.metadata")));
+    kafka.killAll();
+    ByteBuffer bytes = ByteBuffer.allocate(1_000);
+    bytes.put(
+        MemoryRecords.withRecords(0, Compression.NONE, 0, new SimpleRecord(1, new byte[1]))
+            .buffer());
+    DefaultRecordBatch.writeEmptyHeader(
+        bytes,
+        RecordBatch.MAGIC_VALUE_V2,
+        -1,
+        (short) -1,
+        -1,
+        1,
+        2,
+        0,
+        TimestampType.CREATE_TIME,
+        1,
+        false,
+        false);
+    Files.write(log.resolve("00000000000000000000.log"), Utils.toArray(bytes.flip()));
+    kafka.startStopped();
+    kafka.adoptBy(realm, 3);
+
+    try (var waiting =
+        Program.start(
+            "kcat",
+            "-b",
+            kafka.bootstrap(),
+            "-C",
+            "-t",
+            "orders",
+            "-o",
+            "3",
+            "-c",
+            "1",
+            "-f",
+            "%o")) {
+      both.move("start", "--from", "kafka", "--to", "new", "--hold");
+      assertThat(AdoptedKafka.readCommitted(kafka.bootstrap(), ORDERS.getFirst())).hasSize(1);
+      Map<String, Object> config = Map.of("bootstrap.servers", kafka.bootstrap());
+      try (var producer =
+          new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+        producer.send(new ProducerRecord<>("orders", "next")).get();
+      }
+      assertThat(waiting.awaitSuccess()).isEqualTo("3");
+    }
+
+    create(new NewTopic("huge", 1, (short) 3).configs(Map.of("max.message.bytes", "50000000")));
+    Program.await(
+        "its cut waits",
+        () -> realm.baton("move", "status").contains("huge takes batches of 50000000"));
   }
 
   @Test

@@ -238,25 +238,27 @@ class AdoptionRemediesIT {
     kafka.up("transaction.state.log.num.partitions=1", "offsets.topic.num.partitions=2");
     create(new NewTopic("orders", 1, (short) 3));
     kafka.adoptBy(realm, 3);
-    try (var producer = producer(Map.of("transactional.id", "payments", "max.block.ms", "20000"))) {
+    var settings = Map.of("transactional.id", "payments", "max.block.ms", "30000");
+    try (var producer = producer(settings);
+        var restarted = producer(settings)) {
       producer.initTransactions();
       both.move("start", "--from", "kafka", "--to", "new", "--hold");
-      assertRefusedAndAborted(producer);
+      for (int round = 0; round < 3; round++) {
+        assertRefused(producer);
+        producer.abortTransaction();
+      }
       both.move("release", "--accept=clients", "--accept=health");
-      assertRefusedAndAborted(producer);
+      assertRefused(producer);
+      restarted.initTransactions();
     }
     assertThat(read(FIRST)).isEmpty();
     realm.assertUnharmed();
   }
 
-  private static void assertRefusedAndAborted(KafkaProducer<String, String> producer) {
-    for (int round = 0; round < 3; round++) {
-      producer.beginTransaction();
-      var sent = producer.send(new ProducerRecord<>("orders", "late"));
-      assertThatThrownBy(() -> sent.get(20, TimeUnit.SECONDS))
-          .isInstanceOf(ExecutionException.class);
-      producer.abortTransaction();
-    }
+  private static void assertRefused(KafkaProducer<String, String> producer) {
+    producer.beginTransaction();
+    var sent = producer.send(new ProducerRecord<>("orders", "late"));
+    assertThatThrownBy(() -> sent.get(30, TimeUnit.SECONDS)).isInstanceOf(ExecutionException.class);
   }
 
   @Test

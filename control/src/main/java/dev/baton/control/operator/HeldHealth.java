@@ -6,13 +6,14 @@ import dev.baton.control.inquiry.Inquiries;
 import dev.baton.core.api.RealmStatus.Problem;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Route;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Finds out whether every held partition can do without its standbys. */
+/** Finds out whether every held partition can do without its standbys, or an adopted Kafka. */
 record HeldHealth(Host host, CatalogCopy catalog, Inquiries inquiries) {
   void firstProblem(Consumer<Optional<Problem>> done) {
     Census.take(
@@ -23,10 +24,14 @@ record HeldHealth(Host host, CatalogCopy catalog, Inquiries inquiries) {
         census ->
             new StatusReport(host, catalog)
                 .build(
-                    item -> item.route().hasStandbys(),
+                    item -> isHeld(item.route()),
                     status ->
                         done.accept(
                             status.problems().stream().findFirst().or(() -> firstDoubt(census)))));
+  }
+
+  private static boolean isHeld(Route route) {
+    return route.hasStandbys() || Adoptions.isOnBothSides(route);
   }
 
   private static Optional<Problem> firstDoubt(Census census) {
@@ -41,7 +46,7 @@ record HeldHealth(Host host, CatalogCopy catalog, Inquiries inquiries) {
       return Optional.of(new Problem(name, "it has no leader that answers", ""));
     }
     return Routes.nodes(route.getLeg()).stream()
-        .filter(node -> route.hasStandbys() && census.linked(route.getLeader(), node) == null)
+        .filter(node -> isHeld(route) && census.linked(route.getLeader(), node) == null)
         .findFirst()
         .map(node -> new Problem(name, "its leader has no link with node " + node, ""));
   }

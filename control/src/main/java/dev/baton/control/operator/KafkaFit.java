@@ -7,9 +7,11 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.model.Sizes;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.NodeCount;
+import dev.baton.core.proto.Topic;
 import dev.baton.core.service.GroupBudget;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -19,16 +21,16 @@ record KafkaFit(Map<Integer, NodeCount> counts, Findings found) {
   /** Of the partitions that a wave would take. */
   Stream<String> oversizedBatches(List<Survey.Item> taken) {
     return taken.stream()
-        .flatMap(
-            item -> {
-              long asked = TopicSetting.MAX_MESSAGE_BYTES.of(item.topic());
-              long limit = BatchLimit.of(leastHeap(item));
-              return asked <= limit
-                  ? Stream.empty()
-                  : Stream.of(
-                      "%s takes batches of %d bytes, and its nodes' heaps only %d; enlarge them, or lower max.message.bytes"
-                          .formatted(item.topic().getName(), asked, limit));
-            });
+        .flatMap(item -> oversizedBatch(item.topic(), BatchLimit.of(leastHeap(item))).stream());
+  }
+
+  static Optional<String> oversizedBatch(Topic topic, long limit) {
+    long asked = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
+    return asked <= limit
+        ? Optional.empty()
+        : Optional.of(
+            "%s takes batches of %d bytes, and its nodes' heaps only %d; enlarge them, or lower max.message.bytes"
+                .formatted(topic.getName(), asked, limit));
   }
 
   /** Of all partitions, as groups come at the release, when no wave can go back. */

@@ -15,13 +15,16 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.KafkaNotes;
 import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import java.util.List;
@@ -127,6 +130,22 @@ final class NodeAdopter implements Adopter {
           HealthGate.check(host, move, Survey.of(catalog.content(), host.routes())).isEmpty();
     }
     return isGateOpen && move.getState() == Move.State.RUNNING;
+  }
+
+  @Override
+  public Optional<String> misfit(Topic topic, Route route, int replicas) {
+    List<Integer> members = Routes.nodes(route.getLeg());
+    if (move().getKeepsReplicas() && members.size() < replicas) {
+      return Optional.of(
+          "it would have %d replicas in place of %d; to move anyway, repeat move start with --accept replication"
+              .formatted(members.size(), replicas));
+    }
+    return members.stream()
+        .flatMap(node -> Stream.ofNullable(host.directory().nodeState(node)))
+        .map(NodeState::getLargestBatch)
+        .filter(limit -> limit > 0)
+        .min(Long::compare)
+        .flatMap(limit -> KafkaFit.oversizedBatch(topic, limit));
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.KafkaNotes;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,12 @@ public interface Adopter {
 
   /** False while the move is paused or cancelled, or a health gate is closed. */
   boolean allowsCuts();
+
+  /**
+   * Why the members cannot take a partition that has so many replicas on Kafka. Its topic may have
+   * been created or changed since the plan.
+   */
+  Optional<String> misfit(Topic topic, Route route, int replicas);
 
   /** Replaces what this node tells others' plans and statuses. */
   void report(KafkaNotes notes);

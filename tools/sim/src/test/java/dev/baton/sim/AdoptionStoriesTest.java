@@ -3,9 +3,11 @@ package dev.baton.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator;
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Digests;
@@ -253,6 +255,29 @@ class AdoptionStoriesTest extends Stories {
   }
 
   @Test
+  void theReleaseIsRefusedWhileAMemberIsDown() {
+    startHeldMove();
+    adopt();
+    follower(0).powerOff();
+    scenario.runFor(10_000);
+
+    assertThat(release().getReason()).contains("below full strength");
+    assertThat(release(Risk.HEALTH).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aTopicThatHasChangedSinceThePlanKeepsItsReplicasAndItsBatches() {
+    startHeldMove();
+    Adopter adopter = leader().process().operator().adopter();
+    Topic topic = leader().process().broker().catalog().topic("orders");
+    Topic raised = topic.toBuilder().putConfigs("max.message.bytes", "50000000").build();
+
+    assertThat(adopter.misfit(topic, route(), 3)).isEmpty();
+    assertThat(adopter.misfit(topic, route(), 4).orElseThrow()).contains("--accept replication");
+    assertThat(adopter.misfit(raised, route(), 3).orElseThrow()).contains("batches of 50000000");
+  }
+
+  @Test
   void aRecoveryLeavesEachPartitionOnItsSideAndInKafkasEpoch() {
     adopt();
     scenario.runFor(1_000);
@@ -386,6 +411,23 @@ class AdoptionStoriesTest extends Stories {
     this.<Reply>await(via, done -> via.operator().adopter().change(change.build(), done));
     assertThat(write(partition).getOffset()).isEqualTo(1);
     return links;
+  }
+
+  private void startHeldMove() {
+    Incarnation via = leader().process();
+    via.operator().adopter().attach(new ScriptedKafka());
+    String to = route().getLeg().getCluster();
+    var request =
+        new Operator.MoveRequest(
+            "kafka", to, List.of(), List.of(), 0, 0, 0, false, true, List.of());
+    Reply started = await(via, done -> via.operator().startMove(request, done));
+    assertThat(started.getStatus()).as(started.getReason()).isEqualTo(Status.OK);
+    scenario.runFor(1_000);
+  }
+
+  private Reply release(Risk... accepted) {
+    Incarnation via = leader().process();
+    return await(via, done -> via.operator().releaseMove(List.of(accepted), done));
   }
 
   private void report(Machine machine, KafkaNotes notes) {

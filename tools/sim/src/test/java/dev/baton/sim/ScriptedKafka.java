@@ -46,7 +46,7 @@ final class ScriptedKafka implements Adopter.KafkaSide {
 
   @Override
   public void survey(List<PartitionId> taken, Consumer<Findings> done) {
-    throw new UnsupportedOperationException();
+    done.accept(new Findings(List.of(), Map.of(), Map.of()));
   }
 
   @Override
