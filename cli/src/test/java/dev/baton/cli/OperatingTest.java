@@ -270,6 +270,21 @@ class OperatingTest {
   }
 
   @Test
+  void aNodeThatAnswersAtItsFormerAddressIsNotItsOwnFormerProcess() throws IOException {
+    try (var renamed = new ScriptedNode()) {
+      var former = new UnheardNode(8, renamed.address(), "127.0.0.1:9192", "named:9292");
+      node.on(
+          AdminRoute.ABANDON,
+          new Answer(200, new Losses("new", false, false, List.of(), List.of(former))),
+          new Answer(200, new Losses("new", true, false, List.of(), List.of())));
+      node.on(AdminRoute.STATUS, newClusterAsSeenBy(7, renamed.address()));
+      renamed.on(AdminRoute.STATUS, newClusterAsSeenBy(8, "named:9292"));
+
+      assertThat(run("abandon", "new", "--accept-loss").exitCode()).isZero();
+    }
+  }
+
+  @Test
   void oneWhoseMachinesDoNotAnswerNeedsTheOperatorsWord() throws IOException {
     try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String address = "127.0.0.1:" + silent.getLocalPort();
@@ -298,7 +313,8 @@ class OperatingTest {
 
   private void expectTheWordToBeNeeded(String address, String peer) {
     var listed =
-        new Losses("new", false, false, List.of(), List.of(new UnheardNode(8, address, peer)));
+        new Losses(
+            "new", false, false, List.of(), List.of(new UnheardNode(8, address, peer, null)));
     List<String> rounds =
         node.on(
             AdminRoute.ABANDON,

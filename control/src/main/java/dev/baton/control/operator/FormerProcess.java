@@ -1,5 +1,6 @@
 package dev.baton.control.operator;
 
+import dev.baton.core.api.UnheardNode;
 import dev.baton.core.proto.NodeInfo;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -10,11 +11,13 @@ final class FormerProcess {
 
   private FormerProcess() {}
 
-  /** Its admin address is the one to try. Nothing if the present process has taken that over. */
-  static Optional<NodeInfo> of(NodeInfo former, NodeInfo present) {
+  /** Nothing if the present process has taken its port over. */
+  static Optional<UnheardNode> of(NodeInfo former, NodeInfo present) {
     String admin = former.getAdminAddress();
     if (!admin.equals(present.getAdminAddress())) {
-      return Optional.of(former);
+      return Optional.of(
+          new UnheardNode(
+              former.getId(), admin, former.getPeerAddress(), present.getAdminAddress()));
     }
     // A loopback address, as the default is, is another port on each machine.
     String machine = hostOf(former.getPeerAddress());
@@ -24,7 +27,7 @@ final class FormerProcess {
       return Optional.empty();
     }
     String there = machine + admin.substring(hostOf(admin).length());
-    return Optional.of(former.toBuilder().setAdminAddress(there).build());
+    return Optional.of(new UnheardNode(former.getId(), there, former.getPeerAddress(), null));
   }
 
   private static String hostOf(String address) {

@@ -119,6 +119,8 @@ record KafkaAbandonment(
         .map(address -> address.replaceFirst(".*://", "").strip())
         .filter(address -> !address.isEmpty())
         .forEach(addresses::add);
-    return addresses.stream().map(address -> new UnheardNode(ID_OF_ALL, address, address)).toList();
+    return addresses.stream()
+        .map(address -> new UnheardNode(ID_OF_ALL, address, address, null))
+        .toList();
   }
 }

@@ -13,7 +13,7 @@ record OperatorsWord(List<Integer> stopped, List<UnheardNode> needed) {
     return new OperatorsWord(
         stopped,
         nodes
-            .map(it -> new UnheardNode(it.getId(), it.getAdminAddress(), it.getPeerAddress()))
+            .map(it -> new UnheardNode(it.getId(), it.getAdminAddress(), it.getPeerAddress(), null))
             .toList());
   }
 

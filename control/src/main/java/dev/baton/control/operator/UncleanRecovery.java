@@ -12,6 +12,7 @@ import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.control.salvage.SurvivingLog;
 import dev.baton.core.api.Operator.RecoverRequest;
 import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.api.UnheardNode;
 import dev.baton.core.call.Calls;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
@@ -196,7 +197,7 @@ final class UncleanRecovery {
               coordinators =
                   TransactionLosses.coordinators(
                       catalog, items, lost.stream().map(LostPartition::id).toList());
-              word = OperatorsWord.about(formerProcesses(lost), word.stopped());
+              word = new OperatorsWord(word.stopped(), formerProcesses(lost).toList());
               if (!lost.isEmpty() && inventory.agreedClockMs().isEmpty()) {
                 failed.accept(HoldingsPoll.noAgreedClock());
               } else if (round.getId() != 0 && !Replies.isOk(word.verdict())) {
@@ -213,7 +214,7 @@ final class UncleanRecovery {
    * other addresses. A node that is back at its own address shows that its former process has
    * ended.
    */
-  private Stream<NodeInfo> formerProcesses(List<LostPartition> lost) {
+  private Stream<UnheardNode> formerProcesses(List<LostPartition> lost) {
     Set<Integer> replaced =
         lost.stream()
             .flatMap(it -> it.item().route().getLeg().getMembersList().stream())

@@ -9,5 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param admin where it would answer
  * @param peer where other nodes reach it. Releases before 0.8.0 do not say
+ * @param successor the other admin address that its replacement advertises, if it has one. The two
+ *     may be names of one port
  */
-public record UnheardNode(int id, String admin, @Nullable String peer) {}
+public record UnheardNode(
+    int id, String admin, @Nullable String peer, @Nullable String successor) {}

@@ -90,7 +90,7 @@ public final class AbandonCommand extends RealmCommand {
     return admin.obtain(AdminClient::status).clusters().stream()
         .filter(it -> it.name().equals(cluster))
         .flatMap(it -> it.nodes().stream())
-        .map(node -> new UnheardNode(node.id(), node.admin(), null))
+        .map(node -> new UnheardNode(node.id(), node.admin(), null, null))
         .toList();
   }
 

@@ -125,6 +125,12 @@ final class StoppedNodes {
     return host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null;
   }
 
+  private static boolean isSuccessor(RealmStatus own, UnheardNode node) {
+    return own.clusters().stream()
+        .flatMap(it -> it.nodes().stream())
+        .anyMatch(it -> it.id() == node.id() && it.admin().equals(node.successor()));
+  }
+
   private static Finding askAtItsAddress(Admin admin, UnheardNode node) {
     Finding port = connect(node);
     if (port != Finding.RUNS) {
@@ -132,7 +138,7 @@ final class StoppedNodes {
     }
     try {
       RealmStatus own = admin.client().at(node.admin(), PROBE_TIMEOUT).status();
-      return own.node() == node.id() && !own.stage().equals("retired")
+      return own.node() == node.id() && !own.stage().equals("retired") && !isSuccessor(own, node)
           ? Finding.RUNS
           : Finding.STOPPED;
     } catch (AdminException failure) {
