@@ -11,8 +11,10 @@ ahead of the clock, which then counted for nothing. A thousand handoffs count as
 
 **Cost.** The bound takes over one leap sooner.
 
-**What is left.** From then on, a backup that has missed two recoveries resumes below the second. So does one that has missed one, if a partition has
-averaged 500,000 records a second since. On paper, no rule by the leg and the clock can pass the next leg's bound. Dropping the bound would give out
-an earlier release's offsets again, as nothing records that a realm has never run one.
+**A backup that had missed two recoveries** still resumed below the second, as no rule by the leg and the clock can pass the next leg's bound. But no earlier release
+runs at level 10. So a realm that gets there with at most 20 leaps counts no more than 21 towards the bound, and the catalog remembers that (`RecoveryJumps.hasFewUntimed`).
 
-**Tests.** `RecoveryStoriesTest.aBackupThatIsRestoredTwiceUsesNoOffsetAgainAfterManyRecoveries`. `norIfItHasMissedTwo` is expected to fail.
+**What is left.** A realm that made over 20 leaps below level 10 keeps the bound. Freezing it there too was rejected on paper: offsets would then rise by only
+500,000 a second, which a partition that loses every copy can have outrun.
+
+**Tests.** `RecoveryStoriesTest.aBackupThatIsRestoredTwiceUsesNoOffsetAgainAfterManyRecoveries` and `norIfItHasMissedTwo`.

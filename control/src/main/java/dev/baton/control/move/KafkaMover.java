@@ -49,7 +49,12 @@ public final class KafkaMover {
           .getAbandonBuilder()
           .setAtMs(nowMs)
           .setEpoch(Math.toIntExact(timeS))
-          .setResumeOffset(RecoveryJumps.resumeOffset(0, route.getLeg().getNumber(), timeS));
+          .setResumeOffset(
+              RecoveryJumps.resumeOffset(
+                  0,
+                  route.getLeg().getNumber(),
+                  timeS,
+                  RecoveryJumps.hasFewUntimed(catalog.content())));
     } else if (catalog.adoptedKafka().getRetired() && KafkaMove.isReleased(route)) {
       change.getDetachBuilder().setEpoch(route.getLeaderEpoch());
     } else if (topic == FreshCopies.State.STARTS_AFRESH && FreshCopies.canDiscard(route)) {

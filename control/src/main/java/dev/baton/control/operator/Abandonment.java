@@ -387,6 +387,7 @@ final class Abandonment {
             .setIndex(-1)
             .setHighestLeg(RecoveryJumps.highestLeg(route, catalog.content()))
             .setLeapTimeS(RecoveryJumps.timeS(route, catalog.content(), clockMs))
+            .setFewUntimedLeaps(RecoveryJumps.hasFewUntimed(catalog.content()))
             .setLeavesGap(true);
     String later = now ? "" : " or later";
     int chosen;

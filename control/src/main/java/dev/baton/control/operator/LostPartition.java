@@ -40,6 +40,7 @@ record LostPartition(
     List<Integer> holders,
     long leg,
     long timeS,
+    boolean fewUntimedLeaps,
     String transactions) {
   static Optional<LostPartition> of(
       Survey.Item item, Inventory inventory, NodeDirectory directory, CatalogContent catalog) {
@@ -75,6 +76,7 @@ record LostPartition(
             inventory.holders(item.id()),
             Math.max(floor, RecoveryJumps.highestLeg(route, catalog)) + RecoveryJumps.LEG,
             RecoveryJumps.timeS(route, catalog, inventory.agreedClockMs().orElse(0)),
+            RecoveryJumps.hasFewUntimed(catalog),
             TransactionLosses.describe(
                 item.id(), best.getLast().getIndex() > 0 ? best : null, inventory)));
   }
@@ -84,7 +86,8 @@ record LostPartition(
   }
 
   LostPartition into(long fencedLeg) {
-    return new LostPartition(item, best, strayNode, holders, fencedLeg, timeS, transactions);
+    return new LostPartition(
+        item, best, strayNode, holders, fencedLeg, timeS, fewUntimedLeaps, transactions);
   }
 
   /**
@@ -107,6 +110,7 @@ record LostPartition(
             .setCopy(best)
             .setStrayNode(strayNode)
             .setLeapTimeS(timeS)
+            .setFewUntimedLeaps(fewUntimedLeaps)
             .setNext(Placer.firstLeg(seats, directory::incarnation).toBuilder().setNumber(leg));
     // Every node shadows control and the catalog, whatever their routes say.
     boolean shared = id().isControl() || id().equals(PartitionId.CATALOG);
@@ -142,7 +146,7 @@ record LostPartition(
         item.name(),
         hasCopy ? best.getNode() : 0,
         id().isData() ? end : -1,
-        id().isData() ? RecoveryJumps.resumeOffset(end, leg, timeS) : -1,
+        id().isData() ? RecoveryJumps.resumeOffset(end, leg, timeS, fewUntimedLeaps) : -1,
         atRisk + transactions,
         recovered);
   }

@@ -22,6 +22,7 @@ import dev.baton.core.proto.Upstream;
 import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.RouteFold;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The state from which a partition goes on in place, after its members have lost too many disks.
@@ -61,7 +62,13 @@ public final class RecoveredState {
     if (leaps > 0) {
       // An adopted Kafka gives its partitions their offsets and leader epochs.
       if (!leg.getUpstream()) {
-        leaveGaps(first.getDataBuilder(), first.build(), leg.getNumber(), leg.getLeapTimeS());
+        leaveGaps(
+            first.getDataBuilder(),
+            first.build(),
+            leg.getNumber(),
+            end ->
+                RecoveryJumps.resumeOffset(
+                    end, leg.getNumber(), leg.getLeapTimeS(), leg.getFewUntimedLeaps()));
         first
             .getRouteBuilder()
             .setLeaderEpoch(RecoveryJumps.epoch(epoch, leaps, leg.getLeapTimeS()))
@@ -114,7 +121,12 @@ public final class RecoveredState {
 
   private Snapshot build() {
     if (next.hasData()) {
-      leaveGaps(next.getDataBuilder(), committed, order.getNext().getNumber(), timeS);
+      long leg = order.getNext().getNumber();
+      leaveGaps(
+          next.getDataBuilder(),
+          committed,
+          leg,
+          end -> RecoveryJumps.resumeOffset(end, leg, timeS, order.getFewUntimedLeaps()));
     } else if (next.hasCatalog()) {
       RecoveryJumps.leap(next.getCatalogBuilder(), leaps, timeS);
     } else if (next.hasKeyed()) {
@@ -175,7 +187,8 @@ public final class RecoveredState {
   }
 
   /** The lost disks may have used lanes that the survivor never did, so every lane gets a gap. */
-  static void leaveGaps(DataState.Builder data, Snapshot committed, long leg, long timeS) {
+  static void leaveGaps(
+      DataState.Builder data, Snapshot committed, long leg, LongUnaryOperator resumeOffset) {
     DataState before = committed.getData();
     var blank =
         Gap.newBuilder().setLeg(leg).setLeaderEpoch(committed.getRoute().getLeaderEpoch()).build();
@@ -183,14 +196,14 @@ public final class RecoveredState {
     if (data.hasTransactions()) {
       data.getTransactionsBuilder().getOpenBuilderList().forEach(it -> it.setBeforeLoss(true));
     }
-    data.addGaps(gap(blank, timeS, data.getEndOffset(), before.getEndOffset()));
+    data.addGaps(gap(blank, resumeOffset, data.getEndOffset(), before.getEndOffset()));
     for (int number = 0; number < PartitionId.LANES; number++) {
       ScheduleLane.Builder lane = laneOf(data, number);
       lane.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true));
       lane.addGaps(
           gap(
               blank,
-              timeS,
+              resumeOffset,
               lane.getEndOffset(),
               laneOf(before.toBuilder(), number).getEndOffset()));
     }
@@ -213,10 +226,11 @@ public final class RecoveredState {
         .orElseGet(() -> data.addLanesBuilder().setNumber(number));
   }
 
-  private static Gap.Builder gap(Gap blank, long timeS, long endOffset, long committedEndOffset) {
+  private static Gap.Builder gap(
+      Gap blank, LongUnaryOperator resumeOffset, long endOffset, long committedEndOffset) {
     return blank.toBuilder()
         .setFrom(endOffset)
-        .setTo(RecoveryJumps.resumeOffset(endOffset, blank.getLeg(), timeS))
+        .setTo(resumeOffset.applyAsLong(endOffset))
         .setUnconfirmedFrom(committedEndOffset);
   }
 }

@@ -1,5 +1,6 @@
 package dev.baton.control.salvage;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Timelines;
 import dev.baton.core.proto.CatalogChange;
@@ -67,6 +68,8 @@ public final class RecoveryJumps {
 
   private static final String HIGHEST_LEG = "leaps.highest.leg";
   private static final String HIGHEST_TIME = "leaps.highest.time";
+  private static final String FEW_UNTIMED = "leaps.few.untimed";
+  private static final int FEW_LEAPS = 20;
 
   /** Topics below this number may have had partitions that the catalog has forgotten. */
   private static final String FORGETFUL_BELOW = "leaps.topics.below";
@@ -90,13 +93,25 @@ public final class RecoveryJumps {
    * Earlier releases have added up to n times 10^12 in their n-th leap, so it passes that too.
    * After some 25 leaps that is ahead of the clock, and must still rise with it to pass a forgotten
    * leap.
+   *
+   * @param fewUntimed see {@link #hasFewUntimed}
    */
-  public static long resumeOffset(long endOffset, long leg, long timeS) {
-    long leaps = leg / LEG;
+  public static long resumeOffset(long endOffset, long leg, long timeS, boolean fewUntimed) {
+    long leaps = fewUntimed ? Math.min(leg / LEG, FEW_LEAPS + 1) : leg / LEG;
     long byTime = timeS * OFFSETS_PER_SECOND;
     return Math.max(
         Math.multiplyExact(leaps * (leaps + 1) / 2, OFFSET) + timeS * OFFSETS_PER_SECOND_AHEAD,
         byTime > endOffset ? byTime : (endOffset / OFFSET + 1) * OFFSET);
+  }
+
+  /**
+   * Whether the realm had made only a few leaps when its level shut earlier releases out. The clock
+   * is then ahead of all that those can have added, however many leaps follow.
+   */
+  public static boolean hasFewUntimed(CatalogContent catalog) {
+    long leg = Math.max(mark(catalog, HIGHEST_LEG), mark(catalog, REGROWN_LEG));
+    return catalog.maintenance().featureLevel() >= FeatureLevel.TIMED_LEAPS
+        && (leg / LEG <= FEW_LEAPS || mark(catalog, FEW_UNTIMED) > 0);
   }
 
   /** The partition's leg, or a later one that it may have leapt to and that nobody remembers. */
@@ -119,6 +134,9 @@ public final class RecoveryJumps {
     var configure = CatalogChange.Configure.newBuilder().setTopic(PartitionId.GROUPS_TOPIC);
     if (leg > mark(catalog, HIGHEST_LEG)) {
       configure.putSet(HIGHEST_LEG, Long.toString(leg));
+      if (hasFewUntimed(catalog)) {
+        configure.putSet(FEW_UNTIMED, "1");
+      }
     }
     if (timeS > mark(catalog, HIGHEST_TIME)) {
       configure.putSet(HIGHEST_TIME, Long.toString(timeS));
@@ -136,6 +154,7 @@ public final class RecoveryJumps {
     return Leg.newBuilder()
         .setNumber(Math.max(1, mark(catalog, REGROWN_LEG)))
         .setLeapTimeS(mark(catalog, REGROWN_TIME))
+        .setFewUntimedLeaps(mark(catalog, REGROWN_LEG) > 0 && hasFewUntimed(catalog))
         .build();
   }
 

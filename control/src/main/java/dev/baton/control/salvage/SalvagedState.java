@@ -23,15 +23,15 @@ public final class SalvagedState {
 
   /** Where new records begin, given the end of the copy. */
   public static long resumeOffset(Inquiry.SalvageOrBuilder order, long endOffset) {
-    return RecoveryJumps.resumeOffset(endOffset, nextLeg(order), order.getLeapTimeS());
+    return RecoveryJumps.resumeOffset(
+        endOffset, nextLeg(order), order.getLeapTimeS(), order.getFewUntimedLeaps());
   }
 
   /**
    * An empty partition starts far on, so that no consumer takes new records for ones it has read.
    */
   public static long offsetAfterTotalLoss(Inquiry.SalvageOrBuilder order) {
-    return RecoveryJumps.resumeOffset(
-        order.getLost().getSealOffset(), nextLeg(order), order.getLeapTimeS());
+    return resumeOffset(order, order.getLost().getSealOffset());
   }
 
   private static long nextLeg(Inquiry.SalvageOrBuilder order) {
@@ -83,7 +83,7 @@ public final class SalvagedState {
       data.getCrossingsBuilder(data.getCrossingsCount() - 1).setSalvaged(true);
       route.setRecovered(true);
       if (order.getIndex() >= 0) {
-        RecoveredState.leaveGaps(data, copy, leg, timeS);
+        RecoveredState.leaveGaps(data, copy, leg, end -> resumeOffset(order, end));
       }
     } else if (next.hasKeyed()) {
       RecoveredState.markRebuilt(next.getKeyedBuilder(), route.getLeaderEpoch());

@@ -1120,7 +1120,7 @@ class RecoveryStoriesTest extends Stories {
     var catalog = CatalogContent.empty();
     long timeS = RecoveryJumps.timeS(lost.build(), catalog, realm.wallClockMs() + HOUR_MS);
 
-    assertThat(RecoveryJumps.resumeOffset(0, leg + RecoveryJumps.LEG, timeS))
+    assertThat(RecoveryJumps.resumeOffset(0, leg + RecoveryJumps.LEG, timeS, false))
         .isGreaterThan(resumedAt + LEAST_GAP_END / 4);
   }
 
@@ -1225,8 +1225,6 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
-  @ExpectedToFail(
-      "Nothing says which of so many leaps an earlier release has made, by its own rule")
   void norIfItHasMissedTwo() throws IOException {
     demandAPassAfterManyRecoveries(1);
   }
