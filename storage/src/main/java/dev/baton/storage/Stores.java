@@ -34,6 +34,7 @@ final class Stores implements DataFolder {
   private static final Logger LOG = LoggerFactory.getLogger(Stores.class);
   private static final String ASIDE = "-aside-";
   private static final String SCRUB_FILE = "scrub";
+  private static final String CLOCK_FILE = "clock";
 
   private final Disk disk;
   private final Disk folder;
@@ -51,6 +52,7 @@ final class Stores implements DataFolder {
   private final ScrubMark scrubMark;
   private final TurnBackMark turnBackMark;
   private volatile TurnBackMark turnBackToSave = TurnBackMark.NONE;
+  private volatile ClockMark clockMark;
   private volatile StoreOwner owner;
   private boolean hasTailFiles;
 
@@ -83,6 +85,11 @@ final class Stores implements DataFolder {
             .loadIfSound(disk, SCRUB_FILE)
             .map(fields -> new ScrubMark(PartitionId.unpack(fields.getLong()), fields.getLong()))
             .orElse(ScrubMark.START);
+    clockMark =
+        FileKind.CLOCK_MARK
+            .loadIfSound(disk, CLOCK_FILE)
+            .map(fields -> new ClockMark(fields.getLong(), fields.getLong()))
+            .orElse(ClockMark.NONE);
     turnBackMark = TurnBackFile.load(disk);
   }
 
@@ -162,6 +169,22 @@ final class Stores implements DataFolder {
   @Override
   public void saveScrubMark(ScrubMark mark) {
     workers.inBackground(() -> write(mark));
+  }
+
+  @Override
+  public ClockMark clockMark() {
+    return clockMark;
+  }
+
+  @Override
+  public void saveClockMark(ClockMark mark) {
+    clockMark = mark;
+    workers.inBackground(this::writeClockMark);
+  }
+
+  private synchronized void writeClockMark() throws IOException {
+    ClockMark latest = clockMark;
+    FileKind.save(disk, CLOCK_FILE, FileKind.CLOCK_MARK.header(latest.boot(), latest.leadMs()));
   }
 
   private synchronized void noteTailFiles() throws IOException {

@@ -303,6 +303,7 @@ public final class Node {
             catalog,
             broker,
             ports.coordinators(),
+            ports.folder(),
             config.producerLimits(),
             config.heapBytes());
     gate = new FeatureGate(host);

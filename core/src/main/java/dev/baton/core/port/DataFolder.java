@@ -28,6 +28,11 @@ public interface DataFolder {
     public static final TurnBackMark NONE = new TurnBackMark(0, List.of());
   }
 
+  /** How far the realm's clock was ahead of monotonic time in one {@link Scheduler.Boot}. */
+  record ClockMark(long boot, long leadMs) {
+    public static final ClockMark NONE = new ClockMark(0, 0);
+  }
+
   /** The stores are the same for the whole of a run. */
   List<SetAside> setAside();
 
@@ -54,4 +59,10 @@ public interface DataFolder {
 
   /** Saves it in the background. A crash may bring back an earlier one. */
   void saveScrubMark(ScrubMark mark);
+
+  /** The last that this run or an earlier one has saved. */
+  ClockMark clockMark();
+
+  /** Saves it in the background. A crash may bring back an earlier one. */
+  void saveClockMark(ClockMark mark);
 }

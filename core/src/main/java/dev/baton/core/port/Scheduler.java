@@ -32,6 +32,18 @@ public interface Scheduler {
 
   default void addLostTime(long ms) {}
 
+  /**
+   * One run of a machine, whose monotonic time goes on while no process runs.
+   *
+   * @param id zero if it is unknown
+   * @param originMs its time when {@link #nowMs} was zero
+   */
+  record Boot(long id, long originMs) {}
+
+  default Boot boot() {
+    return new Boot(0, 0);
+  }
+
   /** Epoch time. It may jump, so it is only for timestamps and retention. */
   long wallClockMs();
 

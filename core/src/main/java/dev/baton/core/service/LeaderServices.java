@@ -15,6 +15,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.ClockSteps;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.DataFolder;
 import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -92,6 +93,7 @@ public final class LeaderServices {
       CatalogCopy catalog,
       Broker broker,
       GroupShard.CoordinatorFactory coordinators,
+      DataFolder folder,
       ProducerLimits producerLimits,
       long heapBytes) {
     this.host = host;
@@ -101,7 +103,7 @@ public final class LeaderServices {
     this.deliveries = new WriteBudget(host, Math.clamp(heapBytes / 32, 4 << 20, 128 << 20));
     this.producerBudget = new ProducerBudget(host, replicas, producerLimits);
     this.groupBudget = new GroupBudget(host, replicas, heapBytes);
-    this.realmClock = new RealmClock(host, catalog);
+    this.realmClock = new RealmClock(host, catalog, folder);
     this.retentionChecks = new RetentionChecks(host, catalog);
     this.kafkaTopicChecks = new KafkaTopicChecks(host, catalog);
     this.compactions = compactions;

@@ -38,6 +38,11 @@ record StripedScheduler(Stripes stripes, Scheduler loop) implements Scheduler {
   }
 
   @Override
+  public Boot boot() {
+    return loop.boot();
+  }
+
+  @Override
   public long lostMs() {
     return loop.lostMs();
   }

@@ -7,10 +7,15 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.kafka.socket.BootClock;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -84,6 +89,16 @@ public final class ProtocolLoop extends PacedLoop implements Scheduler {
       taskMs = nowMs();
     }
     return taskMs;
+  }
+
+  @Override
+  public Boot boot() {
+    try {
+      String id = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+      return new Boot(UUID.fromString(id).getLeastSignificantBits(), originNanos / 1_000_000);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   @Override

@@ -29,6 +29,7 @@ public enum FileKind {
   ERASURES("BTER", 1),
   STORE_OWNER("BTOW", 2),
   SCRUB_MARK("BTSC", 1),
+  CLOCK_MARK("BTCL", 1),
   ORIGIN("BTOR", 1),
   TURN_BACK("BTTB", 1);
 

@@ -190,16 +190,35 @@ class ClockStoriesTest extends Stories {
     assertThat(scenario.readAll(partition)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void recordsAgeByTheTrueLengthOfAnOutageInWhichTheClocksAreSetForward(int nodes) {
+    start(nodes, 0);
+    limitRetention(TopicSetting.RETENTION_MS, 60_000);
+    scenario.write(partition, 5);
+    scenario.runFor(1_000);
+
+    realm.machines().forEach(Machine::kill);
+    setInTurn(realm.machines(), 8);
+    scenario.runFor(25_000);
+    realm.machines().forEach(Machine::start);
+    scenario.runFor(25_000);
+    assertThat(scenario.readAll(partition)).hasSize(5);
+
+    scenario.runFor(20_000);
+    assertThat(scenario.readAll(partition)).isEmpty();
+  }
+
   @Test
   @ExpectedToFail(
       value = "It looks like an outage of that length",
       withExceptions = AssertionError.class)
-  void clocksThatAreSetForwardWhileEveryNodeIsDownExpireNothing() {
+  void clocksThatAreSetForwardWhileEveryMachineIsOffExpireNothing() {
     start(3, 0);
     limitRetention(TopicSetting.RETENTION_MS, 6 * DAY_MS);
     scenario.write(partition, 5);
 
-    realm.machines().forEach(Machine::kill);
+    realm.machines().forEach(Machine::powerOff);
     setInTurn(realm.machines(), 8);
     realm.machines().forEach(Machine::start);
     scenario.runFor(20_000);

@@ -109,7 +109,9 @@ public final class Incarnation {
 
   /** Opens the machine's disk and replays its journal, in the same steps as the server. */
   static Incarnation recover(Realm realm, Machine machine, Dice dice, long id) throws IOException {
-    var loop = new Loop(machine.id(), realm.timeline(), dice.fork(), machine::wallClockMs);
+    var loop =
+        new Loop(
+            machine.id(), realm.timeline(), dice.fork(), machine::wallClockMs, machine.bootId());
     Drive drive = machine.drive();
     Executor diskWork =
         task -> realm.timeline().afterMicros(drive.workMicros(), () -> loop.run(task));

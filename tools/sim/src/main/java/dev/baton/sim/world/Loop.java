@@ -46,6 +46,7 @@ final class Loop implements Scheduler {
   private final List<Runnable> backlog = new ArrayList<>();
   private final Queue<Runnable> requests = new ArrayDeque<>();
   private final long originMicros;
+  private final long bootId;
   private Executor wrapper = Runnable::run;
   private boolean paused;
   private boolean descheduled;
@@ -57,7 +58,8 @@ final class Loop implements Scheduler {
   private long cpuMicros;
   private long occupiedMicros;
 
-  Loop(int node, Timeline timeline, Dice dice, LongSupplier wallClockMs) {
+  Loop(int node, Timeline timeline, Dice dice, LongSupplier wallClockMs, long bootId) {
+    this.bootId = bootId;
     this.node = node;
     this.timeline = timeline;
     this.dice = dice;
@@ -68,6 +70,11 @@ final class Loop implements Scheduler {
   @Override
   public long nowMs() {
     return (originMicros + timeline.nowMicros()) / 1000;
+  }
+
+  @Override
+  public Boot boot() {
+    return new Boot(bootId, -originMicros / 1000);
   }
 
   @Override

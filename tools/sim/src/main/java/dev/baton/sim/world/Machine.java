@@ -25,6 +25,7 @@ public final class Machine {
   private final SimulatedCleaner cleaner = new SimulatedCleaner();
   private final Set<Integer> incarnations = new HashSet<>();
   private NodeInfo info;
+  private int boots;
   private String lastRefusal = "";
   private @Nullable Incarnation process;
   private long clockSkewMs;
@@ -116,6 +117,10 @@ public final class Machine {
     info = info.toBuilder().setPeerAddress(address).build();
   }
 
+  long bootId() {
+    return (long) id() << Integer.SIZE | boots;
+  }
+
   boolean listensAt(String address) {
     return info.getPeerAddress().equals(address);
   }
@@ -138,6 +143,7 @@ public final class Machine {
   /** Peers hear nothing, and unsynced writes are dropped or torn. */
   public void powerOff() {
     realm.trace().headline("power off " + this);
+    boots++;
     halt();
     drive.losePower();
   }
