@@ -52,6 +52,7 @@ public final class CheckpointFile {
 
   /** Puts an empty one where there is none, or one that an earlier build has let grow stale. */
   void ensure(long startPosition) throws IOException {
+    store.delete(DRAFT);
     if (find(store, diskId).filter(it -> it.number() >= startPosition).isEmpty()) {
       FileKind.save(store, NAME, FileKind.CHECKPOINT.header(diskId, startPosition));
     }

@@ -284,7 +284,7 @@ class CompactionSafetyStoriesTest extends CompactionStories {
     Machine full = follower(0);
     full.drive().shrink(1 << 20, 150_000);
     // Fewer could fit in the room that a checkpoint frees, and be copied with no compaction.
-    while (count(Event.SKIPPED_FOR_DISK) < 60) {
+    while (count(Event.SKIPPED_FOR_DISK) < 200) {
       scenario.write(partition, 20);
       scenario.runFor(100);
     }
