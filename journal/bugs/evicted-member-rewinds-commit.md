@@ -18,7 +18,7 @@ Of 24 paused Java 4.4 members whose coordinators had been killed, 11 rewound the
 **Third fix.** The note lasted only for the term, so a second change of coordinator between that heartbeat and the repeat lost it. The shard now logs it, in one write before the answer and one to drop it.
 A new term keeps it for 60 s again (`MemberEpochTest.itDoesNotRewindIfTheCoordinatorChangesAgainBeforeItsRepeat`).
 
-**What remains.** A member that has also passed `max.poll.interval.ms` may drop its epoch with no heartbeat, and its commit is then stored if the group is empty, as in Kafka.
+A member that has also passed `max.poll.interval.ms` drops its epoch with no heartbeat. That was [fixed later](slow-member-rewinds-commit.md).
 
 **Cost.** The first commit on a connection is validated twice. For 60 s after its eviction, a member that reads no offsets, as it seeks in its listener, cannot lower one.
 

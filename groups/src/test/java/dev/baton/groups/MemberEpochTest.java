@@ -186,6 +186,35 @@ final class MemberEpochTest extends RealmFixture {
     assertThat(woken.commit(new Member("first", joined.memberEpoch()), 10)).isEqualTo(Errors.NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatDropsItsEpochUntoldDoesNotRewindItsSuccessor(boolean leaves) {
+    var slow = Connection.ofJava(realm.one);
+    var before = slow.subscribe("first", TOPIC);
+    if (leaves) {
+      slow.beat(staying(before).setMemberEpoch(-1));
+    }
+    realm.clock.advance(60_000);
+    commitAndLeave("second", 100);
+    shard.handOff(realm.two);
+    realm.clock.advance(300_000);
+    var woken = Connection.ofJava(realm.two);
+
+    assertThat(woken.commit(new Member("first", -1), 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(woken.committed()).isEqualTo(100);
+    assertThat(woken.commit(new Member("first", -1), 101)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void aFormerMemberLowersItsOwnOffsetAndANonMemberAnybodys() {
+    commitAndLeave("first", 100);
+    var former = Connection.ofJava(realm.one);
+
+    assertThat(former.commit(new Member("first", -1), 50)).isEqualTo(Errors.NONE);
+    assertThat(former.commit(new Member("first", -1), 40)).isEqualTo(Errors.NONE);
+    assertThat(Connection.ofJava(realm.one).commit(Member.NONE, 10)).isEqualTo(Errors.NONE);
+  }
+
   @Test
   void itDoesNotRewindIfTheCoordinatorChangesAgainBeforeItsRepeat() {
     wakeAfterASuccessorHasCommitted(100);
@@ -223,14 +252,18 @@ final class MemberEpochTest extends RealmFixture {
     assertThat(count(new Connection(realm.two).subscribe("b", TOPIC))).isEqualTo(2);
   }
 
+  private void commitAndLeave(String id, long offset) {
+    var connection = Connection.ofJava(realm.one);
+    var joined = connection.subscribe(id, TOPIC);
+    connection.commit(new Member(id, joined.memberEpoch()), offset);
+    connection.beat(staying(joined).setMemberEpoch(-1));
+  }
+
   /** The member "first" finds its new coordinator, and hears that it has been evicted. */
   private Connection wakeAfterASuccessorHasCommitted(long offset) {
     var before = Connection.ofJava(realm.one).subscribe("first", TOPIC);
     realm.clock.advance(60_000);
-    var next = Connection.ofJava(realm.one);
-    var joined = next.subscribe("second", TOPIC);
-    next.commit(new Member("second", joined.memberEpoch()), offset);
-    next.beat(staying(joined).setMemberEpoch(-1));
+    commitAndLeave("second", offset);
     shard.handOff(realm.two);
     var woken = Connection.ofJava(realm.two);
     assertThat(woken.beat(staying(before)).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());

@@ -180,7 +180,8 @@ final class OffsetBatch {
         term.kafka().budget().requireForNewcomer();
       }
       CommitPartitionValidator validator = validateMember(request, stores);
-      if (term.evictions().mayRepeatOldCommit(group, request.memberId()) && lowersAnOffset()) {
+      if ((term.evictions().mayRepeatOldCommit(group, request.memberId()) && lowersAnOffset())
+          || rewindsSuccessor(request)) {
         throw Errors.UNKNOWN_MEMBER_ID.exception();
       }
       // Kafka has nothing to validate in the member's current epoch.
@@ -192,6 +193,32 @@ final class OffsetBatch {
       refuseAll(refusal);
       return false;
     }
+  }
+
+  /**
+   * A Java KIP-848 member that has passed {@code max.poll.interval.ms} drops its epoch by itself,
+   * and commits what it has handled under its member id alone. An empty group would take that for
+   * the commit of a consumer with {@code assign}, which in Java names no member.
+   */
+  private boolean rewindsSuccessor(OffsetCommitRequestData asked) {
+    if (generation() > 0 || asked.memberId().isEmpty() || !pending.origin().getJava()) {
+      return false;
+    }
+    for (Write write : writes) {
+      Committer last = requireNonNull(write.last);
+      if (last.isAbove(write.commit.getOffset())
+          && last.identity != identity()
+          && !isByMember(last, asked.memberId())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isByMember(Committer last, String memberId) {
+    return last.generation > 0
+        && last.identity
+            == Committer.identity(term.hasher(), last.generation, memberId, pending.origin());
   }
 
   private boolean lowersAnOffset() {
@@ -245,12 +272,9 @@ final class OffsetBatch {
   private boolean isOwnOfAnotherEpoch(Committer last) {
     return request != null
         && generation() > 0
-        && last.generation > 0
         && last.generation != generation()
         && term.kafka().hasMemberEpochs(group)
-        && last.identity
-            == Committer.identity(
-                term.hasher(), last.generation, request.memberId(), pending.origin());
+        && isByMember(last, request.memberId());
   }
 
   /** Tokens are given in the order of validation. */
