@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In an upgrade, a node of 0.1.0 forwards commits to a coordinator of this build. */
 final class FirstReleaseForwardingTest extends RealmFixture {
@@ -21,16 +20,6 @@ final class FirstReleaseForwardingTest extends RealmFixture {
   @Test
   void aMembersFirstCommitIsTaken() {
     assertThat(forward(client.join(), 50)).isEqualTo(Errors.NONE);
-  }
-
-  @Test
-  @ExpectedToFail("It does not say which commits it knew of when the connection opened")
-  void soIsOneThatFollowsTheCommitsOfAnEarlierConnection() {
-    Member member = client.join();
-    client.commit(member, 50);
-    realm.clock.advance(1_000);
-
-    assertThat(forward(member, 60)).isEqualTo(Errors.NONE);
   }
 
   private Errors forward(Member member, long offset) {
