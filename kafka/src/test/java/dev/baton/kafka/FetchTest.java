@@ -31,7 +31,6 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FetchTest extends OnFakeRealm {
   @AutoClose private RawClient producer;
@@ -351,9 +350,6 @@ class FetchTest extends OnFakeRealm {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a read in progress is always waited for",
-      withExceptions = AssertionError.class)
   void aFetchWhoseReadHangsIsRefusedOnceTheLeadHasGone() throws Exception {
     write(client, 1, batch(1));
     realm.run(() -> realm.old.heldReads = new ArrayList<>());

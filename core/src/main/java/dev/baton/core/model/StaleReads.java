@@ -2,7 +2,7 @@ package dev.baton.core.model;
 
 /** For how long a node that does not lead a partition may serve it from what it last heard. */
 public final class StaleReads {
-  /** From its last question to the leader, if it has consumers in its zone. */
+  /** From its last question to the leader, if it has consumers. */
   public static final long FOLLOWER_MS = 1_400;
 
   /** From the start of the next term, until it has stepped down and sent its consumers on. */

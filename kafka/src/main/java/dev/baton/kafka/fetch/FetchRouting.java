@@ -94,7 +94,7 @@ final class FetchRouting {
       return false;
     }
     FollowerLease.State lease =
-        zone.isEmpty() || redirects.isLedHere(route)
+        zone.isEmpty() || redirects.isLedHere(route) || tail.abandonedReads > 0
             ? FollowerLease.State.NONE
             : context.readReplicas().leaseHere(zone, tail, route);
     if (lease == FollowerLease.State.AWAITED) {
@@ -113,7 +113,8 @@ final class FetchRouting {
     } else if ((redirects.isLedHere(route) || lease != FollowerLease.State.NONE)
         && mustLearnEpoch(cursor, partition, route)) {
       poll.refuse(cursor, Errors.FENCED_LEADER_EPOCH, leaderOf(route));
-    } else if (mayHaveMissedDeletion(tail)) {
+    } else if (mayHaveMissedDeletion(tail)
+        || replicaLease(tail, offset) == FollowerLease.State.AWAITED) {
       awaitLease(cursor, tail);
     } else if (offset < 0) {
       poll.refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
@@ -142,6 +143,29 @@ final class FetchRouting {
   private Redirect leaderOf(Route route) {
     Redirect leader = redirects.of(exchange.client(), route);
     return leader == null ? redirects.here(exchange.client(), route.getLeaderEpoch()) : leader;
+  }
+
+  /** Whether this node's replica lacks the records at that offset, or may not serve them. */
+  boolean readsAtLeader(Tail tail, long offset) {
+    return replicaLease(tail, offset) != FollowerLease.State.HELD;
+  }
+
+  /** A leader waits only for leases before it acknowledges a deletion, whomever a node serves. */
+  private FollowerLease.State replicaLease(Tail tail, long offset) {
+    if (tail.isOnlyAtLeader(offset, readCommitted)) {
+      return FollowerLease.State.NONE;
+    }
+    if (offset >= tail.readableEnd(readCommitted) || leads(tail)) {
+      return FollowerLease.State.HELD;
+    }
+    return tail.abandonedReads > 0 ? FollowerLease.State.NONE : tail.lease().state();
+  }
+
+  boolean leads(Tail tail) {
+    Route route = tail.route();
+    return route != null
+        && redirects.isLedHere(route)
+        && !mirror.lostLeads().contains(tail.partition);
   }
 
   /** An answer now would have to refuse a partition that can be served in a moment. */

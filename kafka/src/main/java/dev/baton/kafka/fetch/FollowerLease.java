@@ -8,11 +8,11 @@ import dev.baton.kafka.mirror.Mirror;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether a follower keeps up well enough to serve its zone's consumers. It cannot tell a quiet
- * partition from a leader that no longer feeds it. So while it has such consumers it keeps asking
- * where the partition ends, and serves them only if it has reached a recent answer. A deletion of
- * records is acknowledged only once the earlier answers have run out. After a stall a leader asks
- * too.
+ * Whether a replica that does not lead keeps up well enough to serve consumers. It cannot tell a
+ * quiet partition from a leader that no longer feeds it. So while it has such consumers it keeps
+ * asking where the partition ends, and serves them only if it has reached a recent answer. A
+ * deletion of records is acknowledged only once the earlier answers have run out. After a stall a
+ * leader asks too.
  */
 final class FollowerLease {
   enum State {

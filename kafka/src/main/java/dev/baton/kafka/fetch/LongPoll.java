@@ -18,6 +18,7 @@ import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.wire.Exchange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One Fetch request. It reads the session's changed partitions until it has enough bytes, an error
- * to report or no time left. A read in progress is always waited for: a slow one that was dropped
+ * to report or no time left. A read at the leader is always waited for: a slow one that was dropped
  * would be dropped again by every later fetch.
  *
  * <p>Each read from the store first gets a loan of the node's {@link ReadRoom}. A poll waits for
@@ -46,6 +47,8 @@ final class LongPoll {
 
   private record Leased(Broker.Reading reading, ReadLease lease) {}
 
+  private record PendingRead(Share share, Tail tail, long bytes, boolean atLeader, long sinceMs) {}
+
   private interface Read {
     void start(
         Broker core,
@@ -59,6 +62,9 @@ final class LongPoll {
   /** How often a poll that holds room, and waits for more records, looks whether others need it. */
   private static final long HOLDING_CHECK_MS = 100;
 
+  /** How long it waits for this node's store, if another node leads the partition. */
+  private static final long HUNG_READ_MS = 1_000;
+
   /** What a waiting poll may keep of batches that the client loop shares, without counting it. */
   private static final int FREE_BYTES = 16 << 10;
 
@@ -71,6 +77,7 @@ final class LongPoll {
   private final FetchRouting routing;
   private final Consumer<Loan> onGranted = this::onGranted;
   private final FetchAnswer answer = new FetchAnswer();
+  private final List<PendingRead> reads = new ArrayList<>(0);
   private final boolean readCommitted;
   private final int maxWaitMs;
   private final long startedAtMs;
@@ -78,8 +85,7 @@ final class LongPoll {
   private int maxBytes;
 
   private Scheduler.@Nullable Timer deadline;
-  private Scheduler.@Nullable Timer roomCheck;
-  private int readsInProgress;
+  private Scheduler.@Nullable Timer nextCheck;
   private long bytesBeingRead;
   private int largestBatchBytes;
 
@@ -221,6 +227,9 @@ final class LongPoll {
     }
     advancing = true;
     wantedBytes = 0;
+    if (!reads.isEmpty()) {
+      abandonHungReads();
+    }
     while (wantedBytes == 0 && isWorthReadingMore()) {
       Cursor cursor = session.nextChanged();
       if (cursor == null) {
@@ -229,7 +238,10 @@ final class LongPoll {
       examine(cursor);
     }
     advancing = false;
-    if (readsInProgress == 0 && !waitsOn()) {
+    if (!reads.isEmpty()) {
+      checkAgainIn(HUNG_READ_MS);
+    }
+    if (reads.isEmpty() && !waitsOn()) {
       respond();
     } else if (deadline == null) {
       long leftMs = startedAtMs + maxWaitMs - mirror.scheduler().nowMs();
@@ -243,7 +255,7 @@ final class LongPoll {
       return !answer.holdsRoom() && waitsForRoom();
     }
     if (routing.awaitsLease() && isWorthReadingMore()) {
-      checkRoomIn(FetchRouting.RETRY_MS);
+      checkAgainIn(FetchRouting.RETRY_MS);
       return true;
     }
     if (mayAnswer()) {
@@ -254,7 +266,7 @@ final class LongPoll {
       countedBytes = answer.bytes();
     }
     if (answer.holdsRoom() || exchange.holdsPartitionRoom()) {
-      checkRoomIn(HOLDING_CHECK_MS);
+      checkAgainIn(HOLDING_CHECK_MS);
     }
     boolean hasWaited = mirror.scheduler().nowMs() - startedAtMs >= HOLDING_CHECK_MS;
     if (exchange.holdsPartitionRoom() && hasWaited && exchange.isPartitionRoomAwaited()) {
@@ -270,17 +282,17 @@ final class LongPoll {
       return false;
     }
     if (leftMs > 0) {
-      checkRoomIn(leftMs);
+      checkAgainIn(leftMs);
     }
     turn.await(wantedBytes, onGranted);
     return true;
   }
 
-  private void checkRoomIn(long delayMs) {
-    if (roomCheck != null) {
-      roomCheck.cancel();
+  private void checkAgainIn(long delayMs) {
+    if (nextCheck != null) {
+      nextCheck.cancel();
     }
-    roomCheck = mirror.scheduler().after(delayMs, this::wake);
+    nextCheck = mirror.scheduler().after(delayMs, this::wake);
   }
 
   private void onGranted(Loan loan) {
@@ -357,7 +369,8 @@ final class LongPoll {
     int shareBytes = cursor.share == null ? 0 : cursor.share.bytes;
     long room = Math.min((long) cursor.maxBytes - shareBytes, roomLeft() - bytesBeingRead);
     int limit = Math.clamp(room, 1, maxBytes);
-    Broker.Reading cached = tail.readCached(offset, limit, readCommitted);
+    boolean atLeader = routing.readsAtLeader(tail, offset);
+    Broker.Reading cached = tail.readCached(offset, limit, readCommitted, atLeader);
     if (cached != null) {
       finishRead(beginRead(cursor, tail), tail, cached);
       return;
@@ -373,11 +386,12 @@ final class LongPoll {
       return;
     }
     Share share = beginRead(cursor, tail);
-    long expectedBytes = Math.max(limit, tail.batchCost / 2);
+    var pending =
+        new PendingRead(
+            share, tail, Math.max(limit, tail.batchCost / 2), atLeader, mirror.scheduler().nowMs());
     share.reading = true;
-    readsInProgress++;
-    bytesBeingRead += expectedBytes;
-    boolean atLeader = tail.isOnlyAtLeader(offset, readCommitted);
+    reads.add(pending);
+    bytesBeingRead += pending.bytes();
     Read read =
         atLeader
             ? (readCommitted ? Broker::readCommittedAtLeader : Broker::readAtLeader)
@@ -392,15 +406,44 @@ final class LongPoll {
                 loan,
                 got -> done.accept(new Leased(got, core.readLease(tail.partition)))),
         leased -> {
+          if (!stopAwaiting(pending)) {
+            tail.abandonedReads--;
+            loan.release();
+            return;
+          }
           Broker.Reading reading = leased.reading();
           tail.readLease = leased.lease();
           cursor.failedAtLeader |= atLeader && reading.status() != Status.OK;
-          share.reading = false;
-          readsInProgress--;
-          bytesBeingRead -= expectedBytes;
           onRead(share, tail, reading, loan);
           wake();
         });
+  }
+
+  /** False if it was abandoned before. */
+  private boolean stopAwaiting(PendingRead read) {
+    boolean wasAwaited = reads.remove(read);
+    if (wasAwaited) {
+      read.share().reading = false;
+      bytesBeingRead -= read.bytes();
+    }
+    return wasAwaited;
+  }
+
+  /** A node whose disk hangs loses its leads, and must not keep their consumers. */
+  private void abandonHungReads() {
+    long nowMs = mirror.scheduler().nowMs();
+    if (nowMs - startedAtMs < HUNG_READ_MS) {
+      return;
+    }
+    for (PendingRead read : List.copyOf(reads)) {
+      if (nowMs - read.sinceMs() >= HUNG_READ_MS
+          && !read.atLeader()
+          && !routing.leads(read.tail())) {
+        stopAwaiting(read);
+        read.tail().abandonedReads++;
+        session.queueFirst(read.share().cursor);
+      }
+    }
   }
 
   private @Nullable Loan borrow(long bytes) {
@@ -520,8 +563,8 @@ final class LongPoll {
     if (deadline != null) {
       deadline.cancel();
     }
-    if (roomCheck != null) {
-      roomCheck.cancel();
+    if (nextCheck != null) {
+      nextCheck.cancel();
     }
     turn.stopWaiting(onGranted);
     session.setPoll(null);

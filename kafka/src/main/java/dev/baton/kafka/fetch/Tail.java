@@ -35,6 +35,9 @@ final class Tail implements Broker.Watcher {
   /** The replica's, as of that read. The batches here are its copies, and no fresher. */
   ReadLease readLease = ReadLease.NONE;
 
+  /** Reads of the replica that took too long for their fetches, and have yet to end. */
+  int abandonedReads;
+
   private final ObjIntConsumer<Tail> whenCached;
   private final Broker.Watch watch;
   private final Mirror mirror;
@@ -119,9 +122,10 @@ final class Tail implements Broker.Watcher {
   }
 
   /** As {@link Broker#read} or {@link Broker#readCommitted}, or null if that must be asked. */
-  Broker.@Nullable Reading readCached(long offset, int maxBytes, boolean readCommitted) {
-    boolean atLeader = isOnlyAtLeader(offset, readCommitted);
-    long start = atLeader ? requireNonNull(leader).startOffset() : startOffset;
+  Broker.@Nullable Reading readCached(
+      long offset, int maxBytes, boolean readCommitted, boolean atLeader) {
+    long start =
+        isOnlyAtLeader(offset, readCommitted) ? requireNonNull(leader).startOffset() : startOffset;
     if (offset < start || offset > endOffset()) {
       return null;
     }
