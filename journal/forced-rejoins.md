@@ -19,6 +19,7 @@ client id. [Sarama dropped the offsets that it kept elsewhere](bugs/sarama-own-o
 | The same for a group that has never committed | It may have read everything, and would do so again at every upgrade. So only up to 100 records, which covers a first record that comes during the rejoin |
 | Store that start as a commit | A group that never commits would go back to it at every restart |
 | Infer the reset policy from fetches or first commits | Each rule that we tried on paper takes a paused member with a namesake for one that starts at the end |
+| Take it from a ListOffsets on the member's own connection | **Chosen later**, [for kafkajs](bugs/kafkajs-start-at-end-skips.md) |
 | Hold writes to those partitions during the rejoin | Sound, and the only way left to close the gap. Not built: a drain changes those leaders at that very time, and one consumer would stall all producers of a partition |
 
 A record that comes while a forwarded poll waits only ends that poll. By kafkajs's source, it would otherwise be handled twice if the client had turned to the leader meanwhile.

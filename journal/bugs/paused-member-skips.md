@@ -1,6 +1,6 @@
 # A paused member with no commit skipped records in a drain
 
-**Replaced since.** The earlier offsets that were given for the end, and their tests, [are gone](../forced-rejoins.md).
+**Replaced since.** The earlier offsets that were given for the end, and their tests, [are gone](../forced-rejoins.md), and with them what is said below of namesakes. kafkajs has [another fix](kafkajs-start-at-end-skips.md).
 
 **Found by** reading what [the fix for rejoins](move-skips-uncommitted-partitions.md) left open, and then shown on real processes.
 

@@ -12,8 +12,6 @@ and it got all 150.
 **Fix.** A member's negative commit voids that partition's start, and the OffsetFetch that follows logs a new one (`StartingPoints.onSeekToEnd`).
 Giving no start after such a commit was rejected: many applications begin with that seek, and would skip again if they were paused.
 
-**What remains.** For 30 s after a rejoin that a change has caused, a seek to the end can be given the member's last fetch, so it skips less than it meant to. That was reasoned, and not run.
-
 **Cost.** Two writes to the group's shard for a seek to the end.
 
 **Test.** `StartingPointTest.eachSeekToTheEndIsANewStart`.

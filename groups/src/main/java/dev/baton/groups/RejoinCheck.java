@@ -16,7 +16,7 @@ import dev.baton.groups.request.Asker;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.routing.GroupClient;
-import java.nio.ByteBuffer;
+import dev.baton.groups.shard.ClassicAssignments;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
@@ -35,7 +34,6 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.common.requests.RequestHeader;
 
 /**
@@ -135,13 +133,7 @@ public final class RejoinCheck {
 
   private void checkAssignment(
       Member member, byte[] assignment, Set<TopicPartition> committed, Runnable done) {
-    List<TopicPartition> assigned;
-    try {
-      assigned = ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(assignment)).partitions();
-    } catch (SchemaException _) {
-      // It was given no partitions, is in a rebalance that resets them anyway, or is no consumer.
-      assigned = List.of();
-    }
+    List<TopicPartition> assigned = ClassicAssignments.partitionsIn(assignment);
     clearIfEmpty(member, assigned.stream().filter(it -> !committed.contains(it)).iterator(), done);
   }
 

@@ -83,6 +83,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
   private final KafkaShard kafka;
   private final Sequencer sequencer;
   private final Membership membership;
+  private final StartingPoints starts;
   private final OffsetWriter writer;
   private final OffsetReader reader;
   private final GroupAdmin admin;
@@ -112,7 +113,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     sequencer = new Sequencer(shard);
     var store = new OffsetStore(shard, log);
     var committers = new Committers(log, topicIndex, store, sequencer);
-    var starts = new StartingPoints(shard, log, kafka);
+    starts = new StartingPoints(shard, log, kafka);
     var evictions = new Evictions(shard, log);
     membership = new Membership(shard, log, kafka, sequencer, starts, evictions);
     clock = new ServedClock(shard, log);
@@ -193,6 +194,11 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
       pages.write(call.getImportPage(), done);
     } else if (call.hasImportPage()) {
       done.accept(Replies.of(Status.OVERLOADED, "the shard's groups are loading"));
+    } else if (call.hasStartAtEnd() && loaded && !log.isEnded()) {
+      starts.onStartAtEnd(call.getStartAtEnd());
+      done.accept(Replies.of(Status.OK));
+    } else if (call.hasStartAtEnd()) {
+      done.accept(Replies.of(Status.NO_LEADER));
     } else if (!call.hasTransaction()) {
       handle(PendingRequest.forwarded(call, sequencer::next, done));
     } else if (call.getTransaction().hasMarker()) {
@@ -303,7 +309,10 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     }
     boolean known =
         call.getFormat() == ClientCall.FORMAT
-            && (call.hasTransaction() || call.hasImportPage() || isSupported(call));
+            && (call.hasTransaction()
+                || call.hasImportPage()
+                || call.hasStartAtEnd()
+                || isSupported(call));
     return known ? call : null;
   }
 

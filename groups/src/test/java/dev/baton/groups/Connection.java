@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -63,6 +65,10 @@ final class Connection {
   boolean admin;
   boolean seeksByCommit;
   boolean rejoinsToFollow;
+
+  /** What it gives itself as its group's leader. */
+  List<TopicPartition> assigned = List.of();
+
   Set<Integer> newBrokers = Set.of();
   AnswerRoom room = new AnswerRoom(64 << 20, 64 << 20);
 
@@ -226,6 +232,14 @@ final class Connection {
             .setGroupId(GROUP)
             .setMemberId(joined.memberId())
             .setGenerationId(joined.generationId());
+    if (!assigned.isEmpty()) {
+      var assignment = ConsumerProtocol.serializeAssignment(new Assignment(assigned));
+      sync.assignments()
+          .add(
+              new SyncGroupRequestData.SyncGroupRequestAssignment()
+                  .setMemberId(joined.memberId())
+                  .setAssignment(Utils.toArray(assignment)));
+    }
     assertThat(await(send(sync, 3, SyncGroupResponseData.class)).errorCode()).isZero();
     return new Member(joined.memberId(), joined.generationId());
   }

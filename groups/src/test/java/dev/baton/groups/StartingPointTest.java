@@ -3,7 +3,14 @@ package dev.baton.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Request;
 import dev.baton.groups.Connection.Member;
+import dev.baton.groups.proto.GroupCall;
+import dev.baton.groups.proto.StartAtEnd;
+import dev.baton.groups.request.ClientCall;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -19,6 +26,7 @@ final class StartingPointTest extends RealmFixture {
     realm.startOffset = 5;
     realm.endOffset = 5;
     client.rejoinsToFollow = true;
+    client.assigned = List.of(new TopicPartition(Connection.TOPIC, 0));
     member = client.join();
     assertThat(client.committed(0)).isEqualTo(NONE);
     realm.endOffset = 9;
@@ -61,12 +69,42 @@ final class StartingPointTest extends RealmFixture {
       value = "no request says whether it starts at the earliest offset or at the latest",
       withExceptions = AssertionError.class)
   void oneThatBeganAtTheEndOfOlderRecordsGoesOnFromThere() {
-    client.leave(member);
-    member = client.join();
-    client.committed(1);
-    realm.endOffset = 20;
+    beginAtTheEndOfOlderRecords();
 
     assertThat(rejoin(realm.one).committed(1)).isEqualTo(9);
+  }
+
+  @Test
+  void itDoesIfItHasShownThatItStartsAtTheEnd() {
+    beginAtTheEndOfOlderRecords();
+    tellStartAtEnd(member.id());
+    shard.handOff(realm.two);
+
+    assertThat(rejoin(realm.two).committed(0)).isEqualTo(9);
+    assertThat(rejoin(realm.two).committed(1)).as("not its partition").isEqualTo(NONE);
+    realm.startOffset = 11;
+    assertThat(rejoin(realm.two).committed(0)).isEqualTo(11);
+  }
+
+  @Test
+  void whatAFormerMemberHasShownDoesNotCount() {
+    String former = member.id();
+    tellStartAtEnd(former);
+    beginAtTheEndOfOlderRecords();
+    tellStartAtEnd(former);
+
+    assertThat(rejoin(realm.one).committed(1)).isEqualTo(NONE);
+  }
+
+  @Test
+  void oneThatHasShownItGoesOnFromItsLastSeekToTheEnd() {
+    beginAtTheEndOfOlderRecords();
+    tellStartAtEnd(member.id());
+    assertThat(client.commit(member, -1).code()).isZero();
+    assertThat(client.committed(0)).isEqualTo(NONE);
+    realm.endOffset = 30;
+
+    assertThat(rejoin(realm.one).committed(0)).isEqualTo(20);
   }
 
   @Test
@@ -137,6 +175,24 @@ final class StartingPointTest extends RealmFixture {
     realm.clock.advance(GroupAdmin.SWEEP_INTERVAL_MS);
 
     assertThat(shard.state.keySet()).noneMatch(it -> it.startsWith(ByteString.fromHex("ff0b")));
+  }
+
+  private void beginAtTheEndOfOlderRecords() {
+    client.leave(member);
+    member = client.join();
+    client.committed(1);
+    realm.endOffset = 20;
+  }
+
+  private void tellStartAtEnd(String id) {
+    var start = StartAtEnd.newBuilder().setGroup(Connection.GROUP).addTopics(Connection.TOPIC);
+    var call =
+        GroupCall.newBuilder().setFormat(ClientCall.FORMAT).setStartAtEnd(start.setMember(id));
+    realm.one.call(
+        PartitionId.shardOf(Connection.GROUP),
+        Request.newBuilder().setGroup(call.build().toByteString()).build(),
+        _ -> {});
+    realm.clock.advance(100);
   }
 
   private Connection rejoin(FakeNode node) {

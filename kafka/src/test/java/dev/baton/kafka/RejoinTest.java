@@ -8,7 +8,10 @@ import static dev.baton.kafka.Samples.listOffsets;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.StaleReads;
 import dev.baton.core.proto.Status;
+import dev.baton.groups.proto.GroupCall;
+import dev.baton.groups.proto.StartAtEnd;
 import dev.baton.kafka.rejoin.FetchPauses;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,6 +32,8 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
@@ -38,7 +43,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition has one record, and its consumer is of a library that follows by rejoining. */
 class RejoinTest extends OnFakeRealm {
@@ -247,7 +251,6 @@ class RejoinTest extends OnFakeRealm {
   }
 
   @Test
-  @ExpectedToFail(value = "a forwarded fetch needs no lease", withExceptions = AssertionError.class)
   void aForwardedFetchGetsNoRecordThatItsLeaderHasDeleted() throws IOException {
     realm.stopClock();
     // A session keeps the latest batches cached, however slow the test is.
@@ -259,10 +262,49 @@ class RejoinTest extends OnFakeRealm {
 
     // The old node's replica shows nothing of it.
     realm.get(() -> realm.log(TOPIC, 0).startOffset = 2);
+    // The leader acknowledges it once the leases that it has given have run out.
+    realm.skipMs(StaleReads.FOLLOWER_MS);
 
     assertThat(
             Samples.records(consumer.call(fetch(1).setMaxWaitMs(100), 11, FetchResponseData.class)))
         .isEmpty();
+  }
+
+  @Test
+  void aForwardedFetchWhoseReadHangsIsServedByTheLeader() throws Exception {
+    write(client, 1, batch(1));
+    realm.run(() -> realm.old.heldReads = new ArrayList<>());
+    consumer.send(fetch(1, 0), 11);
+    realm.await(() -> !realm.old.heldReads.isEmpty());
+
+    realm.move(TOPIC, 1);
+
+    var answer = Samples.partitions(consumer.receive(FetchResponseData.class));
+    assertThat(answer).allMatch(it -> it.errorCode() == Errors.NONE.code());
+    assertThat(answer).anyMatch(it -> it.records().sizeInBytes() > 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RoundRobinAssigner,-1,true", "RoundRobinAssigner,-2,false", "range,-1,false"})
+  void itsCoordinatorHearsThatKafkajsStartsAtTheEnd(String assignor, long timestamp, boolean hears)
+      throws Exception {
+    var join = new JoinGroupRequestData().setGroupId("g").setMemberId("m");
+    join.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName(assignor));
+    realm.answerGroupsWith(new JoinGroupResponseData(), 5);
+    consumer.call(join, 5, JoinGroupResponseData.class);
+    realm.answerGroupsWith(new SyncGroupResponseData(), 3);
+    consumer.call(
+        new SyncGroupRequestData().setGroupId("g").setMemberId("m"),
+        3,
+        SyncGroupResponseData.class);
+
+    // A partition that does not exist causes no later call.
+    consumer.call(listOffsets(99, timestamp), 3, ListOffsetsResponseData.class);
+
+    StartAtEnd told =
+        GroupCall.parseFrom(realm.get(() -> realm.old.lastRequest).getGroup()).getStartAtEnd();
+    var start = StartAtEnd.newBuilder().setGroup("g").setMember("m").addTopics(TOPIC).build();
+    assertThat(told).isEqualTo(hears ? start : StartAtEnd.getDefaultInstance());
   }
 
   private void vacate() {

@@ -1,6 +1,7 @@
 package dev.baton.groups.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 import static org.apache.kafka.coordinator.group.classic.ClassicGroupState.STABLE;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -16,15 +17,18 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.proto.Origin;
+import dev.baton.groups.proto.StartAtEnd;
 import dev.baton.groups.proto.TopicEnds;
 import dev.baton.groups.request.PendingRequest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 
 /**
@@ -33,10 +37,10 @@ import org.apache.kafka.coordinator.group.classic.ClassicGroup;
  * starts at the latest offset, it would ask for the end again, and skip what came meanwhile.
  *
  * <p>A member asks for the end only after it has been told that it has no commit. The shard logs
- * where the partitions end before that, once in a generation. No request says whether a member
- * starts there or at the earliest offset. But if the partition has no record before that end, both
- * are the same, and so OffsetFetch gives the partition's first offset. Anywhere else, either guess
- * could make a member skip or replay a whole log, so it says that there is no commit.
+ * where the partitions end before that, once in a generation. OffsetFetch gives that end if the
+ * member {@linkplain #onStartAtEnd has shown} that it starts there, or if no record lies before it,
+ * so that the earliest offset is the same. Anywhere else, either guess could make a member skip or
+ * replay a whole log, so it says that there is no commit.
  */
 public final class StartingPoints {
   /** From a member's sync until it has asked for all its commits, which Sarama does one by one. */
@@ -121,25 +125,26 @@ public final class StartingPoints {
     boolean outsider = !rejoined && !isRecent(termSinceMs) && !isRecent(syncedAtMs, origin, group);
     long generation = generationOf(group);
     var positions = new HashMap<PartitionId, Long>();
-    var known = new HashMap<Key, List<Long>>();
+    var known = new HashMap<Key, TopicEnds>();
     var gather = new Gather();
     for (PartitionId partition : generation == 0 ? List.<PartitionId>of() : partitions) {
       var key = new Key(partition.topic(), group);
-      List<Long> ends = known.computeIfAbsent(key, _ -> endsOf(key, generation));
-      long end = endOf(ends, partition.index());
+      TopicEnds ends = known.computeIfAbsent(key, _ -> entryOf(key, generation));
+      long end = endOf(ends.getOffsetsList(), partition.index());
       // A member that has sought to the end asks long after its sync, as an outsider does.
       if (end == SOUGHT || (end == UNKNOWN && !outsider)) {
         gather.partStarted();
         learn(key, generation, gather::partDone);
       } else if (rejoined) {
         boolean commits = committed.getTopicsList().contains(partition.topic());
+        boolean startedThere = startedAt(ends).get(partition.index());
         broker.call(
             partition,
             Requests.BARRIER,
             gather.part(
                 bounds -> {
-                  if (Replies.isOk(bounds) && isAtFirstOffset(end, commits, bounds)) {
-                    positions.put(partition, bounds.getStartOffset());
+                  if (Replies.isOk(bounds) && goesOnFrom(end, startedThere, commits, bounds)) {
+                    positions.put(partition, Math.max(end, bounds.getStartOffset()));
                   }
                 }));
       }
@@ -148,9 +153,44 @@ public final class StartingPoints {
   }
 
   /** A group that commits what it reads has read nothing where it has no commit. */
-  private static boolean isAtFirstOffset(long startedAt, boolean commits, Reply bounds) {
-    return startedAt <= bounds.getStartOffset()
-        && (commits || bounds.getOffset() - startedAt <= MAX_REPLAYED_RECORDS);
+  private static boolean goesOnFrom(long end, boolean startedThere, boolean commits, Reply bounds) {
+    return (startedThere || end <= bounds.getStartOffset())
+        && (commits || bounds.getOffset() - end <= MAX_REPLAYED_RECORDS);
+  }
+
+  /** It holds for that member's partitions alone, as another may be set to start elsewhere. */
+  public void onStartAtEnd(StartAtEnd start) {
+    long generation = generationOf(start.getGroup());
+    if (!(kafka.group(start.getGroup()) instanceof ClassicGroup group
+        && group.hasMember(start.getMember()))) {
+      return;
+    }
+    Map<String, List<TopicPartition>> assigned =
+        ClassicAssignments.partitionsIn(group.member(start.getMember()).assignment()).stream()
+            .collect(groupingBy(TopicPartition::topic));
+    for (String name : start.getTopicsList()) {
+      Topic topic = broker.catalog().topic(name);
+      List<TopicPartition> partitions = assigned.remove(name);
+      if (topic != null && partitions != null) {
+        markStarts(new Key(topic.getNumber(), start.getGroup()), generation, partitions);
+      }
+    }
+  }
+
+  private void markStarts(Key key, long generation, List<TopicPartition> partitions) {
+    TopicEnds ends = entryOf(key, generation);
+    BitSet started = startedAt(ends);
+    partitions.stream()
+        .mapToInt(TopicPartition::partition)
+        .filter(index -> index >= 0 && index < ends.getOffsetsCount())
+        .forEach(started::set);
+    if (!started.equals(startedAt(ends))) {
+      store(key, ends.toBuilder().setStartedAt(ByteString.copyFrom(started.toByteArray())).build());
+    }
+  }
+
+  private static BitSet startedAt(TopicEnds ends) {
+    return BitSet.valueOf(ends.getStartedAt().asReadOnlyByteBuffer());
   }
 
   /** A member seeks to the end by a negative commit. It then asks again, and starts anew. */
@@ -171,7 +211,8 @@ public final class StartingPoints {
           List<Long> known = endsOf(key, generation);
           if (!ends.equals(known) && (!known.isEmpty() || kafka.budget().hasRoomToSpare())) {
             store(
-                key, TopicEnds.newBuilder().setGeneration(generation).addAllOffsets(ends).build());
+                key,
+                entryOf(key, generation).toBuilder().clearOffsets().addAllOffsets(ends).build());
           }
         });
   }
@@ -214,16 +255,24 @@ public final class StartingPoints {
         broker.call(
             new PartitionId(key.topic(), index),
             Requests.BARRIER,
-            gather.part(it -> ends.setOffsets(index, Replies.isOk(it) ? it.getOffset() : UNKNOWN)));
+            gather.part(it -> ends.setOffsets(index, endIn(it))));
       }
     }
     gather.then(
         () -> {
           if (!ends.getOffsetsList().equals(known)) {
-            store(key, ends.build());
+            store(key, ends.setStartedAt(entryOf(key, generation).getStartedAt()).build());
           }
           requireNonNull(waiting.remove(key)).forEach(Runnable::run);
         });
+  }
+
+  /** A member that reads only committed records starts before any open transaction. */
+  private static long endIn(Reply bounds) {
+    if (!Replies.isOk(bounds)) {
+      return UNKNOWN;
+    }
+    return bounds.hasStableOffset() ? bounds.getStableOffset() : bounds.getOffset();
   }
 
   private void store(Key key, TopicEnds ends) {
@@ -234,12 +283,18 @@ public final class StartingPoints {
   }
 
   private List<Long> endsOf(Key key, long generation) {
+    return entryOf(key, generation).getOffsetsList();
+  }
+
+  private TopicEnds entryOf(Key key, long generation) {
     TopicEnds ends = unlogged.get(key);
     if (ends == null) {
       ByteString logged = shard.state().getOrDefault(key.encode(), ByteString.EMPTY);
       ends = ShardLog.parse(TopicEnds.parser(), logged);
     }
-    return ends.getGeneration() == generation ? ends.getOffsetsList() : List.of();
+    return ends.getGeneration() == generation
+        ? ends
+        : TopicEnds.newBuilder().setGeneration(generation).build();
   }
 
   private static long endOf(List<Long> ends, int index) {

@@ -16,6 +16,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.rejoin.MemberStarts;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.wire.Exchange;
@@ -64,6 +65,7 @@ public final class ListOffsetsApi {
     if (namesMissingPartition(request) && exchange.awaitCatalog()) {
       return;
     }
+    MemberStarts.report(mirror, exchange.client().profile(), request);
     var response = new ListOffsetsResponseData();
     var gather = new Gather();
     Set<TopicPartition> repeated = repeated(request);

@@ -106,7 +106,7 @@ public final class GroupHandler {
     profile.sentGroupRequest(exchange.header().apiKey(), nowMs);
     if (request instanceof JoinGroupRequestData join) {
       profile.sentJoin(join.memberId(), exchange.version());
-      profile.uncommitted().onJoin();
+      profile.uncommitted().onJoin(join);
     }
     noteMembership(profile.usage(), request, nowMs);
     Route elsewhere = routeElsewhere(request);

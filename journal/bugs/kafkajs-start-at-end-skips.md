@@ -1,0 +1,28 @@
+# A stop made kafkajs groups skip where they had no commit
+
+**Found by** the measurements of [forced rejoins](../forced-rejoins.md).
+
+**How it showed.** Six default kafkajs groups started at the end of 60 partitions, each with an old record. Each partition got one more while three nodes got SIGTERM in turn.
+The three groups that were reading skipped 2, 3 and 3 records, and the three that were paused 49 each.
+
+**Cause.** A member that rejoins asks for the end again. The coordinator had logged the first end, but could not give it to a member that might start at the earliest offset.
+
+**Fix.** We had thought that no request shows which it is. But kafkajs asks only for the offset that its topic is set to start at, and sends all but fetches to a node by one connection, which no other
+consumer shares. So a ListOffsets on the connection of its join is its own. The node tells the coordinator (`MemberStarts`), which logs that for the member's partitions of the topic. After a rejoin, OffsetFetch gives it their logged ends.
+Those are now stable offsets, as kafkajs starts before any open transaction. No ListOffsets gets a false answer, and no namesake counts.
+
+In the same run no group skipped a record or got one twice. Nor did three paused groups of the same client id that started at the earliest offset.
+
+**What remains.**
+
+- A kafkajs member whose coordinator led none of its uncommitted partitions of the topic, or that lacks the default assignor, by which it is known.
+- kafka-go and Sarama ask for both ends. Only a first fetch shows their choice, and [no rule on fetches is sound](../forced-rejoins.md#options).
+- A group that has never committed on the topic, if over 100 records of the partition have come.
+
+For the first, a partition's leader could count the look-ups of each end between a member's OffsetFetch and its next heartbeat. That was not built: if the member's look-up failed, another's would pass for it,
+and a paused member could skip its whole backlog.
+
+**Cost.** One more write to the shard for each member and topic. A kafkajs group that never commits can now get up to 100 records of a partition twice at a rejoin where that had older records too.
+
+**Tests.** `StartingPointTest.itDoesIfItHasShownThatItStartsAtTheEnd` with the two after it, and `RejoinTest.itsCoordinatorHearsThatKafkajsStartsAtTheEnd`.
+`oneThatBeganAtTheEndOfOlderRecordsGoesOnFromThere` shows what remains.
