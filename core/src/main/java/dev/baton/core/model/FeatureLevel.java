@@ -60,6 +60,9 @@ public final class FeatureLevel {
   /** Only its coordinator raises the epoch of a transactional producer. */
   public static final int OWNED_EPOCHS = 10;
 
+  /** No node shows its zone to a Java consumer. */
+  public static final int STEADY_RACKS = 10;
+
   public static final int LATEST = 10;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
