@@ -17,6 +17,7 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.OfferReport;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,9 @@ public final class Compaction {
 
     /** Ends that hold, or the wait for it. */
     void resumeRetention();
+
+    /** Aborts the transactions that hold back more of these chunks than the disks can spare. */
+    void makeRoomAmong(List<Chunk> held);
   }
 
   private final Resources resources;
@@ -183,7 +187,7 @@ public final class Compaction {
       var mark = Compact.Mark.newBuilder().setOffset(window.data().cleaned().cleanedTo());
       prepare(Compact.newBuilder().setMark(mark.setAtMs(leader.appendMs())));
     } else if (toClose == null && window.end() == 0) {
-      noteContent();
+      awaitTransactions(window);
     } else if (blocked != null) {
       obstacle = blocked;
     } else if (toClose != null) {
@@ -192,6 +196,16 @@ public final class Compaction {
               .setCut(Compact.Cut.newBuilder().setFirstOffset(toClose.getFirstOffset())));
     } else if (scheduler.nowMs() >= retryAtMs) {
       pass = new Pass(resources, this, replica);
+    }
+  }
+
+  private void awaitTransactions(Window window) {
+    List<Chunk> held = window.heldBack();
+    if (held.isEmpty()) {
+      noteContent();
+    } else {
+      obstacle = "a transaction is open at offset " + window.data().stableOffset();
+      leader.makeRoomAmong(held);
     }
   }
 

@@ -26,6 +26,9 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages, boolean feedsKa
   /** Bounds the chunks of a partition whose two lags are equal. */
   private static final int MOST_CHUNKS_PER_LAG = 64;
 
+  /** Most transactions end sooner. */
+  private static final long HELD_AFTER_MS = 5_000;
+
   /** Where a pass should end, or zero if none is due. */
   long end() {
     List<Chunk> cleanable = cleanable();
@@ -37,6 +40,18 @@ record Window(DataContent data, CleanupPolicy policy, Ages ages, boolean feedsKa
     return cleaned.stream().anyMatch(chunk -> hasTombstoneBefore(chunk, horizon))
         ? cleaned.getLast().getEndOffset()
         : 0;
+  }
+
+  /** The chunks that would be due for a pass, but for an open transaction. */
+  List<Chunk> heldBack() {
+    List<Chunk> held =
+        data.records().chunks().stream()
+            .filter(chunk -> chunk.getEndOffset() > data.stableOffset() && !keepsMarkers())
+            .takeWhile(
+                chunk -> ages.ofOldestMs(chunk) >= Math.max(policy.minLagMs(), HELD_AFTER_MS))
+            .toList();
+    // The first can be far older than the transaction.
+    return held.size() > 1 && isWorthCleaning(held.subList(1, held.size())) ? held : List.of();
   }
 
   /** The open chunk, if it must be closed for a pass to come in time. */

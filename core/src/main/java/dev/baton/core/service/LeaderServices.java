@@ -16,6 +16,7 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.ClockSteps;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.DataFolder;
+import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,6 +51,11 @@ public final class LeaderServices {
     @Override
     public void holdRetentionFor(Runnable pass) {
       retention.yieldTo(pass);
+    }
+
+    @Override
+    public void makeRoomAmong(List<Chunk> held) {
+      retention.makeRoomAmong(held);
     }
 
     @Override

@@ -156,6 +156,11 @@ final class Retention {
     enforce();
   }
 
+  /** Aborts the transactions that keep more of these chunks than the disks can spare. */
+  void makeRoomAmong(List<Chunk> due) {
+    transactions.abortBefore(crowdingBefore(due));
+  }
+
   private long swappedTo() {
     CleaningPass pass = data().cleaned().pass();
     return pass == null ? 0 : pass.getDoneTo();
@@ -194,7 +199,7 @@ final class Retention {
    * the answer, and what has aged meanwhile may be under a retention that was raised meanwhile.
    */
   private void trim(List<Chunk> expired) {
-    transactions.abortBefore(crowdingBefore(expired));
+    makeRoomAmong(expired);
     long beforeOffset = trimmableBefore(expired);
     if (beforeOffset > 0) {
       term.propose(

@@ -15,10 +15,13 @@ import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactional clients at the Kafka ports, with coordinators and partitions behind them. */
 class TransactionStoriesTest extends TransactionStories {
@@ -77,6 +80,38 @@ class TransactionStoriesTest extends TransactionStories {
     scenario.realm().heal();
     assertThat(committedRecords()).isEmpty();
     assertThat(kafka.clients().checks().end(LEDGER)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"compact", "compact,delete"})
+  void aTransactionThatHoldsUpCompactionIsShownAndAbortedOnceDisksNeedTheRoom(String policy) {
+    startWithPorts(0);
+    var table = new TopicPartition("table", 0);
+    partition =
+        kafka.createTopic("table", 1, Map.of("cleanup.policy", policy, "segment.ms", "1000"));
+    var producer = new TransactionalProducer(kafka.clients(), Library.JAVA_4, id, 900_000);
+    succeeds(producer::init);
+    producer.begin();
+    succeeds(done -> producer.send(table, ONE_RECORD, done));
+    scenario.runFor(3_000);
+    TransactionalId idle = id;
+    id = new TransactionalId("busy");
+    TransactionalProducer busy = begin(Library.JAVA_4);
+    for (int batch = 0; batch < 400; batch++) {
+      succeeds(done -> busy.send(table, Collections.nCopies(20, 0), done));
+    }
+    succeeds(done -> busy.end(COMMIT, done));
+    scenario.runFor(40_000);
+    assertThat(leader().process().status().problems().toString())
+        .contains("table-0: a transaction is open");
+
+    idle.expectFence();
+    members().forEach(it -> it.drive().shrink(1 << 30, 40 << 20));
+    scenario.runFor(4_000);
+
+    assertThat(kafka.<Errors>await("its commit", done -> producer.end(COMMIT, done)))
+        .isNotEqualTo(Errors.NONE);
+    kafka.demandOneRecordForEachKey(partition);
   }
 
   @ParameterizedTest
