@@ -1,13 +1,18 @@
-# librdkafka hangs or stalls after an abort with no flush
+# librdkafka hung after an abort with no flush
 
-**Open. Found by** model testers of steering and of transactions.
+**Found by** model testers of steering and of transactions.
 
 **How it showed.** With no fault, 6 of 6 producers of librdkafka 2.14 that aborted with no flush stood for over 20 s in an abort or commit, on Baton and on Kafka 4.4. So did 6 of 6 that had records refused. Those that flushed first never did.
 Another load had 4 to 6 stalls of 10 or 60 s in 85 s on Baton. On Kafka 4.4 that one soon died of `INVALID_TXN_STATE`.
 
 **Cause.** The library skips the sequences that it purged. A batch behind that gap is queued again after the abort's purge, is never sent, and the flush waits for it.
-Baton's part is the 10 s for which it answers a gap with `NOT_LEADER_OR_FOLLOWER`. A change of leader once hung an abort with no gap, so a move may too.
+It queues a batch again at any retriable error, which Baton gave to every batch but the oldest, and at `OUT_OF_ORDER_SEQUENCE_NUMBER`, which Kafka gives.
 
-**Fix left to try.** The hang is the library's. For the stall, call such a gap real at once, give every batch behind it `OUT_OF_ORDER_SEQUENCE_NUMBER`, and do not send a transactional librdkafka on by a retriable error.
+**Fix.** In a transaction, each batch behind a real gap gets `UNKNOWN_PRODUCER_ID`. The library fails it for good, and its abort starts a new epoch. A batch waits for the answers before it, which show whether the gap is real (`SequenceGaps`).
+The first load then had no producer stand still, and the second ran 2,217 transactions with no stall, of which 11 had to abort. Just before, four of its five producers had been fenced after 60 s.
 
-**Test.** None, as the hang is inside the library.
+**Wrong guess.** The hang was first left as the library's, since Kafka shows it too.
+
+**What remains.** A retriable error that crosses an abort, as when a leader changes, can still hang it.
+
+**Test.** `SequenceGapsTest.librdkafkaRetriesNoBatchBehindAGapInATransaction`.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.proto.Records.Predecessor;
+import dev.baton.core.proto.Status;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +63,42 @@ class SequenceGapsTest extends OnFakeRealm {
     client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
 
     assertThat(writeInTransaction(0, 2 << 20)).isEqualTo(Errors.MESSAGE_TOO_LARGE);
-    assertThat(writeInTransaction(1, 1)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(writeInTransaction(1, 1)).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  /** One that it queues again hangs the abort that follows. */
+  @Test
+  void librdkafkaRetriesNoBatchBehindAGapInATransaction() throws Exception {
+    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    realm.run(() -> realm.old.heldReplies = replies);
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      sendInTransaction(sequence, 1);
+    }
+    releaseReplies(3);
+
+    assertThat(List.of(nextError(), nextError(), nextError()))
+        .containsOnly(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  @Test
+  void unlessARetryWillFillIt() throws Exception {
+    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    realm.run(() -> realm.old.heldReplies = replies);
+    realm.run(() -> realm.old.callStatus = Status.OVERLOADED);
+    sendInTransaction(0, 1);
+    realm.await(() -> replies.size() == 1);
+    realm.run(() -> realm.old.callStatus = Status.OK);
+    sendInTransaction(1, 1);
+    releaseReplies(2);
+
+    assertThat(nextError()).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(nextError()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  private void releaseReplies(int count) throws Exception {
+    realm.await(() -> replies.size() == count);
+    realm.run(() -> realm.old.heldReplies = null);
+    realm.run(() -> replies.forEach(Runnable::run));
   }
 
   private void give(Predecessor reason) {
@@ -95,11 +131,18 @@ class SequenceGapsTest extends OnFakeRealm {
   }
 
   private Errors writeInTransaction(int sequence, int bytes) throws IOException {
+    sendInTransaction(sequence, bytes);
+    return nextError();
+  }
+
+  private void sendInTransaction(int sequence, int bytes) throws IOException {
     var batch =
         MemoryRecords.withTransactionalRecords(
             Compression.NONE, 7, (short) 0, sequence, new SimpleRecord(new byte[bytes]));
-    var request = Samples.produce(0, batch).setTransactionalId("ledger");
-    return Errors.forCode(
-        Samples.only(client.call(request, 7, ProduceResponseData.class)).errorCode());
+    client.send(Samples.produce(0, batch).setTransactionalId("ledger"), 7);
+  }
+
+  private Errors nextError() throws IOException {
+    return Errors.forCode(Samples.only(client.receive(ProduceResponseData.class)).errorCode());
   }
 }

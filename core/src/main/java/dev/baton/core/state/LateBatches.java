@@ -20,10 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record LateBatches(DataContent data) {
   private static final Reply SEQUENCE_REUSED =
-      Replies.of(Status.OUT_OF_SEQUENCE, "an earlier transaction has used this batch's sequence")
-          .toBuilder()
-          .setOfEarlierTransaction(true)
-          .build();
+      Replies.of(Status.OUT_OF_SEQUENCE, "an earlier transaction has used this batch's sequence");
 
   private static final Reply OUTLIVED_ABORT =
       Replies.of(Status.NOT_IN_TRANSACTION, "the batch may have been sent before an abort");

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Produce. Every batch waits for its quorum, whatever its {@code acks}, on whichever node. */
 public final class ProduceApi {
+  private static final long TURN_CHECK_MS = 2;
+
   private final Mirror mirror;
   private final MetadataCache metadataCache;
   private final Redirects redirects;
@@ -430,6 +432,8 @@ public final class ProduceApi {
     private void onGap(PartitionWrite write, PartitionId partition, Records sent, Reply gap) {
       switch (gaps.remedyFor(write.topic(), partition, sent, gap)) {
         case RETRY -> written(write, partition, gap);
+        case WAIT ->
+            mirror.scheduler().after(TURN_CHECK_MS, () -> onGap(write, partition, sent, gap));
         case RESUME ->
             call(
                 write, partition, write.after(gaps.reasonToResume(write.topic(), partition, sent)));
@@ -444,7 +448,9 @@ public final class ProduceApi {
 
     /** The producer will renumber the batch, so the leader must first bar its other copies. */
     private void refuseForGap(PartitionWrite write, PartitionId partition, Records sent) {
-      exchange.client().refusedBatches().onRefused(partition, write.records());
+      if (!gaps.failsTransaction(sent)) {
+        exchange.client().refusedBatches().onRefused(partition, write.records());
+      }
       mirror.call(
           partition,
           Request.newBuilder().setFindRetry(Requests.headerOf(sent)).setForGap(true).build(),
@@ -547,6 +553,10 @@ public final class ProduceApi {
         refused.onStored(partition, write.records());
         write.baseOffset = noOffset(write.records());
         write.fail(errorOf(reply.getStatus()), reply.getReason());
+      } else if (reply.getStatus() == Status.OUT_OF_SEQUENCE
+          && gaps.failsTransaction(write.records())) {
+        // At Kafka's code for this, librdkafka queues the batch again, or ends its producer.
+        write.fail(Errors.UNKNOWN_PRODUCER_ID, reply.getReason());
       } else if (reply.getTooLarge()) {
         if (!gaps.leavesGaps(write.records())) {
           refused.onRefused(partition, write.records());
@@ -577,10 +587,7 @@ public final class ProduceApi {
         // Only this copy is stale: its producer has the batch under new numbers, and must send it.
         return Errors.NOT_LEADER_OR_FOLLOWER;
       }
-      return reply.getOfEarlierTransaction()
-              && exchange.client().profile().has(Trait.DIES_OUT_OF_SEQUENCE)
-          ? Errors.UNKNOWN_PRODUCER_ID
-          : errorOf(reply.getStatus());
+      return errorOf(reply.getStatus());
     }
 
     /** A retry gets the time of its first copy, which only the log has. */

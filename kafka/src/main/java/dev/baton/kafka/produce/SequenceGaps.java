@@ -19,6 +19,8 @@ record SequenceGaps(Mirror mirror, Redirects redirects, Exchange exchange) {
     /** The producer sends the batch again. By then the gap has closed, or the batch can resume. */
     RETRY,
 
+    /** The answers to the connection's earlier requests will show. */
+    WAIT,
     /** The partition goes on from this batch. */
     RESUME,
 
@@ -49,6 +51,9 @@ record SequenceGaps(Mirror mirror, Redirects redirects, Exchange exchange) {
 
   /** A gap is the producer's own only once no deleted topic or recovery can explain it. */
   Remedy remedyFor(Topic topic, PartitionId partition, Records sent, Reply gap) {
+    if (failsTransaction(sent) && !exchange.isNextToBeAnswered() && !exchange.client().isClosed()) {
+      return Remedy.WAIT;
+    }
     Predecessor reason = reasonToResume(topic, partition, sent);
     if (gap.getKnowsProducer()
         || reason == Predecessor.UNKNOWN
@@ -65,6 +70,14 @@ record SequenceGaps(Mirror mirror, Redirects redirects, Exchange exchange) {
    */
   boolean leavesGaps(Records batch) {
     return (batch.getProducerEpoch() > 0 || batch.hasTransactional()) && has(Trait.LEAVES_GAPS);
+  }
+
+  /**
+   * Whether a gap must fail this batch for good, like all others behind it. librdkafka never sends
+   * a batch that it queues again during an abort, and yet waits for it.
+   */
+  boolean failsTransaction(Records batch) {
+    return batch.hasTransactional() && has(Trait.DIES_OUT_OF_SEQUENCE);
   }
 
   boolean renumbersInFlight(Records batch) {
