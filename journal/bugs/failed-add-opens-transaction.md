@@ -9,5 +9,6 @@ If it begins no other transaction within the timeout, it is fenced. No record is
 
 **Weighed, and not built.** An abort in the same epoch after each failed try. A node repeats the request every 10 ms, and each abort owes the unreachable partition a marker.
 After 16 of those the producer could not use other partitions either. Writing `Begin` before the enrolment would cost every old client's transaction another sync.
+A timeout could keep the epoch if no enrolment was ever acknowledged. But a client that wrote all the same would then lose those records in silence, and commit the rest.
 
 **Test.** `TransactionTest.aFailedAddPartitionsOpensNoTransaction`, expected to fail.

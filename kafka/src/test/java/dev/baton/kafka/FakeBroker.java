@@ -24,6 +24,7 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.Transaction;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -88,6 +89,10 @@ final class FakeBroker implements Broker, Broker.Topics {
   Status callStatus = Status.OK;
   boolean wasForgotten;
   long newAfterMs;
+
+  /** Unless negative, where each producer has an open transaction. */
+  long openFrom = -1;
+
   long appendTimesTo;
   Intake intake;
 
@@ -575,9 +580,10 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   @Override
   public void producers(PartitionId partition, Consumer<Optional<List<ProducerPosition>>> done) {
+    Transaction open = openFrom < 0 ? null : Transaction.newBuilder().setId("any").build();
     var producers =
         realm.logs.get(partition).nextSequences.entrySet().stream()
-            .map(it -> new ProducerPosition(it.getKey(), 0, it.getValue() - 1))
+            .map(it -> new ProducerPosition(it.getKey(), 0, it.getValue() - 1, open, openFrom))
             .toList();
     answerOrHold(() -> done.accept(Optional.of(producers)));
   }

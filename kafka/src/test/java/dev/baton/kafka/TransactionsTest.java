@@ -19,11 +19,17 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarkerTopic;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -79,6 +85,47 @@ class TransactionsTest extends OnFakeRealm {
     assertThat(write(7, 0, 0, 7)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
     assertThat(realm.get(() -> realm.old.lastRequest.getWrite().getRecords().getProducerEpoch()))
         .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, true", "9, false"})
+  void onlyABatchThatMayBeOfKafkajsMayOutliveAnAbort(int version, boolean may) throws IOException {
+    write(7, 0, 0, version);
+
+    var sent = realm.get(() -> realm.old.lastRequest.getWrite().getRecords());
+    assertThat(sent.getTransactional().getMayOutliveAbort()).isEqualTo(may);
+  }
+
+  @Test
+  void anOperatorAbortsOnlyTheTransactionThatItWasShown() throws IOException {
+    write(7, 0, 0, 9);
+    coordinatorsSay(Errors.NONE);
+    realm.run(() -> realm.old.openFrom = 0);
+    describeProducers();
+    realm.run(() -> realm.old.openFrom = 2);
+
+    assertThat(abortAsOperator(7)).isEqualTo(Errors.INVALID_TXN_STATE);
+    describeProducers();
+    assertThat(abortAsOperator(7)).isEqualTo(Errors.NONE);
+  }
+
+  private void describeProducers() throws IOException {
+    var request = new DescribeProducersRequestData();
+    request
+        .topics()
+        .add(
+            new DescribeProducersRequestData.TopicRequest()
+                .setName(TOPIC)
+                .setPartitionIndexes(List.of(0)));
+    client.call(request, 0, DescribeProducersResponseData.class);
+  }
+
+  private Errors abortAsOperator(long producerId) throws IOException {
+    var topic = new WritableTxnMarkerTopic().setName(TOPIC).setPartitionIndexes(List.of(0));
+    var marker = new WritableTxnMarker().setProducerId(producerId).setTopics(List.of(topic));
+    var request = new WriteTxnMarkersRequestData().setMarkers(List.of(marker));
+    var result = client.call(request, 1, WriteTxnMarkersResponseData.class).markers().getFirst();
+    return Errors.forCode(result.topics().getFirst().partitions().getFirst().errorCode());
   }
 
   @Test

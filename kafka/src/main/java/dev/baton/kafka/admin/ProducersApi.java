@@ -5,7 +5,9 @@ import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.ShownTransactions;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +32,7 @@ public final class ProducersApi {
   /** Once an answer has this many, its further partitions are refused. */
   private static final int MAX_PRODUCERS = 50_000;
 
-  private record Question(PartitionId partition, PartitionResponse result) {}
+  private record Question(Client asker, PartitionId partition, PartitionResponse result) {}
 
   private final Mirror mirror;
   private final MetadataCache metadataCache;
@@ -61,7 +63,7 @@ public final class ProducersApi {
         if (partition == null) {
           result.setErrorCode(ifMissing.code());
         } else {
-          questions.add(new Question(partition, result));
+          questions.add(new Question(exchange.client(), partition, result));
         }
       }
     }
@@ -105,6 +107,7 @@ public final class ProducersApi {
         (core, answer) -> core.producers(next.partition, answer),
         found -> {
           if (found.isPresent() && current.getOrDefault(next.partition, false)) {
+            next.asker.setShownTransactions(ShownTransactions.of(next.partition, found.get()));
             next.result.setActiveProducers(
                 found.get().stream().map(ProducersApi::stateOf).toList());
           } else {

@@ -13,6 +13,7 @@ import dev.baton.groups.GroupApi;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.ShownTransactions;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMa
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerTopicResult;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * WriteTxnMarkers, as {@code kafka-transactions abort} sends it. A marker in one partition would
@@ -37,7 +39,15 @@ import org.apache.kafka.common.protocol.Errors;
  */
 public final class MarkersApi {
   private record Abort(
-      WritableTxnMarker marker, PartitionId partition, WritableTxnMarkerPartitionResult result) {}
+      WritableTxnMarker marker,
+      PartitionId partition,
+      WritableTxnMarkerPartitionResult result,
+      @Nullable ShownTransactions shown) {
+    boolean means(ProducerPosition producer) {
+      return producer.id() == marker.producerId()
+          && (shown == null || !shown.showedAnother(partition, producer));
+    }
+  }
 
   private final Mirror mirror;
   private final MetadataCache metadataCache;
@@ -75,7 +85,7 @@ public final class MarkersApi {
             result.setErrorCode(
                 MetadataCache.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID).code());
           } else {
-            aborts.add(new Abort(marker, partition, result));
+            aborts.add(new Abort(marker, partition, result, exchange.client().shownTransactions()));
           }
         }
       }
@@ -112,9 +122,8 @@ public final class MarkersApi {
       done.accept(Errors.NOT_LEADER_OR_FOLLOWER);
       return;
     }
-    long producerId = abort.marker.producerId();
     producers.get().stream()
-        .filter(producer -> producer.id() == producerId)
+        .filter(abort::means)
         .findAny()
         .map(ProducerPosition::transaction)
         .ifPresentOrElse(

@@ -59,6 +59,7 @@ public final class Client {
   private final ClientProfile profile = new ClientProfile();
   private final RefusedBatches refusedBatches = new RefusedBatches();
   private @Nullable DoubtedBatches doubtedBatches;
+  private @Nullable ShownTransactions shownTransactions;
   private long connectedAtWallMs;
   private Moment accepted = Moment.EARLIEST;
   private long lastBusyMs;
@@ -222,6 +223,14 @@ public final class Client {
       doubtedBatches = new DoubtedBatches(scheduler);
     }
     return doubtedBatches;
+  }
+
+  public @Nullable ShownTransactions shownTransactions() {
+    return shownTransactions;
+  }
+
+  public void setShownTransactions(ShownTransactions shown) {
+    shownTransactions = shown;
   }
 
   public long ageMs() {
