@@ -16,7 +16,7 @@ And its versions seemed to tell it from kafkajs, but with a `client_id` of its o
 **Cost.** One more hop for each request until then.
 
 **What remains.** That second flaw needs no help from Baton. When nodes restart, and its coordinator comes back to one, the producer hangs: six of eight did in a rolling upgrade.
-By its source it does so on Kafka too, which was not tried. Only a false node id could hide that. With its own `client_id` it can also pass for kafkajs, and holds each drain for 6 minutes.
+By its source it does so on Kafka too, which was not tried. Only a false node id could hide that, so a drain or upgrade now names such a producer, and refuses. With its own `client_id` it is not named, can also pass for kafkajs, and holds each drain for 6 minutes.
 
 **Tests.** `OffsetSendersTest.kafkaPythonIsForwardedUntilItsNodeIsToStop` and `kafkaPythonIsToldByACloseToSendItsOffsetsAgain`.
-`ConnectionRisksTest.transactionalKafkaPythonIsAtRisk` shows the fix left to try: a drain should name such a producer, and refuse.
+`ConnectionRisksTest.transactionalKafkaPythonIsAtRisk` has the refusal.

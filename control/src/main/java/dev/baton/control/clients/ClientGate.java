@@ -29,10 +29,25 @@ public record ClientGate(Host host, CatalogCopy catalog, Inquiries inquiries) {
    * @param step a verb for the refusal, such as "drain"
    */
   public void checkStop(String step, List<Integer> nodes, List<Risk> accept, Consumer<Reply> done) {
+    checkUnlessAccepted(step, Risks.OF_RESTART, nodes, accept, done);
+  }
+
+  /** The same for nodes that will never serve again. */
+  public void checkLastStop(
+      String step, List<Integer> nodes, List<Risk> accept, Consumer<Reply> done) {
+    checkUnlessAccepted(step, Risks.OF_STOP, nodes, accept, done);
+  }
+
+  private void checkUnlessAccepted(
+      String step,
+      Set<ClientRisk> risks,
+      List<Integer> nodes,
+      List<Risk> accept,
+      Consumer<Reply> done) {
     if (accept.contains(Risk.CLIENTS)) {
       done.accept(Replies.OK);
     } else {
-      checkStop(step, Set.copyOf(nodes), nodes, done);
+      checkStop(step, risks, Set.copyOf(nodes), nodes, done);
     }
   }
 
@@ -73,13 +88,18 @@ public record ClientGate(Host host, CatalogCopy catalog, Inquiries inquiries) {
 
   /** Other nodes are asked only for the groups of fragile fetchers, so a slow one bars nothing. */
   private void checkStop(
-      String step, Set<Integer> stopping, List<Integer> asked, Consumer<Reply> done) {
+      String step,
+      Set<ClientRisk> risks,
+      Set<Integer> stopping,
+      List<Integer> asked,
+      Consumer<Reply> done) {
     var poll = new ClientPoll(host, inquiries, asked, true);
     var harmed = new Harmed();
     var fetchers = new ArrayList<RealmClient>(1);
     poll.forEach(
         client -> {
-          harmed.add(client, withLostListener(client.harmsOfStopping(stopping), client, stopping));
+          harmed.add(
+              client, withLostListener(client.harmsOfStopping(stopping, risks), client, stopping));
           if (fetchers.isEmpty() && client.records().anyMatch(ClientRecord::getFragileFetch)) {
             fetchers.add(client);
           }
@@ -87,7 +107,7 @@ public record ClientGate(Host host, CatalogCopy catalog, Inquiries inquiries) {
         () -> {
           List<Integer> all = ClientPoll.idsOf(catalog.content().maintenance().activeNodes());
           if (!fetchers.isEmpty() && !asked.containsAll(all)) {
-            checkStop(step, stopping, all, done);
+            checkStop(step, risks, stopping, all, done);
           } else if (harmed.isEmpty()) {
             requireAnswers(step, stopping, poll, done);
           } else {

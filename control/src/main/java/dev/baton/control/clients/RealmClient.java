@@ -67,10 +67,10 @@ record RealmClient(List<Connection> connections) {
   }
 
   /** What it would suffer if those nodes sent their clients away and stopped. */
-  Set<ClientRisk> harmsOfStopping(Set<Integer> nodes) {
+  Set<ClientRisk> harmsOfStopping(Set<Integer> nodes, Set<ClientRisk> ofStep) {
     Predicate<Connection> stopped = it -> nodes.contains(it.node());
     Set<ClientRisk> harms = risksOf(stopped);
-    harms.retainAll(Risks.OF_STOP);
+    harms.retainAll(ofStep);
     harms.addAll(harmsToFetches(stopped, Risks.OF_LEADERS_STOP));
     return harms;
   }

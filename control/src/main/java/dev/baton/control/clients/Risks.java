@@ -8,6 +8,7 @@ import static dev.baton.core.proto.ClientRisk.SKIPS_AT_REJOIN;
 
 import dev.baton.core.proto.ClientRisk;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What each risk means, and which planned steps set it off. A risk that is in none of these sets
@@ -17,6 +18,10 @@ final class Risks {
   /** The node that has the connection stops. */
   static final Set<ClientRisk> OF_STOP =
       Set.of(REORDERS_AT_STOP, FAILS_AT_STOP, LOSES_AT_STOP, SKIPS_AT_REJOIN);
+
+  /** That node stops, and may serve again. */
+  static final Set<ClientRisk> OF_RESTART =
+      Set.copyOf(Stream.concat(OF_STOP.stream(), Stream.of(ClientRisk.HANGS_AT_RESTART)).toList());
 
   /** A node from which the client fetches stops, wherever its group is. */
   static final Set<ClientRisk> OF_LEADERS_STOP =
@@ -46,6 +51,9 @@ final class Risks {
       case FAILS_AT_STOP ->
           "fails when its node stops: one retry can hang a transactional Sarama, or fail all later"
               + " sends of an idempotent one before 1.50, so stop it meanwhile";
+      case HANGS_AT_RESTART ->
+          "hangs when its node returns: a transactional kafka-python never dials a coordinator"
+              + " twice, so stop it meanwhile";
       case LOSES_AT_STOP ->
           "loses writes when its node stops: nothing can send it on, so have it ask for"
               + " acknowledgements, or stop it meanwhile";

@@ -181,7 +181,7 @@ final class Retirement {
     List<Integer> nodes = host.directory().nodesOf(cluster).stream().map(NodeInfo::getId).toList();
     var gate = new ClientGate(host, catalog, inquiries);
     Consumer<Reply> conclude = Replies.then(_ -> passed.run(), failed);
-    gate.checkStop(
+    gate.checkLastStop(
         "retire",
         nodes,
         accept,

@@ -26,8 +26,9 @@ class HarmsTest {
   void aStopHarmsOnlyTheClientsOfItsNodes() {
     RealmClient sarama = client(on(1, record("a", MOVING, NO_IDEMPOTENCE, REORDERS_AT_STOP)));
 
-    assertThat(sarama.harmsOfStopping(Set.of(1))).containsExactly(REORDERS_AT_STOP);
-    assertThat(sarama.harmsOfStopping(Set.of(2))).isEmpty();
+    assertThat(sarama.harmsOfStopping(Set.of(1), Risks.OF_RESTART))
+        .containsExactly(REORDERS_AT_STOP);
+    assertThat(sarama.harmsOfStopping(Set.of(2), Risks.OF_RESTART)).isEmpty();
   }
 
   @Test
@@ -35,9 +36,10 @@ class HarmsTest {
     Connection fetcher = on(1, record("a", MOVING).setFragileFetch(true));
     Connection member = on(2, record("a", MOVING, SKIPS_AT_REJOIN));
 
-    assertThat(client(fetcher, member).harmsOfStopping(Set.of(1))).containsExactly(SKIPS_AT_REJOIN);
-    assertThat(client(fetcher, member).harmsOfStopping(Set.of(3))).isEmpty();
-    assertThat(client(fetcher).harmsOfStopping(Set.of(1))).isEmpty();
+    assertThat(client(fetcher, member).harmsOfStopping(Set.of(1), Risks.OF_RESTART))
+        .containsExactly(SKIPS_AT_REJOIN);
+    assertThat(client(fetcher, member).harmsOfStopping(Set.of(3), Risks.OF_RESTART)).isEmpty();
+    assertThat(client(fetcher).harmsOfStopping(Set.of(1), Risks.OF_RESTART)).isEmpty();
   }
 
   @Test

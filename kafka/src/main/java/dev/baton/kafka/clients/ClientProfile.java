@@ -276,6 +276,11 @@ public final class ClientProfile {
         && !isHarmedByRetry();
   }
 
+  /** kafka-python never dials a transaction's coordinator twice. A mere guess does not count. */
+  boolean hangsIfCoordinatorReturns() {
+    return transacts && has(Trait.HANGS_AT_OFFSETS_ERROR) && !has(Trait.UNRECOGNIZED);
+  }
+
   public boolean commitsInTransactions() {
     return commitsInTransactions;
   }

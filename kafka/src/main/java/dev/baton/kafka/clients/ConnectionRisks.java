@@ -20,6 +20,9 @@ public final class ConnectionRisks {
     if (profile.commitsInTransactions() && profile.has(Trait.RETRIES_PARTLY)) {
       record.addRisks(ClientRisk.REPEATS_AT_REJOIN);
     }
+    if (profile.hangsIfCoordinatorReturns()) {
+      record.addRisks(ClientRisk.HANGS_AT_RESTART);
+    }
     if (profile.has(Trait.ASKS_ONLY_BOOTSTRAP)) {
       record.addRisks(ClientRisk.NEEDS_BOOTSTRAP);
     }

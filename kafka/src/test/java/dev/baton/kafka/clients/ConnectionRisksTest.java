@@ -9,7 +9,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionRisksTest {
   private final ClientProfile profile = new ClientProfile();
@@ -85,9 +84,6 @@ class ConnectionRisksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no risk stands for its hang, so no drain names it or refuses",
-      withExceptions = AssertionError.class)
   void transactionalKafkaPythonIsAtRisk() {
     profile.sent(ApiKeys.TXN_OFFSET_COMMIT, (short) 2, "kafka-python-producer-1");
     profile.sentTransactionRequest(ApiKeys.TXN_OFFSET_COMMIT, (short) 2, 0);
