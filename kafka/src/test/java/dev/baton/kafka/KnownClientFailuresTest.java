@@ -113,29 +113,6 @@ class KnownClientFailuresTest extends OnFakeRealm {
     }
   }
 
-  /** A classic Java group with {@code client.rack} rebalances at each such change. */
-  @Test
-  @ExpectedToFail(
-      value = "Metadata does not show who has a rack, and other clients need the true zones",
-      withExceptions = AssertionError.class)
-  void aMoveLeavesTheRacksOfAPartitionAsTheyWere() throws IOException {
-    realm.run(() -> realm.fresh.setZone("east"));
-    realm.skipMs(2);
-    client.call(hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
-    List<String> before = racksOfFirstPartition();
-
-    realm.move(TOPIC, 0);
-
-    assertThat(racksOfFirstPartition()).isEqualTo(before);
-  }
-
-  private List<String> racksOfFirstPartition() throws IOException {
-    var answer = client.call(Samples.metadata(TOPIC), 13, MetadataResponseData.class);
-    return answer.topics().find(TOPIC).partitions().getFirst().replicaNodes().stream()
-        .map(node -> answer.brokers().find(node).rack())
-        .toList();
-  }
-
   @Test
   void aPlainProducerWithOneRequestInFlightIsNotStalledByAMove() throws IOException {
     int partitions = 32;

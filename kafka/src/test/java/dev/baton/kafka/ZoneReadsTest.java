@@ -22,6 +22,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The leader is node 1 in the west, and its follower is node 2 in the east. */
 class ZoneReadsTest extends OnFakeRealm {
@@ -68,6 +70,43 @@ class ZoneReadsTest extends OnFakeRealm {
     var partition = partitions(answer).getFirst();
     assertThat(partition.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     assertThat(partition.currentLeader().leaderId()).isEqualTo(1);
+  }
+
+  /** A classic Java group with {@code client.rack} would rebalance at each change. */
+  @Test
+  void aMoveChangesNoRackThatAJavaConsumerKnows() throws IOException {
+    var request = metadata(TOPIC).setAllowAutoTopicCreation(true);
+    realm.move(TOPIC, 1);
+    realm.skipMs(1_000);
+
+    var refused = atLeader.call(from("north", 10, 0), VERSION, FetchResponseData.class);
+
+    assertThat(partitions(refused)).anyMatch(it -> it.currentLeader().leaderId() == 2);
+    assertThat(refused.nodeEndpoints()).isEmpty();
+    assertThat(atLeader.call(request, 13, MetadataResponseData.class).brokers())
+        .isNotEmpty()
+        .allMatch(node -> node.rack() == null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "apache-kafka-java,app,true,false",
+    "apache-kafka-java,app-consumer,false,false",
+    "apache-kafka-java,app,false,true",
+    "apache-kafka-java,producer-1,true,true",
+    "librdkafka,consumer,true,true"
+  })
+  void onlyWhatMayBeAJavaConsumerIsToldNoRacks(
+      String library, String id, boolean allowsNewTopics, boolean isTold) throws IOException {
+    realm.skipMs(2);
+    try (var asking = new RawClient(realm.old, id)) {
+      asking.call(hello(library), 3, ApiVersionsResponseData.class);
+      var request = metadata(TOPIC).setAllowAutoTopicCreation(allowsNewTopics);
+
+      var answer = asking.call(request, 13, MetadataResponseData.class);
+
+      assertThat(answer.brokers().find(2).rack()).isEqualTo(isTold ? "east" : null);
+    }
   }
 
   @Test

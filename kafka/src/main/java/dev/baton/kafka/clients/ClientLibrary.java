@@ -34,6 +34,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.RACES_WITH_VALIDATION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.READS_ON_WHILE_VALIDATING;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_BEFORE_SENDING;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.REJOINS_AT_NEW_RACKS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REJOINS_TO_FOLLOW;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RENUMBERS_IN_FLIGHT;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RENUMBERS_UNANSWERED_BATCHES;
@@ -74,6 +75,7 @@ public enum ClientLibrary {
       RETRIES_LOOKUPS,
       VALIDATES_POSITIONS,
       RACES_WITH_VALIDATION,
+      REJOINS_AT_NEW_RACKS,
       RENUMBERS_IN_FLIGHT,
       KEEPS_UNLISTED_BROKERS,
       FRAGILE_COMMITS,
@@ -254,6 +256,9 @@ public enum ClientLibrary {
      * but stays where it is if it once started from the offset to which it resets.
      */
     KEEPS_EPOCH_OF_DELETED_TOPIC,
+
+    /** With {@code client.rack}, its classic group rebalances when a partition's racks change. */
+    REJOINS_AT_NEW_RACKS,
 
     /** It takes a refused ListOffsets to the new leader, and not to the application. */
     RETRIES_LOOKUPS,

@@ -28,6 +28,7 @@ final class FetchAnswer {
 
     Errors error = Errors.NONE;
     @Nullable Redirect redirect;
+    boolean omitsEndpoint;
     int readReplica = ReadReplicas.NONE;
 
     // Copied from the cursor at the end, which moves on while the response is written.

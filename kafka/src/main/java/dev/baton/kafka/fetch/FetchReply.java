@@ -124,10 +124,13 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
     for (int i = 0; i < share.batches.size(); i++) {
       OutgoingRecords.write(share.batches.get(i), out.buffer());
     }
-    if (share.redirect != null && version >= FIRST_VERSION_WITH_HINTS) {
-      out.endWithLeader(CURRENT_LEADER_TAG, share.redirect.leader(), share.redirect.leaderEpoch());
-    } else {
+    if (share.redirect == null || version < FIRST_VERSION_WITH_HINTS) {
       out.endStruct();
+    } else if (share.omitsEndpoint) {
+      out.endWithLeaderId(
+          CURRENT_LEADER_TAG, share.redirect.leader().id(), share.redirect.leaderEpoch());
+    } else {
+      out.endWithLeader(CURRENT_LEADER_TAG, share.redirect.leader(), share.redirect.leaderEpoch());
     }
   }
 }

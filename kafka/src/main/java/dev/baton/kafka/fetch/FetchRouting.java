@@ -10,6 +10,7 @@ import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.PositionChecks;
+import dev.baton.kafka.routing.ShownRacks;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Exchange;
@@ -166,6 +167,12 @@ final class FetchRouting {
     return route != null
         && redirects.isLedHere(route)
         && !mirror.lostLeads().contains(tail.partition);
+  }
+
+  /** A hint's endpoint would replace the rack that Metadata has given the node, or left out. */
+  boolean omitsEndpoints() {
+    return !zone.isEmpty()
+        && ShownRacks.mayBeLeftOut(exchange.client().profile(), mirror.catalog());
   }
 
   /** An answer now would have to refuse a partition that can be served in a moment. */

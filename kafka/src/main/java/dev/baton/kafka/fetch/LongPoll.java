@@ -348,6 +348,7 @@ final class LongPoll {
       cursor.stableOffset = -1;
       share.redirect = redirect;
       if (redirect != null) {
+        share.omitsEndpoint = routing.omitsEndpoints();
         context
             .redirects()
             .sent(exchange.client(), cursor.tail == null ? null : cursor.tail.route(), redirect);

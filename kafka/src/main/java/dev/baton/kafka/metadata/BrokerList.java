@@ -9,6 +9,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrokerCollection;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brokers that many Metadata answers list. In a large realm they are most of such an answer, so
@@ -23,9 +24,23 @@ final class BrokerList {
 
   private final MetadataResponseBrokerCollection brokers;
   private final Map<Short, Head> heads = new ConcurrentHashMap<>();
+  private @Nullable BrokerList bare;
 
   BrokerList(MetadataResponseBrokerCollection brokers) {
     this.brokers = brokers;
+  }
+
+  static MetadataResponseBrokerCollection withoutRacks(MetadataResponseBrokerCollection brokers) {
+    var bare = brokers.duplicate();
+    bare.forEach(node -> node.setRack(null));
+    return bare;
+  }
+
+  synchronized BrokerList withoutRacks() {
+    if (bare == null) {
+      bare = new BrokerList(withoutRacks(brokers));
+    }
+    return bare;
   }
 
   MetadataResponseBrokerCollection brokers() {

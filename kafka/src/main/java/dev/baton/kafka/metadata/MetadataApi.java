@@ -14,6 +14,7 @@ import dev.baton.kafka.routing.Endpoints;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.PositionChecks;
+import dev.baton.kafka.routing.ShownRacks;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
 import dev.baton.kafka.stranding.Detours;
@@ -232,8 +233,10 @@ public final class MetadataApi {
         addTopic(exchange, response, topic, endpoints, alsoListed);
       }
     }
-    BrokerList list =
+    BrokerList withRacks =
         brokerLists.computeIfAbsent(listener, _ -> new BrokerLists()).of(serving, alsoListed);
+    boolean hidesRacks = ShownRacks.areLeftOut(profile, request, mirror.catalog());
+    BrokerList list = hidesRacks ? withRacks.withoutRacks() : withRacks;
     boolean kafkajsRefresh =
         exchange.version() == KAFKAJS_VERSION
             && profile.has(Trait.RETRIES_PARTLY)
@@ -263,7 +266,7 @@ public final class MetadataApi {
     if (list.isListedIn(told)) {
       exchange.answer(told, () -> list.layOut(told, exchange.version()));
     } else {
-      exchange.answer(told);
+      exchange.answer(hidesRacks ? told.setBrokers(BrokerList.withoutRacks(told.brokers())) : told);
     }
   }
 

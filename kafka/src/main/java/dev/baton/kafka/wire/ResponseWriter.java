@@ -77,8 +77,13 @@ public final class ResponseWriter extends ByteBufferAccessor {
   public void endWithLeader(int tag, Endpoint leader, int leaderEpoch) {
     namedLeaders = namedLeaders.isEmpty() ? new LinkedHashSet<>() : namedLeaders;
     namedLeaders.add(leader);
+    endWithLeaderId(tag, leader.id(), leaderEpoch);
+  }
+
+  /** The same, for a client that is to take the leader's address from its metadata. */
+  public void endWithLeaderId(int tag, int leader, int leaderEpoch) {
     beginOnlyTag(tag, 2 * Integer.BYTES + 1);
-    writeInt(leader.id());
+    writeInt(leader);
     writeInt(leaderEpoch);
     endStruct();
   }
