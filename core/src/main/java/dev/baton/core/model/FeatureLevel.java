@@ -63,6 +63,9 @@ public final class FeatureLevel {
   /** No node shows its zone to a Java consumer. */
   public static final int STEADY_RACKS = 10;
 
+  /** Every node tells a partition's leader which of its ends kafkajs asks for. */
+  public static final int KNOWN_LOOKUPS = 10;
+
   public static final int LATEST = 10;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
