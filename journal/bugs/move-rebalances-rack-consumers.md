@@ -1,14 +1,20 @@
 # A move rebalances a Java group with `client.rack`
 
-**Open. Found by** a model tester of zone reads.
+**Found by** a model tester of zone reads.
 
 **How it showed.** A classic Java 4.4 consumer with `client.rack` rebalanced at each of 24 handoffs to a cluster whose zones had other names.
 With equal names, a replication factor of 2 gave 10 rebalances, and a rolling restart one.
 
 **Cause.** Java's group leader rejoins whenever the set of racks of a partition's replicas changes in Metadata (KIP-881).
 
-**Why it is open.** Only racks that never change would prevent that, which means none, or false ones. A Metadata request does not say whether its client
-has a rack, or even consumes, and a consumer's first one comes before its join. So every Java client would lose the zones, and with them assignment by rack.
-That was judged from the library's source, and not built.
+**Fix.** Only racks that never change prevent that, so Metadata gives Java consumers none (`ShownRacks`). Reads within a zone need only node ids. A leader hint would bring a node's rack back,
+so a Java consumer with a rack gets hints without endpoints. The group then did not rebalance in that move, nor with a factor of 2, nor as Java 3.9 with a client id of its own.
 
-**Test.** `KnownClientFailuresTest.aMoveLeavesTheRacksOfAPartitionAsTheyWere` shows it.
+Leaving racks out only for members that have joined with one was not built. Their first Metadata comes before the join, and the change would itself be a rebalance.
+
+**What remains.** A consumer that forbids automatic topics asks as an admin client does, so it is known only by `consumer` in its client id, as in the default ones of Java, Streams and Connect.
+Racks are still shown below level 10 and in an adoption, as earlier releases and Kafka show them. A group with `client.rack` rebalances when that ends, and once if it starts at a retired Kafka's brokers.
+
+**Cost.** Java's classic assignors and Kafka Streams cannot assign by rack, so more reads cross zones where a partition is not in all of them. A consumer with a rack that is sent to an unknown node first refreshes its metadata.
+
+**Tests.** `ZoneReadsTest.aMoveChangesNoRackThatAJavaConsumerKnows`, and the one after it.
