@@ -80,13 +80,20 @@ final class Sweeper {
     swept.remove(partition);
   }
 
-  /**
-   * Whether its disk is low, and its leader has room and has been able to copy all that it lacked.
-   */
   private boolean needsRoomToCopy(Replica replica) {
-    NodeState leader = host.directory().nodeState(replica.route().getLeader());
     return host.directory().nodeState().getDiskLow()
-        && replica.leaderHasHistory()
+        && (keepsUpWithPass(replica.state().data().cleaned()) || isLeaderWhole(replica));
+  }
+
+  /** A pass has read all of its uncleaned inputs, and needs room on every member to go on. */
+  private boolean keepsUpWithPass(CleanedChunks cleaned) {
+    return cleaned.pass() != null && !Holes.in(store, requireNonNull(cleaned.stored()));
+  }
+
+  /** Whether its leader has room, and has been able to copy all that it lacked. */
+  private boolean isLeaderWhole(Replica replica) {
+    NodeState leader = host.directory().nodeState(replica.route().getLeader());
+    return replica.leaderHasHistory()
         && leader != null
         && !leader.getDiskLow()
         && leader.getShortfallsCount() == 0;

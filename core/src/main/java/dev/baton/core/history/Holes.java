@@ -24,7 +24,10 @@ public final class Holes {
    * a pass of compaction may then be their last copy.
    */
   public static boolean inRecords(RecordStore store, DataContent data) {
-    return data.histories().stream()
-        .anyMatch(it -> !it.key().isScheduleLane() && firstMissing(store, it, 0) < it.endOffset());
+    return data.histories().stream().anyMatch(it -> !it.key().isScheduleLane() && in(store, it));
+  }
+
+  public static boolean in(RecordStore store, History history) {
+    return firstMissing(store, history, 0) < history.endOffset();
   }
 }

@@ -13,6 +13,7 @@ import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Compact;
 import dev.baton.core.proto.Entry;
@@ -24,9 +25,11 @@ import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import dev.baton.storage.simulated.MemoryDisk;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -274,6 +277,27 @@ class CompactionSafetyStoriesTest extends CompactionStories {
     compact();
 
     scenario.drain(List.of(producer));
+  }
+
+  /** Its live rows come first, and are more than a reserve. */
+  @Test
+  void compactionFreesFullDisksOfWhichOneHasMissedRecords() {
+    begin(3, 0);
+    limitRetention(TopicSetting.RETENTION_BYTES, 32 << 20);
+    scenario.clients().padBatches(300_000);
+    write(IntStream.range(0, 50).mapToObj(key -> "k" + key).toArray(String[]::new));
+    write(Collections.nCopies(30, "hot").toArray(String[]::new));
+    follower(0).drive().shrink(60 << 20, 1);
+    scenario.runFor(3_000);
+    write("hot", "hot", "hot");
+    assertThat(count(Event.SKIPPED_FOR_DISK)).isPositive();
+    List.of(leader(), follower(1)).forEach(it -> it.drive().shrink(60 << 20, 1));
+    scenario.runFor(3_000);
+
+    compact();
+    scenario.runFor(60_000);
+
+    assertThat(records()).hasSize(51);
   }
 
   /** Its holes hold up the release, and it copies nothing until compaction has made room. */
