@@ -11,18 +11,18 @@ The three groups that were reading skipped 2, 3 and 3 records, and the three tha
 consumer shares. So a ListOffsets on the connection of its join is its own. The node tells the coordinator (`MemberStarts`), which logs that for the member's partitions of the topic. After a rejoin, OffsetFetch gives it their logged ends.
 Those are now stable offsets, as kafkajs starts before any open transaction. No ListOffsets gets a false answer, and no namesake counts.
 
+That misses a member whose coordinator leads none of its partitions. But every look-up passes a barrier at the leader, which now notes the time of the last for each end (`BoundLookups`). By its second heartbeat
+after an OffsetFetch, kafkajs has made its own. If the partition was asked for its end in that time, and by nobody for its start, the member starts at the end. This needs level 10, as earlier releases do not say which end they ask for.
+
 In the same run no group skipped a record or got one twice. Nor did three paused groups of the same client id that started at the earliest offset.
 
 **What remains.**
 
-- A kafkajs member whose coordinator led none of its uncommitted partitions of the topic, or that lacks the default assignor, by which it is known.
+- A kafkajs member that lacks the default assignor, by which it is known. Or one whose coordinator led none of its partitions, if their leader changed or was asked for the start in those first seconds.
 - kafka-go and Sarama ask for both ends. Only a first fetch shows their choice, and [no rule on fetches is sound](../forced-rejoins.md#options).
 - A group that has never committed on the topic, if over 100 records of the partition have come.
 
-For the first, a partition's leader could count the look-ups of each end between a member's OffsetFetch and its next heartbeat. That was not built: if the member's look-up failed, another's would pass for it,
-and a paused member could skip its whole backlog.
+**Cost.** One more barrier and one more write to the shard for each member and topic. A kafkajs group that never commits can now get up to 100 records of a partition twice at a rejoin where that had older records too.
 
-**Cost.** One more write to the shard for each member and topic. A kafkajs group that never commits can now get up to 100 records of a partition twice at a rejoin where that had older records too.
-
-**Tests.** `StartingPointTest.itDoesIfItHasShownThatItStartsAtTheEnd` with the two after it, and `RejoinTest.itsCoordinatorHearsThatKafkajsStartsAtTheEnd`.
+**Tests.** `StartingPointTest.itDoesIfItHasShownThatItStartsAtTheEnd` with the two after it, and `RejoinTest.itsCoordinatorHearsThatKafkajsStartsAtTheEnd` with the next.
 `oneThatBeganAtTheEndOfOlderRecordsGoesOnFromThere` shows what remains.

@@ -1,5 +1,6 @@
 package dev.baton.kafka;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.DiskUsage;
@@ -85,6 +86,9 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   /** Answers every call, unless it is OK. */
   Reply groupReply;
+
+  /** Those that have had that reply. */
+  final List<ByteString> groupCalls = new ArrayList<>();
 
   Status callStatus = Status.OK;
   boolean wasForgotten;
@@ -333,6 +337,7 @@ final class FakeBroker implements Broker, Broker.Topics {
       return;
     }
     if (request.hasGroup() && groupReply != null) {
+      groupCalls.add(request.getGroup());
       realm.soon(() -> done.accept(groupReply));
       return;
     }

@@ -288,6 +288,49 @@ class RejoinTest extends OnFakeRealm {
   @CsvSource({"RoundRobinAssigner,-1,true", "RoundRobinAssigner,-2,false", "range,-1,false"})
   void itsCoordinatorHearsThatKafkajsStartsAtTheEnd(String assignor, long timestamp, boolean hears)
       throws Exception {
+    joinWith(assignor);
+
+    // A partition that does not exist causes no later call.
+    consumer.call(listOffsets(99, timestamp), 3, ListOffsetsResponseData.class);
+
+    StartAtEnd told =
+        GroupCall.parseFrom(realm.get(() -> realm.old.lastRequest).getGroup()).getStartAtEnd();
+    var start = StartAtEnd.newBuilder().setGroup("g").setMember("m").addTopics(TOPIC).build();
+    assertThat(told).isEqualTo(hears ? start : StartAtEnd.getDefaultInstance());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false,true", "true,true,false", "false,true,false", "false,false,false"})
+  void itHearsSoTooIfAnotherNodeWasAskedForNothingButTheEnd(
+      boolean forEnd, boolean forStart, boolean hears) throws Exception {
+    joinWith("RoundRobinAssigner");
+    beTold(-1);
+    try (var other = new RawClient(realm.fresh, "app")) {
+      if (forStart) {
+        other.call(
+            listOffsets(0, ListOffsetsRequest.EARLIEST_TIMESTAMP),
+            3,
+            ListOffsetsResponseData.class);
+      }
+      if (forEnd) {
+        other.call(
+            listOffsets(0, ListOffsetsRequest.LATEST_TIMESTAMP), 3, ListOffsetsResponseData.class);
+      }
+    }
+
+    // The second has the leader asked, and the others are answered after all that follows from it.
+    for (int n = 0; n < 5; n++) {
+      heartbeat();
+    }
+
+    var topics = new ArrayList<String>();
+    for (var call : realm.get(() -> List.copyOf(realm.old.groupCalls))) {
+      topics.addAll(GroupCall.parseFrom(call).getStartAtEnd().getTopicsList());
+    }
+    assertThat(topics).isEqualTo(hears ? List.of(TOPIC) : List.of());
+  }
+
+  private void joinWith(String assignor) throws IOException {
     var join = new JoinGroupRequestData().setGroupId("g").setMemberId("m");
     join.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName(assignor));
     realm.answerGroupsWith(new JoinGroupResponseData(), 5);
@@ -297,14 +340,6 @@ class RejoinTest extends OnFakeRealm {
         new SyncGroupRequestData().setGroupId("g").setMemberId("m"),
         3,
         SyncGroupResponseData.class);
-
-    // A partition that does not exist causes no later call.
-    consumer.call(listOffsets(99, timestamp), 3, ListOffsetsResponseData.class);
-
-    StartAtEnd told =
-        GroupCall.parseFrom(realm.get(() -> realm.old.lastRequest).getGroup()).getStartAtEnd();
-    var start = StartAtEnd.newBuilder().setGroup("g").setMember("m").addTopics(TOPIC).build();
-    assertThat(told).isEqualTo(hears ? start : StartAtEnd.getDefaultInstance());
   }
 
   private void vacate() {
@@ -332,6 +367,10 @@ class RejoinTest extends OnFakeRealm {
   private void joinAndBeTold(long commit) throws IOException {
     realm.answerGroupsWith(new JoinGroupResponseData(), 5);
     consumer.call(new JoinGroupRequestData().setMemberId("m"), 5, JoinGroupResponseData.class);
+    beTold(commit);
+  }
+
+  private void beTold(long commit) throws IOException {
     var told =
         new OffsetFetchResponseTopic()
             .setName(TOPIC)

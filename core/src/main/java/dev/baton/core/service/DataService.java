@@ -64,6 +64,7 @@ final class DataService implements Service {
   @Hot private final UnnotedRests unnoted;
   private final TransactionService transactions;
   private final OtherReaders otherReaders;
+  private final BoundLookups lookups;
 
   /** The catalog knows of a deleted topic of this name only by its idempotent producers. */
   private boolean isKnownAsRecreated;
@@ -111,6 +112,7 @@ final class DataService implements Service {
     this.clocks = clocks;
     this.retention = retention;
     this.otherReaders = new OtherReaders(host.scheduler());
+    this.lookups = new BoundLookups(host.scheduler().nowMs());
     this.log = new LogService(term);
     this.loadMeter = new LoadMeter(host, replica, term);
     this.outOfOrder =
@@ -150,8 +152,7 @@ final class DataService implements Service {
         otherReaders.onLeaseAsked();
       }
       term.barrier(
-          reply ->
-              done.accept(Replies.isOk(reply) ? withBounds(reply, request.getBarrier()) : reply));
+          reply -> done.accept(Replies.isOk(reply) ? answer(request.getBarrier(), reply) : reply));
     } else if (request.getForGap()) {
       refuseForGap(request.getFindRetry(), done);
     } else if (request.hasFindRetry()) {
@@ -177,6 +178,10 @@ final class DataService implements Service {
         && !records.hasTooFar()
         && !records.hasTransactional()
         && !unnoted.holds(records);
+  }
+
+  private Reply answer(Request.Barrier barrier, Reply passed) {
+    return lookups.onAnswer(barrier, withBounds(passed, barrier), host.scheduler().nowMs());
   }
 
   private void deleteRecords(Request request, Consumer<Reply> done) {

@@ -2,16 +2,11 @@ package dev.baton.kafka.clients;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.baton.groups.request.RefusedCommits;
-import java.util.List;
 import org.agrona.collections.LongHashSet;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,15 +17,16 @@ public final class UncommittedPartitions {
   /** A member with more counts as having some until its next join. */
   private static final int MAX_PARTITIONS = 1_024;
 
-  /** No other library has one of this name. */
-  private static final String KAFKAJS_ASSIGNOR = "RoundRobinAssigner";
-
   /** Hashes of their names. Null if they are unknown, as on a connection that has just reopened. */
   private @Nullable LongHashSet partitions;
 
   private boolean tooMany;
   private boolean wasTold;
-  private boolean isKafkajs;
+  private final KafkajsLookups lookups = new KafkajsLookups();
+
+  public KafkajsLookups lookups() {
+    return lookups;
+  }
 
   /** False unless that is known. */
   public boolean isEmpty() {
@@ -45,29 +41,10 @@ public final class UncommittedPartitions {
   }
 
   /** The member asks for all its commits again after this. */
-  public void onJoin(JoinGroupRequestData join) {
-    isKafkajs = join.protocols().find(KAFKAJS_ASSIGNOR) != null;
+  public void onJoin() {
     partitions = new LongHashSet();
     tooMany = false;
     wasTold = false;
-  }
-
-  /**
-   * The topics at whose ends this request shows the member to start. A kafkajs consumer shares its
-   * connections with nobody, and asks only for the offset that its topic is set to start at. Sarama
-   * and kafka-go ask for both ends.
-   */
-  public List<String> topicsStartedAtEnd(ListOffsetsRequestData request) {
-    if (!isKafkajs) {
-      return List.of();
-    }
-    return request.topics().stream()
-        .filter(
-            topic ->
-                topic.partitions().stream()
-                    .anyMatch(it -> it.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP))
-        .map(ListOffsetsTopic::name)
-        .toList();
   }
 
   public void onTold(OffsetFetchResponseData commits) {

@@ -10,7 +10,6 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
-import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
@@ -65,7 +64,7 @@ public final class ListOffsetsApi {
     if (namesMissingPartition(request) && exchange.awaitCatalog()) {
       return;
     }
-    MemberStarts.report(mirror, exchange.client().profile(), request);
+    MemberStarts.onListOffsets(mirror, exchange.client().profile(), request);
     var response = new ListOffsetsResponseData();
     var gather = new Gather();
     Set<TopicPartition> repeated = repeated(request);
@@ -92,7 +91,9 @@ public final class ListOffsetsApi {
           gather.partStarted();
           var lookup = new Lookup(exchange, partition, asked.timestamp(), answer, gather);
           mirror.call(
-              partition, Requests.BARRIER, reply -> lookup.afterBarrier(reply, readCommitted));
+              partition,
+              MemberStarts.barrierFor(asked.timestamp(), exchange.version()),
+              reply -> lookup.afterBarrier(reply, readCommitted));
         }
       }
     }
