@@ -275,9 +275,10 @@ public final class GroupApi {
     var parts = new TreeMap<PartitionId, ApiMessage>();
     var sure = new HashSet<PartitionId>();
     Set<Integer> newBrokers = sender.asker().newBrokers();
-    for (PartitionId shard : locator.shardsToAsk(newBrokers)) {
+    long overlapMs = CoordinatorLocator.overlapMs(sender.client(), request);
+    for (PartitionId shard : locator.shardsToAsk(newBrokers, overlapMs)) {
       parts.put(shard, request);
-      if (locator.lists(shard, newBrokers)) {
+      if (locator.lists(shard, newBrokers, overlapMs)) {
         sure.add(shard);
       }
     }
@@ -286,7 +287,8 @@ public final class GroupApi {
         parts,
         response,
         (all, shard, part) ->
-            listing.add(all, part, sure.contains(shard) || locator.lists(shard, newBrokers)),
+            listing.add(
+                all, part, sure.contains(shard) || locator.lists(shard, newBrokers, overlapMs)),
         done);
   }
 

@@ -28,6 +28,19 @@ final class ListingTest extends RealmFixture {
   }
 
   @Test
+  void norDoesASlowOneOfJava() {
+    client.commit(Member.NONE, 7);
+    realm.one.routeListener.accept(PartitionId.shardOf(GROUP));
+    assertThat(Connection.ofJava(realm.three).listGroups()).isEmpty();
+
+    shard.handOff(realm.three);
+    realm.one.routeListener.accept(PartitionId.shardOf(GROUP));
+    realm.clock.advance(50_000);
+
+    assertThat(Connection.ofJava(realm.one).listGroups()).containsExactly(GROUP);
+  }
+
+  @Test
   void aNodeListsTheGroupsOfACoordinatorThatItLeftOutAMomentAgo() {
     client.commit(Member.NONE, 7);
     shard.handOff(realm.three);

@@ -21,6 +21,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Consumers validate their positions after a break, and Java 4 at no other time. */
 class LeaderEpochsTest extends OnFakeRealm {
@@ -134,6 +135,38 @@ class LeaderEpochsTest extends OnFakeRealm {
 
       assertThat(endOf(consumer, EPOCH - 1)).isOne();
       assertThat(endOf(consumer, EPOCH)).isEqualTo(Long.MAX_VALUE);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a consumer that has validated asks for Metadata as one that has not",
+      withExceptions = AssertionError.class)
+  void java4IsSparedTheRaceOnceItHasValidated() throws IOException {
+    write(client, 0, batch(1));
+    restart(realm.wallClockMs());
+    try (var consumer = new RawClient(realm.old)) {
+      consumer.call(hello(JAVA), 3, ApiVersionsResponseData.class);
+      endOf(consumer, EPOCH - 1);
+    }
+
+    try (var another = new RawClient(realm.fresh)) {
+      another.call(hello(JAVA), 3, ApiVersionsResponseData.class);
+      assertThat(topic(another, 13).partitions().getFirst().leaderEpoch()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its fetch does not show how old its position is",
+      withExceptions = AssertionError.class)
+  void java4ValidatesAPositionThatIsOlderThanADay() throws IOException {
+    write(client, 0, batch(1));
+    restart(realm.wallClockMs() - HOURS.toMillis(26));
+
+    try (var consumer = new RawClient(realm.old)) {
+      consumer.call(hello(JAVA), 3, ApiVersionsResponseData.class);
+      assertThat(read(consumer, -1).errorCode()).isEqualTo(Errors.FENCED_LEADER_EPOCH.code());
     }
   }
 

@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
@@ -29,8 +31,11 @@ public final class CoordinatorLocator {
   /** How long shedding waits for a moment at which a client has nothing else in flight. */
   public static final long SHED_PATIENCE_MS = 10_000;
 
-  /** Longer than a client takes to ask every broker. */
+  /** Longer than a client usually takes to ask every broker. */
   public static final long KEEP_LISTING_MS = 2_000;
+
+  /** For how long Java repeats its requests to single brokers, by default. */
+  public static final long LONGEST_LISTING_MS = 60_000;
 
   /** With the 2 s for which the first request was held, this is longer than a failover takes. */
   public static final long OUT_OF_REACH_MS = 1_500;
@@ -48,8 +53,8 @@ public final class CoordinatorLocator {
   private final Broker broker;
   private final Map<PartitionId, Shedding> shedding = new HashMap<>();
 
-  /** For each shard that this node leads or has led, when it stops listing its groups. */
-  private final Map<PartitionId, Long> listUntilMs = new HashMap<>();
+  /** For each shard that this node leads or has led, when that ended. */
+  private final Map<PartitionId, Long> ledUntilMs = new HashMap<>();
 
   /** Since when requests have found no coordinator under each shard's present route. */
   private final Map<PartitionId, Long> missedSinceMs = new HashMap<>();
@@ -109,14 +114,24 @@ public final class CoordinatorLocator {
   }
 
   /**
+   * For how long after a change a shard is listed by two nodes, so that no listing lacks it. Java
+   * drops repeated groups, but other listings would show them.
+   */
+  public static long overlapMs(GroupClient client, ApiMessage listing) {
+    return client.isJava() && listing instanceof ListGroupsRequestData
+        ? LONGEST_LISTING_MS
+        : KEEP_LISTING_MS;
+  }
+
+  /**
    * The shards whose groups this node may have to list. A client asks the brokers that one node
    * named, that node among them. So each node answers for the shards whose leader it does not name.
    * If it leaves out another member, that may be the leader by now. A new broker counts as left
    * out, as the client may have been named the brokers just before.
    */
-  public List<PartitionId> shardsToAsk(Set<Integer> newBrokers) {
+  public List<PartitionId> shardsToAsk(Set<Integer> newBrokers, long overlapMs) {
     return SHARDS.stream()
-        .filter(shard -> lists(shard, newBrokers) || hasUnnamedMember(shard, newBrokers))
+        .filter(shard -> lists(shard, newBrokers, overlapMs) || hasUnnamedMember(shard, newBrokers))
         .toList();
   }
 
@@ -124,7 +139,7 @@ public final class CoordinatorLocator {
    * Whether this node lists the shard's groups. A leader that has just handed over does too, as the
    * client may have asked its successor a moment too early.
    */
-  public boolean lists(PartitionId shard, Set<Integer> newBrokers) {
+  public boolean lists(PartitionId shard, Set<Integer> newBrokers, long overlapMs) {
     NodeInfo leader = servingLeader(shard);
     Route route = broker.route(shard);
     long nowMs = broker.scheduler().nowMs();
@@ -133,7 +148,7 @@ public final class CoordinatorLocator {
         || leader.getId() == broker.self().getId()
         || newBrokers.contains(leader.getId())
         || tokens(shard).latestEpoch() > route.getLeaderEpoch()
-        || nowMs < listUntilMs.getOrDefault(shard, Long.MIN_VALUE);
+        || nowMs - overlapMs < ledUntilMs.getOrDefault(shard, Long.MIN_VALUE);
   }
 
   private boolean hasUnnamedMember(PartitionId shard, Set<Integer> newBrokers) {
@@ -278,10 +293,10 @@ public final class CoordinatorLocator {
     Token termStart = Token.newBuilder().setShardEpoch(route.getLeaderEpoch()).build();
     tokens(partition).hear(termStart, broker.scheduler().nowMs());
     if (route.getLeader() == broker.self().getId()) {
-      listUntilMs.put(partition, Long.MAX_VALUE);
+      ledUntilMs.put(partition, Long.MAX_VALUE);
     } else {
-      long untilMs = broker.scheduler().nowMs() + KEEP_LISTING_MS;
-      listUntilMs.computeIfPresent(partition, (_, earlier) -> Math.min(earlier, untilMs));
+      long nowMs = broker.scheduler().nowMs();
+      ledUntilMs.computeIfPresent(partition, (_, earlier) -> Math.min(earlier, nowMs));
     }
   }
 

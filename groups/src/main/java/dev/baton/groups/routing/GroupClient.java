@@ -75,6 +75,10 @@ public final class GroupClient {
     return new GroupClient(kind, origin);
   }
 
+  boolean isJava() {
+    return kind == Kind.JAVA;
+  }
+
   /** Whether the connection must be closed behind its answers, for the client to open another. */
   public boolean mustReconnect() {
     for (int i = 0; i < queues.size(); i++) {

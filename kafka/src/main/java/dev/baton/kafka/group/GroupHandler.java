@@ -320,7 +320,7 @@ public final class GroupHandler {
   private Asker askerOf(Exchange exchange, ApiMessage request, long sparedMs, AnswerRoom room) {
     Set<Integer> newBrokers =
         request instanceof ListGroupsRequestData || request instanceof ListTransactionsRequestData
-            ? unaskedBrokers(exchange.client())
+            ? unaskedBrokers(exchange.client(), request)
             : Set.of();
     ClientProfile profile = exchange.client().profile();
     boolean mayRejoin = profile.has(Trait.REJOINS_TO_FOLLOW);
@@ -337,8 +337,9 @@ public final class GroupHandler {
   }
 
   /** Those that a client which asks every broker may miss, so that others must answer for them. */
-  private Set<Integer> unaskedBrokers(Client client) {
-    var unasked = new HashSet<>(mirror.newBrokers(CoordinatorLocator.KEEP_LISTING_MS));
+  private Set<Integer> unaskedBrokers(Client client, ApiMessage listing) {
+    long overlapMs = CoordinatorLocator.overlapMs(client.groupClient(), listing);
+    var unasked = new HashSet<>(mirror.newBrokers(overlapMs));
     unasked.addAll(detours.hiddenFrom(client));
     return unasked;
   }

@@ -14,6 +14,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
+import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.kafka.mirror.ReadRoom.Loan;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -194,11 +196,16 @@ public final class Mirror implements RealmView {
     cutOffListener = listener;
   }
 
-  /** The nodes that have become brokers within that time. */
+  /** The nodes that have become brokers within that time, which is at most that of a listing. */
   public Set<Integer> newBrokers(long withinMs) {
     long nowMs = scheduler().nowMs();
-    brokersSinceMs.values().removeIf(sinceMs -> nowMs - sinceMs >= withinMs);
-    return Set.copyOf(brokersSinceMs.keySet());
+    brokersSinceMs
+        .values()
+        .removeIf(sinceMs -> nowMs - sinceMs >= CoordinatorLocator.LONGEST_LISTING_MS);
+    return brokersSinceMs.entrySet().stream()
+        .filter(since -> nowMs - since.getValue() < withinMs)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** When a node last became a broker, or ceased to be one. */
