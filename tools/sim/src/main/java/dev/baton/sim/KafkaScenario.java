@@ -38,7 +38,7 @@ final class KafkaScenario {
     realm = scenario.realm();
     // They know only the simulator's own payloads.
     scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
-    clients = new KafkaClients(realm, dice);
+    clients = new KafkaClients(realm, dice, scenario.checks().clocks);
     checks = clients.checks();
   }
 

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A story for each of the rules of compaction in docs/architecture.md. */
 class CompactionSafetyStoriesTest extends CompactionStories {
@@ -298,6 +299,21 @@ class CompactionSafetyStoriesTest extends CompactionStories {
     scenario.runFor(60_000);
 
     assertThat(records()).hasSize(51);
+  }
+
+  @Test
+  @ExpectedToFail("a swap needs every member to hold its outputs")
+  void oneFullDiskDoesNotStopCompactionOnTheOthers() {
+    begin(3, 0);
+    follower(0).drive().shrink(10 << 20, 1);
+    scenario.runFor(3_000);
+    scenario.clients().padBatches(300_000);
+    write(IntStream.range(0, 20).mapToObj(it -> "k" + it % 10).toArray(String[]::new));
+
+    compact();
+    scenario.runFor(60_000);
+
+    assertThat(records()).hasSize(10);
   }
 
   /** Its holes hold up the release, and it copies nothing until compaction has made room. */

@@ -1,6 +1,7 @@
 package dev.baton.sim.kafka;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.sim.check.WrongClocks;
 import dev.baton.sim.check.transaction.SentRecord;
 import dev.baton.sim.check.transaction.SentTransaction;
 import dev.baton.sim.check.transaction.TransactionChecks;
@@ -23,11 +24,11 @@ public final class KafkaClients {
   private int lastSerial;
   private double mishapChance;
 
-  public KafkaClients(Realm realm, Dice dice) {
+  public KafkaClients(Realm realm, Dice dice, WrongClocks clocks) {
     this.realm = realm;
     this.dice = dice;
     keys = dice.spread(2, 100);
-    checks = new TransactionChecks(realm);
+    checks = new TransactionChecks(realm, clocks);
     realm.addWitness(checks);
   }
 

@@ -354,13 +354,11 @@ public final class TransactionalProducer {
                   }
                 });
           } else {
-            Errors ifRenumbered =
-                library == Library.KAFKAJS
-                    ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
-                    : Errors.UNKNOWN_PRODUCER_ID;
+            boolean mustRaiseEpoch =
+                library == Library.LIBRDKAFKA && answer.error() == Errors.UNKNOWN_PRODUCER_ID;
             boolean isExplained =
                 (outOfOrder && mayBeForgottenBy(to))
-                    || (answer.error() == ifRenumbered && renumbered.contains(to));
+                    || ((outOfOrder || mustRaiseEpoch) && renumbered.contains(to));
             if (!isExplained && !LOST_MEMBERSHIP.contains(answer.error())) {
               checks.failed(current, answer.error() + " in " + ApiKeys.forId(request.apiKey()));
             }

@@ -31,7 +31,7 @@ public final class TransactionChecks implements Witness {
   private final Map<PartitionId, OneKafkaLog> logsById = new HashMap<>();
   private final Map<TopicPartition, OneKafkaLog> logs = new LinkedHashMap<>();
   private final Map<TopicPartition, OnlyWhatIsDueGoes> removals = new HashMap<>();
-  private final WrongClocks clocks = new WrongClocks();
+  private final WrongClocks clocks;
   private final OrderAndTimesAreKept order;
   private final TransactionsAreAtomic atomicity = new TransactionsAreAtomic();
   private final InputsCountOnce inputs = new InputsCountOnce();
@@ -39,7 +39,8 @@ public final class TransactionChecks implements Witness {
   private final NothingEndsUnasked causes;
   private @Nullable LossesRevealNothing losses;
 
-  public TransactionChecks(Realm realm) {
+  public TransactionChecks(Realm realm, WrongClocks clocks) {
+    this.clocks = clocks;
     this.realm = realm;
     order = new OrderAndTimesAreKept(clocks, realm::wallClockMs);
     causes = new NothingEndsUnasked(realm.timeline()::nowMs);
