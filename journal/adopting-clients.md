@@ -55,7 +55,7 @@ Acknowledgements took up to 3.4 s, and 4.6 s in kafka-go and 6.6 s in librdkafka
 | librdkafka's admin client, listing offsets | It crashed the test's process at the release. The fault fits [its bug at `NOT_COORDINATOR`](https://github.com/confluentinc/librdkafka/issues/5040), so the test now looks with consumers |
 | Two Connect workers and two instances of Streams | Exact results for 6,820 lines, and no rebalance. Their replacements restored all state from Baton |
 
-franz-go was not run, and nor was the control, a rolling restart of Kafka (`--steps steady,upgrade`).
+franz-go was not run. [The control](bugs/what-only-kafka-answers.md), a rolling restart of Kafka, loses and repeats messages too.
 
 ## Asynchronous commits
 

@@ -37,7 +37,7 @@ Only the last was built.
 |---|---|
 | A hidden topic, copied as data is | Every old commit would pass through the journal, and every listing would need an exception |
 | Stage the pages in the shards before the lock | A failed import could still be cancelled, but a shard would have to take members and commits back |
-| Lock first, and let Kafka keep its logs | The importer needs no state. But one that takes over after the lock needs all of Kafka's replicas to answer |
+| Lock first, and let Kafka keep its logs | The importer needs no state. But one that takes over after the lock needs most of Kafka's replicas to answer |
 
 ## Runs
 
@@ -73,13 +73,13 @@ and answers "no offset" with no error if the group was unloaded meanwhile. Plain
 Three more releases on 3.9.1 recorded who gave each answer, with readers at every broker and node for 50 groups.
 Kafka's brokers said "no offset" 10 times in 350,704 reads, once to a stock consumer. Baton's nodes were right in all 170,466.
 Nothing outside a broker can stop a read between that check and the unloading. So on 3.9 the step that moves groups is refused without `--accept clients`.
+Members are now [kept from reading just then](bugs/kafka-39-tells-of-no-offset.md).
 
 ## What is missing
 
 - With 3.9's preview of KIP-848, a Java commit failed with a stale member epoch when the data partition was cut. Probably the new replicas' racks raised the group's epoch.
 - An asynchronous commit that meets the cut fails with a retriable error, [as in any of Kafka's elections](adopting-clients.md#asynchronous-commits).
-- Four blocked cuts hold up the rest.
-- The plan does not check that groups fit Baton's heaps. A partition that refuses a commit after the lock keeps that shard's groups of the cut closed.
+- Members are not weighed, though [offsets have their room reserved](bugs/groups-cut-stays-closed.md).
 - A partition's groups are parsed in one turn of the protocol loop. A group with over 4 MiB of members keeps only its offsets.
-- ListGroups omits a group during its cut. Offsets on Kafka's internal topics are dropped.
+- Offsets on Kafka's internal topics are dropped.
 - Not run with groups: a compacted or compressed `__consumer_offsets`, and a real coordinator that is cut off from its controllers.

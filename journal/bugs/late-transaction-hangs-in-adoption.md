@@ -1,0 +1,13 @@
+# A transactional producer that first wrote after the cut could hang
+
+**Found by** a model's reading of the design.
+
+**Cause.** Baton refuses its records. But Kafka's coordinator may have added the partition, and so sends a marker, which Baton refused too. The transaction could then never end.
+
+**Fix.** Until `retire`, an adopted partition accepts the marker of a producer that has no transaction open there, and stores nothing (`MarkersApi`).
+
+**Cost.** Meanwhile `kafka-transactions abort` succeeds where nothing is open.
+
+**Wrong guess.** That the producer can always abort. After the release, Java on Kafka 4.4 gets `INVALID_PRODUCER_ID_MAPPING`, which is fatal. A new producer of that id starts.
+
+**Tests.** `AdoptedLeadersTest.kafkasCoordinatorCanEndATransactionThatHasNoRecordsHere`, and `AdoptionRemediesIT.aTransactionalProducerThatComesAfterTheCutIsRefusedAndCanAbort`.
