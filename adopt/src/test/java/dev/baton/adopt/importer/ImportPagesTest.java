@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.baton.adopt.BothSides;
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.proto.ImportPage;
+import dev.baton.groups.proto.ImportedGroup;
 import dev.baton.groups.shard.KafkaShard;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -25,6 +26,7 @@ import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.coordinator.group.generated.ShareGroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ShareGroupMetadataValue;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** From the records of {@code __consumer_offsets} to what the shards are sent. */
 class ImportPagesTest {
@@ -101,6 +103,19 @@ class ImportPagesTest {
 
     assertThat(pages()).allMatch(it -> it.size() == 1 && it.getFirst().getSerializedSize() < 100);
     assertThat(offsets()).containsExactly("g=4");
+  }
+
+  @Test
+  @ExpectedToFail(value = "a group's members are one entry", withExceptions = AssertionError.class)
+  void aGroupThatIsTooLargeForACallKeepsItsMembers() {
+    for (int member = 0; member < 150; member++) {
+      add(member("m" + member, "x".repeat(30_000)));
+    }
+
+    assertThat(pages().get(PartitionId.shardOf("g").index()))
+        .flatMap(ImportPage::getGroupsList)
+        .flatMap(ImportedGroup::getRecordsList)
+        .hasSize(150);
   }
 
   private static SimpleRecord member(String id, String clientId) {

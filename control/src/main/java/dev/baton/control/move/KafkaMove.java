@@ -47,16 +47,15 @@ public record KafkaMove(Move move) {
     if (isOnSource(route)) {
       return Phase.PLANNED;
     }
-    if (move.getHold() || (isToBaton() && splitsTopics())) {
+    if (move.getHold() || splitsTopics()) {
       return Phase.HELD;
     }
     return isToBaton() ? Phase.DRAINING : Phase.RELEASED;
   }
 
   /** A topic is released only whole, so such a move does not wait for that. */
-  private boolean splitsTopics() {
-    return (move.getPercent() > 0 && move.getPercent() < 100)
-        || move.getState() == Move.State.CANCELLED;
+  public boolean splitsTopics() {
+    return isToBaton() && (move.getPercent() > 0 || move.getState() == Move.State.CANCELLED);
   }
 
   /**

@@ -277,7 +277,9 @@ final class MoveWatch {
         withoutQuorum.add(item);
       }
       withStandbys += item.route().hasStandbys() ? 1 : 0;
-      if (back.isToTake(item) && !catalog.content().isRetired(back.move().getTo())) {
+      // Kafka is about to delete its copy of such a partition.
+      boolean isFinal = scope.move().getWithKafka() && scope.phase(item.route()) == Phase.DRAINING;
+      if (back.isToTake(item) && !isFinal && !catalog.content().isRetired(back.move().getTo())) {
         returning++;
         returningLeaders.add(item.route().getLeader());
       }

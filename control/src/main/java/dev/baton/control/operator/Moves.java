@@ -3,6 +3,7 @@ package dev.baton.control.operator;
 import dev.baton.control.clients.ClientGate;
 import dev.baton.control.clients.MoveClients;
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.move.KafkaMove;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.PlacementTrial;
 import dev.baton.control.placement.StrandedNotes;
@@ -34,6 +35,8 @@ import java.util.stream.Stream;
 final class Moves {
   private static final int MAX_TOPIC_PATTERNS = 1_000;
   private static final long COUNT_PATIENCE_MS = 1_000;
+  private static final Reply SPLIT_TOPICS =
+      Replies.refused("Kafka's topics are released only whole; first start a move with no --share");
   private static final Reply NO_WAIT_LIMIT =
       Replies.refused("a move to Kafka takes no --max-wait; limit it with --handoffs-per-second");
 
@@ -73,6 +76,10 @@ final class Moves {
     withMove(
         done,
         current -> {
+          if (current.getWithKafka() && new KafkaMove(current).splitsTopics()) {
+            done.accept(SPLIT_TOPICS);
+            return;
+          }
           if (!current.getHold()) {
             reaffirm(current, done);
             return;

@@ -89,7 +89,7 @@ class KafkaMoveTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aTopicThatAShareOrACancelHasSplitStaysHeld(boolean cancels) {
-    move.setHold(false).setPercent(cancels ? 100 : 1);
+    move.setHold(false).setPercent(cancels ? 0 : 1);
     tell(true);
     adopt();
     if (cancels) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Losses;
+import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.RealmStatus;
@@ -256,7 +257,7 @@ class AdoptionStoriesTest extends Stories {
 
   @Test
   void theReleaseIsRefusedWhileAMemberIsDown() {
-    startHeldMove();
+    startHeldMove(100);
     adopt();
     follower(0).powerOff();
     scenario.runFor(10_000);
@@ -266,8 +267,22 @@ class AdoptionStoriesTest extends Stories {
   }
 
   @Test
+  void onlyWholeTopicsAreReleasedAndThenNoWayBackIsShown() {
+    startHeldMove(99);
+    assertThat(release().getReason()).contains("only whole");
+
+    startHeldMove(100);
+    adopt();
+    assertThat(release().getStatus()).isEqualTo(Status.OK);
+
+    Incarnation via = leader().process();
+    Optional<MoveStatus> status = await(via, via.operator()::moveStatus);
+    assertThat(status.orElseThrow().wayBack().partitions()).isZero();
+  }
+
+  @Test
   void aTopicThatHasChangedSinceThePlanKeepsItsReplicasAndItsBatches() {
-    startHeldMove();
+    startHeldMove(100);
     Adopter adopter = leader().process().operator().adopter();
     Topic topic = leader().process().broker().catalog().topic("orders");
     Topic raised = topic.toBuilder().putConfigs("max.message.bytes", "50000000").build();
@@ -413,13 +428,13 @@ class AdoptionStoriesTest extends Stories {
     return links;
   }
 
-  private void startHeldMove() {
+  private void startHeldMove(int percent) {
     Incarnation via = leader().process();
     via.operator().adopter().attach(new ScriptedKafka());
     String to = route().getLeg().getCluster();
     var request =
         new Operator.MoveRequest(
-            "kafka", to, List.of(), List.of(), 0, 0, 0, false, true, List.of());
+            "kafka", to, List.of(), List.of(), 0, 0, percent, false, true, List.of());
     Reply started = await(via, done -> via.operator().startMove(request, done));
     assertThat(started.getStatus()).as(started.getReason()).isEqualTo(Status.OK);
     scenario.runFor(1_000);
