@@ -4,6 +4,7 @@ import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Replies;
+import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KafkaAnswer;
 import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.NodeState;
@@ -28,6 +29,9 @@ final class KafkaTopicChecks {
   /** A producer without idempotence doubles the batches that it is told to repeat after this. */
   private static final long MAX_WAIT_MS = 10_000;
 
+  /** A member's heartbeats wait behind its offsets, and the shortest session has 6 s. */
+  private static final long MAX_OFFSET_WAIT_MS = 3_000;
+
   private static final long RETRY_MS = 100;
 
   /** Of all nodes together, as one thread of Kafka's controller answers them. */
@@ -35,6 +39,8 @@ final class KafkaTopicChecks {
 
   private static final Reply UNCONFIRMED =
       Replies.of(Status.OUTCOME_UNKNOWN, "Kafka has not confirmed that the topic still exists");
+
+  private static final Reply STALLED = Replies.of(Status.OVERLOADED, "Kafka does not answer");
 
   private static final class Check {
     final long sinceMs;
@@ -61,6 +67,7 @@ final class KafkaTopicChecks {
   private @Nullable Check next;
   private boolean running;
   private boolean retryDue;
+  private boolean stalled;
 
   KafkaTopicChecks(Host host, CatalogCopy catalog) {
     this.host = host;
@@ -83,6 +90,44 @@ final class KafkaTopicChecks {
     }
     Check check = include(topic);
     return reply -> host.stripes().onLoop(() -> check.answer(topic, reply, done));
+  }
+
+  /** The same for a commit or its read. Once one has waited in vain, others are refused at once. */
+  void guardOffset(int topic, Consumer<Consumer<Reply>> call, Consumer<Reply> done) {
+    if (!areNeeded()) {
+      call.accept(done);
+    } else if (stalled) {
+      done.accept(STALLED);
+    } else {
+      call.accept(guard(topic, new OffsetWait(include(topic), done)));
+    }
+  }
+
+  private final class OffsetWait implements Consumer<Reply> {
+    private final Consumer<Reply> done;
+    private final Scheduler.Timer timeout;
+    private boolean gaveUp;
+
+    OffsetWait(Check check, Consumer<Reply> done) {
+      this.done = done;
+      timeout = host.scheduler().after(MAX_OFFSET_WAIT_MS, () -> giveUpOn(check));
+    }
+
+    @Override
+    public void accept(Reply reply) {
+      if (!gaveUp) {
+        timeout.cancel();
+        done.accept(reply);
+      }
+    }
+
+    private void giveUpOn(Check check) {
+      if (check.missing == null) {
+        gaveUp = true;
+        stalled = true;
+        done.accept(UNCONFIRMED);
+      }
+    }
   }
 
   private Check include(int topic) {
@@ -134,7 +179,9 @@ final class KafkaTopicChecks {
     check.missing = missing;
     doubted = new TreeSet<>(missing);
     doubted.removeIf(topic -> catalog.topic(topic) == null);
-    report(answer.isEmpty() && !doubted.isEmpty());
+    boolean isSilent = answer.isEmpty() && !doubted.isEmpty();
+    stalled &= isSilent;
+    report(isSilent);
     check.waiting.forEach(Runnable::run);
     if (!doubted.isEmpty() && !retryDue) {
       retryDue = true;

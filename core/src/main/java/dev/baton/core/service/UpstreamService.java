@@ -91,7 +91,7 @@ final class UpstreamService implements Service {
       data.handle(request, bounds -> done.accept(withOpenEnd(bounds)));
     } else if (request.getWrite().hasCommit() || request.hasReadCommit()) {
       // A deleted topic's offsets would make a group skip the records of its successor.
-      data.handle(request, topicChecks.guard(replica.id().topic(), done));
+      topicChecks.guardOffset(replica.id().topic(), it -> data.handle(request, it), done);
     } else if (!needsWriter(request)) {
       data.handle(request, done);
     } else if (isClosed() && isBetweenWriters() && heldBytes < MAX_HELD_BYTES) {

@@ -270,12 +270,14 @@ class AdoptionStoriesTest extends Stories {
   void onlyWholeTopicsAreReleasedAndThenNoWayBackIsShown() {
     startHeldMove(99);
     assertThat(release().getReason()).contains("only whole");
+    Incarnation via = leader().process();
+    this.<Reply>await(via, via.operator()::cancelMove);
+    scenario.runFor(2_000);
 
     startHeldMove(100);
     adopt();
     assertThat(release().getStatus()).isEqualTo(Status.OK);
 
-    Incarnation via = leader().process();
     Optional<MoveStatus> status = await(via, via.operator()::moveStatus);
     assertThat(status.orElseThrow().wayBack().partitions()).isZero();
   }
@@ -341,6 +343,25 @@ class AdoptionStoriesTest extends Stories {
     Incarnation via = leader().process();
     Reply offset = await(via, done -> via.broker().call(partition, read.build(), done));
     assertThat(offset.getStatus()).isEqualTo(Status.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void noOffsetWaitsForKafkaAsLongAsASession() {
+    List<ScriptedKafka> links = releaseAndConnect();
+    links.forEach(it -> it.answer = Optional.empty());
+    Entry.Builder commit = Entry.newBuilder();
+    commit.getCommitBuilder().setGroup("billing").setOffset(1);
+    var clock = leader().process().broker().scheduler();
+    long startMs = clock.nowMs();
+
+    for (int tries = 0; tries < 3; tries++) {
+      assertThat(call(partition, commit).getStatus()).isNotEqualTo(Status.OK);
+    }
+
+    assertThat(clock.nowMs() - startMs).isLessThan(4_000);
+    links.forEach(it -> it.answer = Optional.of(KafkaAnswer.getDefaultInstance()));
+    scenario.runFor(1_000);
+    assertThat(call(partition, commit).getStatus()).isEqualTo(Status.OK);
   }
 
   @Test

@@ -80,11 +80,11 @@ final class ScriptedKafka implements Adopter.KafkaSide {
 
   @Override
   public long bytesOf(PartitionId partition) {
-    throw new UnsupportedOperationException();
+    return 0;
   }
 
   @Override
   public Function<PartitionId, Optional<String>> obstacles() {
-    throw new UnsupportedOperationException();
+    return _ -> Optional.empty();
   }
 }
