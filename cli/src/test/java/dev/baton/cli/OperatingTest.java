@@ -285,6 +285,21 @@ class OperatingTest {
   }
 
   @Test
+  void anAbandonmentCanBeRepeatedOnceStatusListsNoneOfTheNodes() {
+    var lost = List.of(new UnheardNode(8, node.address(), "127.0.0.1:9192", null));
+    List<String> rounds =
+        node.on(
+            AdminRoute.ABANDON,
+            new Answer(200, new Losses("new", false, false, List.of(), lost)),
+            new Answer(200, new Losses("new", true, false, List.of(), lost)));
+    node.on(AdminRoute.STATUS, oldClusterAtLevel(10));
+
+    assertThat(run("abandon", "new", "--accept-loss").exitCode()).isZero();
+
+    assertThat(rounds.getLast()).contains("\"stopped\":[8]");
+  }
+
+  @Test
   void oneWhoseMachinesDoNotAnswerNeedsTheOperatorsWord() throws IOException {
     try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String address = "127.0.0.1:" + silent.getLocalPort();

@@ -263,7 +263,7 @@ public final class Inquiries {
           salvager.holdings(inquiry.getHoldings(), done);
         }
       }
-      case SALVAGE -> salvager.salvage(partition, inquiry.getSalvage(), done);
+      case SALVAGE -> salvager.salvage(partition, inquiry.getSalvage(), this::ask, done);
       case RECOVER -> salvager.recover(partition, inquiry.getRecover(), this::ask, done);
       case STRAYS_FROM -> salvager.readStrays(partition, inquiry, done);
       case GIVE_UP -> salvager.giveUp(partition, inquiry.getGiveUp(), this::ask, done);

@@ -150,12 +150,13 @@ final class Abandonment {
             heirs.stream().flatMap(it -> Survey.control(it, inventory.routes()).stream()),
             Survey.of(catalog.content(), inventory.routes()).stream()
                 .filter(it -> it.id().equals(PartitionId.CATALOG) && !isStranded(it, inventory)))
-        .filter(
-            it ->
-                heirs.contains(it.route().getLeg().getCluster())
-                    && inventory.best(it.id()).isPresent())
-        .anyMatch(
-            it -> LostPartition.of(it, inventory, host.directory(), catalog.content()).isPresent());
+        .filter(it -> inventory.best(it.id()).isPresent())
+        .anyMatch(it -> awaitsRecovery(it, inventory));
+  }
+
+  private boolean awaitsRecovery(Survey.Item item, Inventory inventory) {
+    return heirs.contains(item.route().getLeg().getCluster())
+        && LostPartition.of(item, inventory, host.directory(), catalog.content()).isPresent();
   }
 
   private Losses lossesOf(RecoveryPlan plan) {
@@ -205,9 +206,12 @@ final class Abandonment {
             .filter(it -> Routes.hasHistoryOn(it.route(), lost))
             .filter(it -> !lostRecords(bestFirst(it, inventory), /* stranded= */ false).isEmpty())
             .map(Survey.Item::id);
+    Stream<PartitionId> stopped =
+        items.stream().filter(it -> awaitsRecovery(it, inventory)).map(Survey.Item::id);
     TransactionLosses.abortUndecided(
         calls,
-        TransactionLosses.coordinators(catalog, items, stranded),
+        TransactionLosses.coordinators(
+            catalog, items, Stream.concat(stranded.stream(), stopped).toList()),
         Stream.concat(stranded.stream(), shortened).toList(),
         done);
   }
@@ -242,7 +246,11 @@ final class Abandonment {
         List<Copy> copies = held.stream().filter(Stranding::holdsAnything).toList();
         salvage(item, lostRoute.get(), copies, inventory, now);
       }
-      if (!held.isEmpty() && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
+      // With no leader nothing can be written off, and recover will list it again.
+      boolean isLeftToRecovery = retired && !stranded && awaitsRecovery(item, inventory);
+      if (!held.isEmpty()
+          && !isLeftToRecovery
+          && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
         writeOff(item, held, inventory, stranded, now);
       }
       raisesLevel |= waits && losses.size() > noted;
@@ -390,8 +398,26 @@ final class Abandonment {
             .setFewUntimedLeaps(RecoveryJumps.hasFewUntimed(catalog.content()))
             .setLeavesGap(true);
     String later = now ? "" : " or later";
+    long end = copies.isEmpty() ? 0 : copies.getFirst().getCommittedOffset();
+    Optional<Copy> stray = inventory.bestStray(route).filter(it -> it.getCommittedOffset() > end);
+    List<Integer> holders = copies.stream().map(Copy::getNode).toList();
+    if (stray.isPresent() || inventory.copies(item.id()).stream().anyMatch(Copy::getStoresMore)) {
+      holders =
+          Stream.concat(holders.stream(), inventory.holders(item.id()).stream())
+              .distinct()
+              .toList();
+      order.addAllSurveyed(holders);
+    }
     int chosen;
-    if (copies.isEmpty()) {
+    if (copies.isEmpty() && !holders.isEmpty()) {
+      chosen = stray.map(Copy::getNode).orElse(holders.getFirst());
+      note(
+          item,
+          Kind.LATEST_WRITES,
+          "goes on with the records that the stores of nodes %s hold, without any commits, deletions or scheduled messages"
+                  .formatted(holders)
+              + TransactionLosses.describe(item.id(), null, inventory));
+    } else if (copies.isEmpty()) {
       List<Integer> nodes = nodesOf(heir).toList();
       chosen = nodes.get(Math.floorMod(item.id().topic() + item.id().index(), nodes.size()));
       note(
@@ -414,7 +440,6 @@ final class Abandonment {
               + TransactionLosses.describe(item.id(), best, inventory));
     }
     if (now) {
-      List<Integer> holders = copies.stream().map(Copy::getNode).toList();
       order.setNext(legFrom(chosen, holders, item));
       var others = new TreeSet<>(holders);
       others.addAll(Routes.nodes(order.getNext()));
@@ -432,6 +457,7 @@ final class Abandonment {
     long next = SalvagedState.resumeOffset(order, end);
     return ", at offset "
         + end
+        + (order.getSurveyedCount() > 0 ? " or as far as the stores go" : "")
         + ", without the latest commits, deletions and scheduled messages"
         + (next == end ? "" : "; next offset " + next + later);
   }
@@ -508,12 +534,17 @@ final class Abandonment {
               inventory.holders(item.id()),
               needsSearch,
               gone,
-              orders.part(
-                  it ->
-                      it.obstacles().stream()
-                          .findFirst()
-                          .ifPresent(cause -> note(item, Kind.HISTORY, "waits for " + cause))));
+              orders.part(outcome -> noteWriteOff(item, outcome, needsSearch)));
     }
+  }
+
+  private void noteWriteOff(Survey.Item item, WriteOffs.Outcome outcome, boolean wasInDoubt) {
+    if (wasInDoubt && !outcome.givenUp().stream().allMatch(LostRecords::isScheduled)) {
+      note(item, Kind.HISTORY, "has lost " + LostRecords.describe(List.copyOf(outcome.givenUp())));
+    }
+    outcome.obstacles().stream()
+        .findFirst()
+        .ifPresent(cause -> note(item, Kind.HISTORY, "waits for " + cause));
   }
 
   private void note(Survey.Item item, Kind kind, String detail) {

@@ -100,6 +100,10 @@ final class UncleanRecovery {
 
   private OperatorsWord word;
   private List<String> diskless = List.of();
+
+  /** A retired cluster that some partition has yet to leave. */
+  private Optional<String> halfAbandoned = Optional.empty();
+
   private List<IncompleteHistory> incomplete = List.of();
   private final Set<LostRecords> givenUp = new HashSet<>();
 
@@ -174,14 +178,23 @@ final class UncleanRecovery {
               CatalogContent latest = latestCatalog(inventory.routes());
               Stream<Survey.Item> controls =
                   clusters.stream().flatMap(it -> Survey.control(it, inventory.routes()).stream());
-              List<Survey.Item> items =
+              List<Survey.Item> all =
                   Stream.concat(controls, Survey.of(latest, inventory.routes()).stream())
                       .filter(
                           item ->
                               abandoned.isEmpty() || item.id().topic() <= PartitionId.CATALOG_TOPIC)
                       .map(item -> rehomed(item, inventory, latest))
+                      .toList();
+              List<Survey.Item> items =
+                  all.stream()
                       .filter(item -> clusters.contains(item.route().getLeg().getCluster()))
                       .toList();
+              halfAbandoned =
+                  all.stream()
+                      .filter(item -> !item.route().getDeleted())
+                      .map(item -> item.route().getLeg().getCluster())
+                      .filter(it -> latest.isRetired(it) && abandoned.isEmpty())
+                      .findFirst();
               unrecordedLeaps =
                   RecoveryJumps.unrecorded(items.stream().map(Survey.Item::route).toList(), latest);
               incomplete =
@@ -432,6 +445,13 @@ final class UncleanRecovery {
           Replies.refused(
               "no disk of cluster %1$s is left: stop its nodes, and run 'baton abandon %1$s'"
                   .formatted(diskless.getFirst())));
+      return;
+    }
+    if (lost.isEmpty() && incomplete.isEmpty() && halfAbandoned.isPresent()) {
+      failed.accept(
+          Replies.refused(
+              "partitions are left on the retired cluster %1$s: run 'baton abandon %1$s'"
+                  .formatted(halfAbandoned.get())));
       return;
     }
     boolean serving =

@@ -51,11 +51,18 @@ record HoldingsCollector(Host host, Replicas replicas) {
           .histories()
           .forEach(history -> copy.addSpans(span(replica, history)));
       if (replica.id().isData()) {
-        addTransactions(replica, copy);
+        addTransactions(replica, copy.setStoresMore(mayStoreMore(replica)));
       }
     }
     addFloors(holdings);
     return holdings.addAllDeparted(replicas.departed());
+  }
+
+  /** Only reading a slot shows which offsets it has. */
+  private boolean mayStoreMore(Replica replica) {
+    long next = replica.state().data().records().nextOffset();
+    return host.store().firstHeld(replica.id(), next) < Long.MAX_VALUE
+        || host.store().firstHeld(replica.id().cleaned(), 0) < Long.MAX_VALUE;
   }
 
   private static void addTransactions(Replica replica, Holdings.Copy.Builder copy) {

@@ -23,6 +23,7 @@ import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.RouteFold;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 
 /**
  * The state from which a partition goes on in place, after its members have lost too many disks.
@@ -89,7 +90,17 @@ public final class RecoveredState {
    */
   static Snapshot of(
       SurvivingLog log, StoreSurvey.Beyond stored, Inquiry.Recover order, BatchSink store) {
-    PartitionState logged = log.fold(store);
+    return keeping(
+        log.fold(store), stored, kept -> new RecoveredState(log.committed(), kept, order).build());
+  }
+
+  /**
+   * Adds what the stores hold beyond a state.
+   *
+   * @param leap makes the next state of the result, with a gap behind all its records
+   */
+  static Snapshot keeping(
+      PartitionState logged, StoreSurvey.Beyond stored, UnaryOperator<Snapshot> leap) {
     PartitionState folded = stored.transactions().map(PartitionState::new).orElse(logged);
     stored.sequences().forEach((offset, sent) -> folded.data().noteStored(sent, offset));
     if (!stored.chunks().isEmpty()) {
@@ -99,8 +110,7 @@ public final class RecoveredState {
     if (!stored.chunks().isEmpty()) {
       append(stored.chunks(), kept.getDataBuilder(), folded.data().records().nextOffset());
     }
-    Snapshot.Builder next =
-        new RecoveredState(log.committed(), kept.build(), order).build().toBuilder();
+    Snapshot.Builder next = leap.apply(kept.build()).toBuilder();
     if (!stored.chunks().isEmpty() && stored.notedFrom() > folded.data().records().nextOffset()) {
       next.getDataBuilder()
           .getGapsBuilderList()

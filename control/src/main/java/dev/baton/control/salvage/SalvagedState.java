@@ -82,7 +82,7 @@ public final class SalvagedState {
       DataState.Builder data = next.getDataBuilder();
       data.getCrossingsBuilder(data.getCrossingsCount() - 1).setSalvaged(true);
       route.setRecovered(true);
-      if (order.getIndex() >= 0) {
+      if (order.getIndex() >= 0 || order.getSurveyedCount() > 0) {
         RecoveredState.leaveGaps(data, copy, leg, end -> resumeOffset(order, end));
       }
     } else if (next.hasKeyed()) {

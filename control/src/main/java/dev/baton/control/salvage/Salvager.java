@@ -96,20 +96,21 @@ public final class Salvager {
   }
 
   /**
-   * Erases all that lies beyond the best copy. The node that has that copy then goes on from it.
+   * The node that has the best copy goes on from it, with all that the surveyed stores hold beyond
+   * it. Any other store is erased from there on.
    */
   public void salvage(
-      PartitionId partition, Inquiry.Salvage order, Consumer<Finding.Builder> done) {
+      PartitionId partition, Inquiry.Salvage order, Asker asker, Consumer<Finding.Builder> done) {
     // If this node has deleted a later copy than the best, a replay would store its records again.
     long departedAt = replicas.departedAt(partition);
     if (hadLaterCopy(partition, order) && outOfJournal.getOrDefault(partition, 0L) != departedAt) {
       checkpointer.forgetAll(
           () -> {
             outOfJournal.put(partition, departedAt);
-            carryOut(partition, order, done);
+            carryOut(partition, order, asker, done);
           });
     } else {
-      carryOut(partition, order, done);
+      carryOut(partition, order, asker, done);
     }
   }
 
@@ -202,20 +203,23 @@ public final class Salvager {
   }
 
   private void carryOut(
-      PartitionId partition, Inquiry.Salvage order, Consumer<Finding.Builder> done) {
+      PartitionId partition, Inquiry.Salvage order, Asker asker, Consumer<Finding.Builder> done) {
     if (!isCurrent(partition, order)) {
       done.accept(complied(false));
       return;
     }
-    eraseBeyond(partition, order);
+    if (!order.getSurveyedList().contains(host.node())) {
+      eraseBeyond(partition, order);
+    }
     host.store()
         .flush(
             () -> {
               boolean current = isCurrent(partition, order);
               if (current && isChosen(order)) {
-                goOn(partition, withLatestRoute(partition, order));
+                goOn(partition, order, asker, done);
+              } else {
+                done.accept(complied(current));
               }
-              done.accept(complied(current));
             });
   }
 
@@ -239,7 +243,7 @@ public final class Salvager {
     return order.getNext().getMembers(0).equals(host.self());
   }
 
-  /** A store may be ahead of every state after a crash, and those offsets will be used again. */
+  /** A crash could bring back what the store has deleted of a later copy. */
   private void eraseBeyond(PartitionId partition, Inquiry.Salvage order) {
     List<Holdings.Span> spans = order.getSpansList();
     spans.forEach(span -> host.store().erase(PartitionId.unpack(span.getKey()), span.getEnd()));
@@ -267,11 +271,33 @@ public final class Salvager {
         : order;
   }
 
-  private void goOn(PartitionId partition, Inquiry.Salvage order) {
+  private void goOn(
+      PartitionId partition, Inquiry.Salvage order, Asker asker, Consumer<Finding.Builder> done) {
+    BiConsumer<SurvivingLog, StoreSurvey.Beyond> adopt =
+        (log, stored) -> {
+          boolean current = isCurrent(partition, order);
+          if (current) {
+            Inquiry.Salvage latest = withLatestRoute(partition, order);
+            replicas.adopt(
+                RecoveredState.keeping(
+                    log.fold(host.store()), stored, kept -> SalvagedState.after(kept, latest)));
+            surveys.forget(partition);
+          }
+          done.accept(complied(current));
+        };
     Replica replica = copyFor(partition, order);
-    Snapshot copy =
-        replica == null ? SalvagedState.empty(partition, order) : replica.state().snapshot();
-    replicas.adopt(SalvagedState.after(copy, order));
+    if (order.getSurveyedCount() == 0) {
+      Snapshot copy =
+          replica == null ? SalvagedState.empty(partition, order) : replica.state().snapshot();
+      adopt.accept(new SurvivingLog(copy, List.of()), StoreSurvey.Beyond.NOTHING);
+    } else {
+      Snapshot copy =
+          replica == null
+              ? RecoveredState.blank(order.getLost()).build()
+              : replica.state().snapshot();
+      surveys.survey(
+          partition, new SurvivingLog(copy, List.of()), order.getSurveyedList(), asker, adopt);
+    }
   }
 
   private static Finding.Builder complied(boolean complied) {

@@ -12,6 +12,7 @@ import dev.baton.core.port.Observer;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Transaction;
+import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.storage.disk.DiskFile;
@@ -47,6 +48,89 @@ class BackupStoriesTest extends MarkerStories {
 
     for (Machine member : members()) {
       member.restore(mixed(moments.get(journal).get(member), moments.get(store).get(member)));
+    }
+    recover();
+
+    assertThat(keys()).containsSequence(TABLE).contains("committed").doesNotContain("aborted");
+    demandThatItGoesOn();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonKeepsWhatTheStandbysStoresHoldBeyondTheirJournals(boolean compacted)
+      throws IOException {
+    beginWithATable(OLD, 3);
+    moveAndHold();
+    Map<Machine, MemoryDisk> early = backUpStandbys(compacted);
+    keyed.write(partition, "later");
+    Map<Machine, MemoryDisk> late = backUpStandbys(compacted);
+    var loss = new TransactionLoss(scenario, new Dice(1));
+    realm.machines().forEach(Machine::powerOff);
+    for (Machine standby : realm.cluster(OLD)) {
+      standby.restore(mixed(early.get(standby), late.get(standby)));
+      standby.start();
+    }
+
+    // The group shards have stayed, and have no quorum until the recovery.
+    loss.abandon(NEW);
+    scenario.recoverLostDisks();
+
+    assertThat(keys())
+        .containsSequence(TABLE)
+        .contains("committed", "later")
+        .doesNotContain("aborted");
+    demandThatItGoesOn();
+  }
+
+  @Test
+  void andWhatHasOutlivedAllTheirJournals() {
+    begin(5, 3);
+    writeTheTable();
+    moveAndHold();
+    List<Machine> standbys =
+        route().getStandbys().getNodesList().stream().map(realm::machine).toList();
+    onStores(standbys, store -> store.flush(() -> {}));
+    scenario.runFor(1_000);
+    var loss = new TransactionLoss(scenario, new Dice(1));
+    realm.cluster(NEW).forEach(Machine::powerOff);
+    standbys.forEach(loss::loseJournal);
+    standbys.forEach(Machine::start);
+
+    loss.abandon(NEW);
+    scenario.recoverLostDisks();
+
+    assertThat(keys()).containsSequence(TABLE).contains("committed").doesNotContain("aborted");
+  }
+
+  private void moveAndHold() {
+    var held =
+        new Operator.MoveRequest(
+            OLD, NEW, List.of("orders"), List.of(), 0, 0, 0, false, true, List.of());
+    scenario.order("start move", (operator, done) -> operator.startMove(held, done));
+    scenario.runUntil("it is held", () -> route().hasStandbys() && !route().getUnreleased());
+  }
+
+  private Map<Machine, MemoryDisk> backUpStandbys(boolean afterAPass) {
+    var _ = afterAPass ? passAndBackUp() : backUp();
+    onStores(realm.cluster(OLD), store -> store.flush(() -> {}));
+    scenario.runFor(1_000);
+    return realm.cluster(OLD).stream()
+        .collect(Collectors.toMap(it -> it, it -> it.drive().backup()));
+  }
+
+  @Test
+  void backupsThatGotNoneOfTheJournalsFilesRestoreTheRealm() throws IOException {
+    beginWithATable(OLD);
+    Map<Machine, MemoryDisk> backups = passAndBackUp();
+    for (Machine member : members()) {
+      MemoryDisk disk = backups.get(member);
+      for (String folder : disk.list().stream().filter(it -> it.startsWith("journal-")).toList()) {
+        for (String name : disk.folder(folder).list()) {
+          disk.folder(folder).delete(name);
+        }
+      }
+      disk.openOrCreate("restored").close();
+      member.restore(disk);
     }
     recover();
 

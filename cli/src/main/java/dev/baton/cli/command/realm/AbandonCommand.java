@@ -52,7 +52,7 @@ public final class AbandonCommand extends RealmCommand {
             ? stoppedNodes.confirmKafka(losses.mustBeStopped(), acceptLoss)
             : stoppedNodes.confirm(
                 admin,
-                unheard.isEmpty() ? unheard : withFormerProcesses(unheard, losses),
+                losses.abandoned() ? unheard : withFormerProcesses(unheard, losses),
                 acceptLoss);
     // A node of an earlier release asks for no word, and would refuse the field.
     var request =
