@@ -20,6 +20,8 @@ import dev.baton.storage.simulated.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,7 +134,10 @@ final class TransactionLoss {
         "abandoning ends",
         2 * Scenario.STEP_LIMIT_MS,
         () -> {
-          Machine survivor = realm.allBut(realm.cluster(lost)).getFirst();
+          Machine survivor =
+              Collections.max(
+                  realm.allBut(realm.cluster(lost)),
+                  Comparator.comparing(TransactionLoss::knowsTopics));
           Incarnation server = requireNonNull(survivor.process());
           server.run(
               () ->
@@ -143,6 +148,10 @@ final class TransactionLoss {
           return rounds.stream().anyMatch(Losses::abandoned) ? null : rounds;
         });
     return rounds.stream().flatMap(it -> it.partitions().stream()).toList();
+  }
+
+  private static boolean knowsTopics(Machine machine) {
+    return !requireNonNull(machine.process()).broker().catalog().topics().isEmpty();
   }
 
   /** What a {@code read_committed} reader gets, once nothing is open. */
