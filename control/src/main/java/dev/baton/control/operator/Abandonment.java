@@ -414,8 +414,8 @@ final class Abandonment {
       note(
           item,
           Kind.LATEST_WRITES,
-          "goes on with the records that the stores of nodes %s hold, without any commits, deletions or scheduled messages"
-                  .formatted(holders)
+          "has no log, and goes on at offset 0, or as far as the stores of nodes %s go, without its commits, deletions and scheduled messages; next offset %d%s"
+                  .formatted(holders, SalvagedState.resumeOffset(order, 0), later)
               + TransactionLosses.describe(item.id(), null, inventory));
     } else if (copies.isEmpty()) {
       List<Integer> nodes = nodesOf(heir).toList();
@@ -457,7 +457,7 @@ final class Abandonment {
     long next = SalvagedState.resumeOffset(order, end);
     return ", at offset "
         + end
-        + (order.getSurveyedCount() > 0 ? " or as far as the stores go" : "")
+        + (order.getSurveyedCount() > 0 ? ", or further if a store goes further" : "")
         + ", without the latest commits, deletions and scheduled messages"
         + (next == end ? "" : "; next offset " + next + later);
   }
