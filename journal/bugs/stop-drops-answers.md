@@ -12,6 +12,7 @@ producers sent them again. A retired node dropped its clients in the same way be
 every producer has closed, or has had 250 ms to read. What is not answered has then not been stored. The same load had 0 of 88,590 stored twice. Each figure is of one run.
 
 That wait first ended after 2 s, so a write that took longer, as at a paused leader, was still repeated. A producer that a retry harms is now awaited for 11 s, which outlasts a stall.
+With the other nodes paused for 6 s as the drain ended, a raw producer had one write stored and unanswered before that, and none after.
 
 **Cost.** A stop or a retirement takes that much longer if such a write is under way, with the port closed meanwhile. A supervisor that kills after 30 s can cut the wait short.
 

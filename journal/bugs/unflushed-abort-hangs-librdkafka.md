@@ -11,8 +11,11 @@ It queues a batch again at any retriable error, which Baton gave to every batch 
 **Fix.** In a transaction, each batch behind a real gap gets `UNKNOWN_PRODUCER_ID`. The library fails it for good, and its abort starts a new epoch. A batch waits for the answers before it, which show whether the gap is real (`SequenceGaps`).
 The first load then had no producer stand still, and the second ran 2,217 transactions with no stall, of which 11 had to abort. Just before, four of its five producers had been fenced after 60 s.
 
+With refused records, 4 of 12 still hung. A leader put off the refusal of an oversized batch, by a retriable error, while any batch of its producer was parked behind a gap.
+Now only a copy of the same batch does that, and none of 12 hung. Each figure is of one run.
+
 **Wrong guess.** The hang was first left as the library's, since Kafka shows it too.
 
 **What remains.** A retriable error that crosses an abort, as when a leader changes, can still hang it.
 
-**Test.** `SequenceGapsTest.librdkafkaRetriesNoBatchBehindAGapInATransaction`.
+**Test.** `SequenceGapsTest.librdkafkaRetriesNoBatchBehindAGapInATransaction` and `ProducerStoriesTest.onlyAParkedCopyOfTheSameBatchPutsItsRefusalOff`.

@@ -274,7 +274,7 @@ final class DataService implements Service {
             // Not at once: a lone member confirms a barrier in the same turn, and would never sync.
             host.scheduler().after(1, () -> findRetry(records, lastIndex, ifAbsent, done));
           } else if (!acknowledgeRetry(records, done)) {
-            if (outOfOrder.holdsAnyOf(records.getProducerId())) {
+            if (outOfOrder.holdsCopyOf(records)) {
               done.accept(Replies.of(Status.NOT_YET, "the batch may yet be stored"));
             } else {
               refuse(records, ifAbsent, done);

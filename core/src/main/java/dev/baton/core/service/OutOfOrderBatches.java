@@ -93,10 +93,12 @@ final class OutOfOrderBatches {
     List.copyOf(gaps.keySet()).forEach(this::unpark);
   }
 
-  /** Whether a batch of this producer may yet be appended from here. */
-  boolean holdsAnyOf(long producer) {
-    Gap gap = gaps.get(producer);
-    return gap != null && !gap.parked().isEmpty();
+  /** Whether a copy of this batch may yet be appended from here. */
+  boolean holdsCopyOf(Records batch) {
+    Gap gap = gaps.get(batch.getProducerId());
+    return gap != null
+        && gap.parked().values().stream()
+            .anyMatch(it -> it.records().getFirstSequence() == batch.getFirstSequence());
   }
 
   void answerOrPark(Records records, Reply reply, Consumer<Reply> done) {

@@ -271,6 +271,19 @@ class ProducerStoriesTest extends Stories {
         .isGreaterThan(stampMs);
   }
 
+  /** A retriable answer in its place hangs a transactional librdkafka. */
+  @Test
+  void onlyAParkedCopyOfTheSameBatchPutsItsRefusalOff() {
+    start(Layout.of(3, 0), 1, _ -> {});
+    var producer = new ScriptedProducer(scenario, partition);
+    producer.store(0);
+    producer.post(2);
+    scenario.runFor(20);
+
+    assertThat(producer.findRetry(3).orElseThrow().getStatus()).isEqualTo(Status.REFUSED);
+    assertThat(producer.findRetry(2).orElseThrow().getStatus()).isEqualTo(Status.NOT_YET);
+  }
+
   @Test
   void aFullNodeHoldsPartitionsToTheirSharesAndTakesBackWhatAnIdleOneHasTooMuch() {
     start(Layout.of(3, 0), 1, it -> it.limitProducers(new ProducerLimits(100, 6, KEPT_MS)));
