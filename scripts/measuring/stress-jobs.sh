@@ -2,6 +2,10 @@
 
 job_stress() { stress_move storm_in_move "$@"; }
 
+job_stress_control() { stress_move storm_alone "$@"; }
+
+storm_alone() { sleep 2 && touch "${storm_files[@]}" && fill_time; }
+
 job_stress_kill() { stress_move kills_in_move "$@"; }
 
 kills_in_move() { storm_in_move kill_until_released; }

@@ -49,6 +49,6 @@ public final class NodeClocks {
       leastMs = Math.max(leastMs, readMs - System.currentTimeMillis() - 1);
       mostMs = Math.min(mostMs, readMs - askedMs + 1);
     }
-    return new ClockOffsets(leastMs, mostMs);
+    return new ClockOffsets(leastMs, leastMs, mostMs);
   }
 }

@@ -19,7 +19,9 @@ import org.apache.kafka.common.TopicPartition;
  * Adds to a host's results what the admin ports say: the brokers' clocks, and the state of each
  * disputed partition's replicas. A follower of Baton's answers no fetch, so only this shows it.
  */
-final class AdminFindings {
+final class AdminFindings implements AutoCloseable {
+  static final Duration CLOCK_INTERVAL = Duration.ofSeconds(60);
+
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private final AdminPorts ports;
@@ -31,34 +33,68 @@ final class AdminFindings {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().daemon().name("bench-verify").factory());
 
-  private volatile Optional<ClockOffsets> clocks;
+  private final Thread clockWatcher;
+  private final Optional<ClockOffsets> firstClocks;
+  private Optional<ClockOffsets> clocks;
 
-  AdminFindings(AdminPorts ports, Consumer<String> log) throws InterruptedException {
+  AdminFindings(AdminPorts ports, Duration clockInterval, Consumer<String> log)
+      throws InterruptedException {
     this.ports = ports;
     this.log = log;
-    clocks = ports.measureClocks();
+    firstClocks = ports.measureClocks();
+    clocks = firstClocks;
+    clockWatcher =
+        Thread.ofPlatform().daemon().name("bench-clocks").start(() -> watchClocks(clockInterval));
   }
 
-  Optional<ClockOffsets> clocks() {
+  synchronized Optional<ClockOffsets> clocks() {
     return clocks;
   }
 
   /** Adds what is known, and starts to find out the rest. */
   Results addTo(Results results) {
-    return clocks.map(results::with).orElse(results).withEvidence(this::addTo);
+    return clocks().map(results::with).orElse(results).withEvidence(this::addTo);
   }
 
-  /** Waits for the rest. It measures the clocks again, as they may have drifted or been stepped. */
+  /** Waits for the rest. Early reads are judged again, by all that the clocks have shown. */
   Results complete(Results results) throws InterruptedException {
-    Optional<ClockOffsets> latest = ports.measureClocks();
-    clocks = clocks.map(first -> latest.map(first::and).orElse(first));
+    measureClocks();
     var _ = addTo(results);
     var _ =
         new Countdown(
                 () -> verifications.values().stream().filter(each -> !each.isDone()).count(),
                 PATIENCE)
             .await();
-    return addTo(results);
+    return addTo(
+        firstClocks
+            .flatMap(first -> clocks().map(first::mostMsGiven))
+            .map(results::allowingFor)
+            .orElse(results));
+  }
+
+  @Override
+  public void close() {
+    clockWatcher.interrupt();
+  }
+
+  /** Clocks drift, and a node may be gone before the run ends. */
+  private void watchClocks(Duration interval) {
+    try {
+      while (true) {
+        Thread.sleep(interval);
+        measureClocks();
+      }
+    } catch (InterruptedException _) {
+      // The run is over.
+    }
+  }
+
+  private void measureClocks() throws InterruptedException {
+    ports.measureClocks().ifPresent(this::widenClocks);
+  }
+
+  private synchronized void widenClocks(ClockOffsets latest) {
+    clocks = clocks.map(latest::and);
   }
 
   private Evidence addTo(Evidence evidence) {

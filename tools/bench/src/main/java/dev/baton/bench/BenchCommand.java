@@ -165,12 +165,16 @@ public class BenchCommand implements Callable<Integer> {
     String brokers = bootstrap();
     prepareFiles();
     Optional<AdminPorts> ports = adminPorts();
-    AdminFindings findings = ports.isEmpty() ? null : new AdminFindings(ports.get(), this::note);
+    AdminFindings findings =
+        ports.isEmpty()
+            ? null
+            : new AdminFindings(ports.get(), AdminFindings.CLOCK_INTERVAL, this::note);
     Optional<ClockOffsets> clocks = findings == null ? Optional.empty() : findings.clocks();
     Load load = clocks.map(offsets -> allowFor(offsets, asked)).orElse(asked);
     note(
         load.backlog().bytes() > 0 ? "creating topics and filling the backlog" : "creating topics");
-    try (Bench bench = Bench.start(load, share(), brokers, patience, startFile == null);
+    try (findings;
+        Bench bench = Bench.start(load, share(), brokers, patience, startFile == null);
         StopSignal signal = new StopSignal()) {
       Results results =
           runAndCheck(

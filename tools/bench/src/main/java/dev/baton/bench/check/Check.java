@@ -10,4 +10,9 @@ interface Check {
    * @param history all that came before this event
    */
   @Nullable String inspect(Event event, History history);
+
+  /** By how much the last breach missed a time, if the rule is about one. */
+  default long lastMissMs() {
+    return 0;
+  }
 }

@@ -72,7 +72,11 @@ public final class PartitionLedger {
     for (Check check : checks) {
       String breach = check.inspect(event, history);
       if (breach != null) {
-        violations.add(check.getClass().getSimpleName(), name + ": " + breach, disputeOver(event));
+        violations.add(
+            check.getClass().getSimpleName(),
+            name + ": " + breach,
+            disputeOver(event),
+            check.lastMissMs());
       }
     }
     history.apply(event);

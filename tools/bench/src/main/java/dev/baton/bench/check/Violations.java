@@ -23,12 +23,18 @@ public final class Violations {
    * All the breaches of one check.
    *
    * @param partitions how many have had one
+   * @param worstMissMs the most by which one missed a time, or zero
    */
   public record Violation(
-      String check, long count, long partitions, List<Example> examples, List<Evidence> evidence) {
+      String check,
+      long count,
+      long partitions,
+      long worstMissMs,
+      List<Example> examples,
+      List<Evidence> evidence) {
     public Violation withEvidence(UnaryOperator<Evidence> change) {
       return new Violation(
-          check, count, partitions, examples, evidence.stream().map(change).toList());
+          check, count, partitions, worstMissMs, examples, evidence.stream().map(change).toList());
     }
 
     private Violation plus(Violation other) {
@@ -36,6 +42,7 @@ public final class Violations {
           check,
           count + other.count,
           partitions + other.partitions,
+          Math.max(worstMissMs, other.worstMissMs),
           earliest(examples, other.examples, Example::atEpochMs, MAX_EXAMPLES),
           earliest(evidence, other.evidence, each -> each.breach().atEpochMs(), MAX_EVIDENCE));
     }
@@ -86,10 +93,15 @@ public final class Violations {
     add(check, detail, null);
   }
 
-  public synchronized void add(String check, String detail, @Nullable Dispute dispute) {
+  public void add(String check, String detail, @Nullable Dispute dispute) {
+    add(check, detail, dispute, 0);
+  }
+
+  public synchronized void add(
+      String check, String detail, @Nullable Dispute dispute, long missMs) {
     Example breach = new Example(System.currentTimeMillis(), detail);
     boolean first = dispute != null && breached.add(new Breached(check, dispute.partition()));
-    Violation all = add(new Violation(check, 1, first ? 1 : 0, List.of(breach), List.of()));
+    Violation all = add(new Violation(check, 1, first ? 1 : 0, missMs, List.of(breach), List.of()));
     if (first && all.partitions() <= MAX_EVIDENCE) {
       listener.found(check, all.count(), breach, dispute);
     } else if (Math.log10((double) all.count()) % 1 == 0) {
@@ -99,7 +111,7 @@ public final class Violations {
 
   /** For a breach that the listener has heard of. */
   public void addEvidence(String check, Evidence evidence) {
-    add(new Violation(check, 0, 0, List.of(), List.of(evidence)));
+    add(new Violation(check, 0, 0, 0, List.of(), List.of(evidence)));
   }
 
   public synchronized List<Violation> list() {

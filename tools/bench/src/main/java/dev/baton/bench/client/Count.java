@@ -17,6 +17,7 @@ public enum Count {
   CONNECTIONS("connections", "connections opened"),
   RECONNECTS("reconnects", "of those after the warm-up, to a node that the client had lost"),
   HANG_UPS("hangUps", "connections that a broker closed or refused after the warm-up"),
+  BEHIND_MS("behindMs", "ms in which the load had over 1,000 sockets unread, while timed"),
   METADATA_REQUESTS("metadataRequests", "metadata requests"),
   REQUEST_TIMEOUTS("requestTimeouts", "connections dropped for a request's timeout"),
   RETRIES("retries", "retries of batches"),

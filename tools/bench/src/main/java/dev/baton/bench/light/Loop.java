@@ -31,6 +31,9 @@ import org.apache.kafka.common.utils.Utils;
 final class Loop implements AutoCloseable {
   private static final int BUFFER_BYTES = 256 << 10;
 
+  /** The most that the JDK takes from the kernel at once. */
+  private static final int SOCKETS_A_TURN = 1_024;
+
   final Recorder recorder;
   final Selector selector;
   final ByteBuffer incoming = ByteBuffer.allocateDirect(BUFFER_BYTES);
@@ -143,11 +146,16 @@ final class Loop implements AutoCloseable {
     try (selector) {
       while (!closed.isDone()) {
         LockSupport.parkNanos(timers.nextTickNanos() - nowNanos());
-        selector.selectNow(key -> socketOf(key).serve());
+        long fromNanos = nowNanos();
+        int served = selector.selectNow(key -> socketOf(key).serve());
         for (Runnable task; (task = tasks.poll()) != null; ) {
           guarded(task);
         }
         timers.fireUntil(nowNanos(), this::guarded);
+        // Timers run in every turn, so the send delay does not show how long answers lie unread.
+        if (served >= SOCKETS_A_TURN && recorder.clock.isTimed(fromNanos)) {
+          recorder.add(Count.BEHIND_MS, TimeUnit.NANOSECONDS.toMillis(nowNanos() - fromNanos));
+        }
       }
       selector.keys().forEach(key -> socketOf(key).close());
     } catch (IOException e) {

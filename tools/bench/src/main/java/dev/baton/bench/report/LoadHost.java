@@ -40,6 +40,10 @@ public record LoadHost(
     return new LoadHost(counters, messagesPerSecond, violations, measured);
   }
 
+  LoadHost withViolations(long count) {
+    return new LoadHost(counters, messagesPerSecond, count, clocks);
+  }
+
   private String row() {
     return ROW.formatted(
         counters.cells(), messagesPerSecond, violations, clocks == null ? "not measured" : clocks);

@@ -2,6 +2,7 @@ package dev.baton.bench.report;
 
 import static dev.baton.bench.load.Load.require;
 
+import dev.baton.bench.check.NeverEarly;
 import dev.baton.bench.check.Violations;
 import dev.baton.bench.check.Violations.Violation;
 import dev.baton.bench.client.Recorder;
@@ -118,6 +119,16 @@ public record Results(
   /** For the results of one host. */
   public Results with(ClockOffsets clocks) {
     return with(violations, hosts.stream().map(host -> host.with(clocks)).toList());
+  }
+
+  /** For the results of one host, once it knows how far ahead the brokers' clocks have been. */
+  public Results allowingFor(long aheadMs) {
+    List<Violation> left =
+        violations.stream().filter(each -> !NeverEarly.isExplained(each, aheadMs)).toList();
+    long count = left.stream().mapToLong(Violation::count).sum();
+    return left.equals(violations)
+        ? this
+        : with(left, hosts.stream().map(host -> host.withViolations(count)).toList());
   }
 
   /**
