@@ -70,6 +70,7 @@ final class Recovery {
   void demandHealth() {
     realm.demandAllServing(Scenario.STEP_LIMIT_MS);
     demand("every request is answered", () -> firstOf(scenario.checks().answers.owed()));
+    demand("every node has the catalog", this::laggingCatalog);
     demandThatMaintenanceEnds();
     demandThatTheMoveEnds();
     demand("status is clean", this::problem);
