@@ -40,10 +40,17 @@ import java.util.stream.Stream;
 final class Upgrades {
   private static final long DRIVER_HEARTBEAT_MS = 2_000;
 
+  /** For so long a wave waits for slow writes, even where nodes have room. */
+  private static final long LONGEST_BURST_MS = 30_000;
+
+  /** Even nodes at their limit seem to have room for a moment. */
+  private static final long LONGEST_LULL_MS = 3_000;
+
   private final Host host;
   private final CatalogCopy catalog;
   private final Inquiries inquiries;
   private final UpgradeWatch watch;
+  private long lullEndsAtMs = Long.MIN_VALUE;
 
   Upgrades(Host host, CatalogCopy catalog, Inquiries inquiries, UpgradeWatch watch) {
     this.host = host;
@@ -97,7 +104,7 @@ final class Upgrades {
       done.accept(verdict);
       return;
     }
-    Optional<String> overload = WaitLimit.overload(host.directory(), judged.getCluster());
+    Optional<String> overload = overloadOf(judged.getCluster());
     if (overload.isPresent()) {
       done.accept(new Verdict.Wait(overload.get(), List.of()));
       return;
@@ -117,6 +124,16 @@ final class Upgrades {
             done.accept(new Verdict.Halt(reply.getReason()));
           }
         });
+  }
+
+  /** Waits that last while no work queues are those of slow disks, and need not hold a wave. */
+  private Optional<String> overloadOf(String cluster) {
+    long nowMs = host.scheduler().nowMs();
+    if (WaitLimit.lacksRoom(host.directory(), cluster)) {
+      lullEndsAtMs = nowMs + LONGEST_LULL_MS;
+    }
+    return WaitLimit.overload(host.directory(), cluster)
+        .filter(_ -> watch.stepAgeMs() < LONGEST_BURST_MS || nowMs < lullEndsAtMs);
   }
 
   private void checkClients(UpgradeOrBuilder upgrade, Stream<Integer> nodes, Consumer<Reply> done) {

@@ -10,11 +10,12 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Keeps partitions writable whose members are stopped together, or whose min.insync.replicas cannot
- * spare one that is drained. Just enough of their seats go to nodes that stay, and the stopping
- * nodes wait for that. The balancer gives the seats back.
+ * spare one that is drained or slow. Just enough of their seats go to nodes that stay, and the
+ * stopping nodes wait for that. The balancer gives the seats back.
  */
 public final class TemporaryMembers {
   /** As many in a second as a repair replaces. */
@@ -66,22 +67,32 @@ public final class TemporaryMembers {
   public boolean consider(Survey.Item item, Placer placer) {
     NodeDirectory directory = host.directory();
     Route route = item.route();
+    if (route.hasPlanned()
+        && !route.getCopyFirst()
+        && !Routes.wouldSeat(route, directory::isDraining)) {
+      return false;
+    }
+    List<Integer> members = Routes.nodes(route.getLeg());
+    IntPredicate stays = node -> stays(directory, route, node);
+    if (needed(route, item.topic()) == members.size() / 2 + 1) {
+      return members.stream().anyMatch(directory::isStopping) && reseat(item, placer, stays);
+    }
+    // With too few other nodes, a slow member is still better than a drained one.
+    return (members.stream().anyMatch(directory::isSlow)
+            && reseat(item, placer, stays.and(node -> !directory.isSlow(node))))
+        || (members.stream().anyMatch(directory::isDraining) && reseat(item, placer, stays));
+  }
+
+  private boolean reseat(Survey.Item item, Placer placer, IntPredicate fit) {
+    Route route = item.route();
     List<Integer> members = Routes.nodes(route.getLeg());
     int majority = members.size() / 2 + 1;
     int needed = needed(route, item.topic());
-    if (members.stream()
-            .noneMatch(needed > majority ? directory::isDraining : directory::isStopping)
-        || (route.hasPlanned()
-            && !route.getCopyFirst()
-            && !Routes.wouldSeat(route, directory::isDraining))) {
-      return false;
-    }
-    List<Integer> staying = staying(directory, route);
+    List<Integer> staying = members.stream().filter(fit::test).toList();
     if (staying.size() >= needed) {
       return false;
     }
-    List<Integer> chosen =
-        placer.chooseAtAnyPrice(item, needed, staying, node -> stays(directory, route, node));
+    List<Integer> chosen = placer.chooseAtAnyPrice(item, needed, staying, fit);
     if (chosen.size() < (staying.size() < majority ? majority : needed)) {
       return false;
     }

@@ -1,5 +1,6 @@
 package dev.baton.control.placement;
 
+import dev.baton.core.model.Headroom;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeState;
@@ -13,6 +14,8 @@ import java.util.stream.Stream;
 public final class WaitLimit {
   /** A third of what is promised, as the handoffs that are under way still add to it. */
   private static final int DEFAULT_MS = 1_000;
+
+  private static final int STALLED_SYNC_MS = 3_000;
 
   private static final Comparator<Wait> BY_LENGTH = Comparator.comparingInt(Wait::ms);
   private static final Wait NONE = new Wait("", 0);
@@ -47,9 +50,22 @@ public final class WaitLimit {
     return waits.max(BY_LENGTH).orElse(NONE);
   }
 
-  /** Why a cluster cannot spare a node now, if so. */
+  /** Why a cluster may be unable to spare a node now, if so. */
   public static Optional<String> overload(NodeDirectory directory, String cluster) {
     return commonWait(directory, cluster).over(DEFAULT_MS);
+  }
+
+  /** Whether work queues on over a third of a cluster's nodes. */
+  public static boolean lacksRoom(NodeDirectory directory, String cluster) {
+    return 3 * directory.nodeStatesOf(cluster).filter(WaitLimit::queuesWork).count()
+        > directory.nodesOf(cluster).size();
+  }
+
+  /** A sync takes all that has come, so a slow one is no queue unless the backlog grows too. */
+  private static boolean queuesWork(NodeState state) {
+    return state.getOutOfPackets()
+        || state.getSyncMs() >= STALLED_SYNC_MS
+        || !Headroom.of(state.toBuilder().clearSyncMs().build()).hasRoom();
   }
 
   private static Wait commonWait(NodeDirectory directory, String cluster) {

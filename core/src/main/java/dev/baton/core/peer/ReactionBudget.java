@@ -57,7 +57,11 @@ public final class ReactionBudget {
 
   /** Whether this node's disk has stalled by itself. Storage that many share stalls for all. */
   public boolean allowsStandingAside(long stalledMs) {
-    List<Integer> heirs = heirsOf(directory.self().getNode());
+    // A node that has just started has yet to time a sync.
+    List<Integer> heirs =
+        heirsOf(directory.self().getNode()).stream()
+            .filter(heir -> stateOf(heir).getStage() == NodeState.Stage.SERVING)
+            .toList();
     long alike =
         heirs.stream()
             .filter(heir -> (long) TIMES_THE_USUAL * stateOf(heir).getSyncMs() > stalledMs)

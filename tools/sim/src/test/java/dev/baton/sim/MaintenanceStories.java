@@ -15,6 +15,7 @@ import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The common steps of histories in which an operator works on nodes. */
@@ -84,6 +85,12 @@ abstract class MaintenanceStories extends Stories {
   void writeSteadily(Producer producer) {
     producer.produce(1);
     realm.timeline().afterMs(100, () -> writeSteadily(producer));
+  }
+
+  void keepWorking(Machine machine, LongSupplier turnMs, long restMs) {
+    machine.work(
+        turnMs.getAsLong(),
+        () -> realm.timeline().afterMs(restMs, () -> keepWorking(machine, turnMs, restMs)));
   }
 
   void requireInSync(int replicas) {

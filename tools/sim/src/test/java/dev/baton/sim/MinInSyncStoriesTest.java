@@ -8,6 +8,7 @@ import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
@@ -20,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Topics that are created with a min.insync.replicas above a majority. */
 class MinInSyncStoriesTest extends OperatorStories {
@@ -46,6 +49,27 @@ class MinInSyncStoriesTest extends OperatorStories {
       steady.send(sequence + 2, leader(), it -> it.setAnyQuorum(true));
       strict.store(sequence);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 1_500})
+  void aSlowMemberThatEveryWriteNeedsLosesItsSeat(int syncMs) {
+    start(6, 0, 24);
+    create(scenario.anyServer(), 3, 3);
+    var strict = new ScriptedProducer(scenario, partition);
+    strict.store(0);
+    scenario.runFor(20_000);
+    Machine slow = follower(0);
+
+    slow.drive().slowDownEvenly(syncMs);
+    for (int sequence = 1; sequence <= 5; sequence++) {
+      strict.post(sequence);
+      scenario.runFor(600);
+    }
+
+    assertThat(Routes.nodes(scenario.route(partition).getLeg()))
+        .hasSize(3)
+        .doesNotContain(slow.id());
   }
 
   @Test

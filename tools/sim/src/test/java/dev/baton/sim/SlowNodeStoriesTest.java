@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -694,12 +693,6 @@ class SlowNodeStoriesTest extends MaintenanceStories {
         () -> realm.cluster(OLD).stream().allMatch(it -> it == busy || leads(it) == 0);
     assertThat(realm.timeline().runUntil(moved, 10_000)).isTrue();
     assertThat(isAnySlow()).isFalse();
-  }
-
-  private void keepWorking(Machine machine, LongSupplier turnMs, long restMs) {
-    machine.work(
-        turnMs.getAsLong(),
-        () -> realm.timeline().afterMs(restMs, () -> keepWorking(machine, turnMs, restMs)));
   }
 
   private void trickleFrom(Machine sender, long durationMs) {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,62 @@ class UpgradeStoriesTest extends MaintenanceStories {
   @Test
   void itDrainsNoNodeDuringAnOverloadAndThenGoesOn() {
     start(3, 3, 12);
+    startUpgradeUnderLoad(30_000);
+    realm.cluster(Layout.NEW).forEach(it -> it.drive().slowDownEvenly(1_100));
+
+    assertThatItWaitsUntilHealed(20_000);
+  }
+
+  @Test
+  void itWaitsForAsLongAsTheNodesAreShortOfCpu() {
+    start(Layout.roomy(3, 3), 12);
+    startUpgradeUnderLoad(600_000);
+    realm.cluster(Layout.NEW).forEach(it -> it.drive().slowDownEvenly(1_100));
+    realm.cluster(Layout.NEW).forEach(it -> keepWorking(it, () -> 40, 1));
+
+    assertThatItWaitsUntilHealed(90_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {700, 1_100})
+  void itGoesOnWhereWritesAreAlwaysSlowButNothingQueues(int syncMs) {
+    start(Layout.roomy(3, 3), 12);
+    startUpgradeUnderLoad(600_000);
+    realm.cluster(Layout.NEW).forEach(it -> it.drive().slowDownEvenly(syncMs));
+    scenario.runFor(5_000);
+
+    UpgradeStatus end = drive("a", this::installV2, this::hasEnded);
+
+    assertThat(end.state()).as(end.reason()).isEqualTo("finished");
+  }
+
+  @Test
+  void disksThatAllStallTakeNoNodeAwayWhileAnotherRestarts() {
+    start(Layout.roomy(3, 0), 12);
+    realm.machines().forEach(it -> it.drive().slowDownEvenly(4_500));
+    writeSteadily(new Producer(scenario.clients(), partition));
+    scenario.runFor(10_000);
+    List<Machine> nodes = realm.machines();
+
+    nodes.getFirst().kill();
+    nodes.getFirst().start();
+
+    BooleanSupplier isAside =
+        () ->
+            nodes
+                .get(1)
+                .process()
+                .status()
+                .clusters()
+                .getFirst()
+                .nodes()
+                .getLast()
+                .stage()
+                .equals("down");
+    assertThat(realm.timeline().runUntil(isAside, 20_000)).isFalse();
+  }
+
+  private void startUpgradeUnderLoad(int stepTimeoutMs) {
     // The catalog stays on the other cluster, so the command itself is answered in time.
     var move = new Operator.MoveRequest(OLD, Layout.NEW, List.of("orders"), 0, 0);
     scenario.order("start move", (operator, done) -> operator.startMove(move, done));
@@ -99,10 +156,13 @@ class UpgradeStoriesTest extends MaintenanceStories {
           .partitions()
           .forEach(it -> writeSteadily(new Producer(scenario.clients(), it)));
     }
-    order((core, done) -> core.startUpgrade(request("a", Layout.NEW, "v2", false), done));
-    realm.cluster(Layout.NEW).forEach(it -> it.drive().slowDownEvenly(1_100));
+    var request = new UpgradeRequest("a", Layout.NEW, "v2", false, stepTimeoutMs);
+    order((core, done) -> core.startUpgrade(request, done));
+  }
+
+  private void assertThatItWaitsUntilHealed(long forMs) {
     scenario.runFor(5_000);
-    long untilMs = realm.wallClockMs() + 20_000;
+    long untilMs = realm.wallClockMs() + forMs;
 
     UpgradeStatus waiting = drive("a", this::installV2, _ -> realm.wallClockMs() > untilMs);
 
