@@ -14,6 +14,9 @@ The first load then had no producer stand still, and the second ran 2,217 transa
 With refused records, 4 of 12 still hung. A leader put off the refusal of an oversized batch, by a retriable error, while any batch of its producer was parked behind a gap.
 Now only a copy of the same batch does that, and none of 12 hung. Each figure is of one run.
 
+**Cost.** A batch that overtook its predecessor would now fail its transaction. librdkafka drains a partition before a retry or a change of leader, so it sends none.
+The simulator's stand-in does, and 4 of 60 seeds failed until it took the new code as it had the old.
+
 **Wrong guess.** The hang was first left as the library's, since Kafka shows it too.
 
 **What remains.** A retriable error that crosses an abort, as when a leader changes, can still hang it.

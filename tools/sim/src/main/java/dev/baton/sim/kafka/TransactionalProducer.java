@@ -342,7 +342,11 @@ public final class TransactionalProducer {
           if (!current.equals(transaction)) {
             return;
           }
-          boolean outOfOrder = answer.error() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+          // Unlike librdkafka, this client retries each batch by itself, and so makes its own gaps.
+          boolean outOfOrder =
+              answer.error() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+                  || (library == Library.LIBRDKAFKA
+                      && answer.error() == Errors.UNKNOWN_PRODUCER_ID);
           if (answer.isOk()) {
             ok.accept(answer);
           } else if (KafkaClient.isRetriable(answer.error()) || (mayOvertake && outOfOrder)) {
@@ -354,11 +358,7 @@ public final class TransactionalProducer {
                   }
                 });
           } else {
-            boolean mustRaiseEpoch =
-                library == Library.LIBRDKAFKA && answer.error() == Errors.UNKNOWN_PRODUCER_ID;
-            boolean isExplained =
-                (outOfOrder && mayBeForgottenBy(to))
-                    || ((outOfOrder || mustRaiseEpoch) && renumbered.contains(to));
+            boolean isExplained = outOfOrder && (mayBeForgottenBy(to) || renumbered.contains(to));
             if (!isExplained && !LOST_MEMBERSHIP.contains(answer.error())) {
               checks.failed(current, answer.error() + " in " + ApiKeys.forId(request.apiKey()));
             }
