@@ -15,10 +15,11 @@ That misses a member whose coordinator leads none of its partitions. But every l
 after an OffsetFetch, kafkajs has made its own. If the partition was asked for its end in that time, and by nobody for its start, the member starts at the end. This needs level 10, as earlier releases do not say which end they ask for.
 
 In the same run no group skipped a record or got one twice. Nor did three paused groups of the same client id that started at the earliest offset.
+Of 16 paused groups on one partition, a stop 12 s after their start made 4 skip with the first rule alone, and none with both. A stop after 4 s made 5 skip even so.
 
 **What remains.**
 
-- A kafkajs member that lacks the default assignor, by which it is known. Or one whose coordinator led none of its partitions, if their leader changed or was asked for the start in those first seconds.
+- A kafkajs member that lacks the default assignor, by which it is known. Or one whose coordinator led none of its partitions, if either node changed or the leader was asked for the start in its first 10 s.
 - kafka-go and Sarama ask for both ends. Only a first fetch shows their choice, and [no rule on fetches is sound](../forced-rejoins.md#options).
 - A group that has never committed on the topic, if over 100 records of the partition have come.
 
