@@ -1,6 +1,6 @@
 # A transactional producer that first wrote after the cut could hang
 
-**Found by** a model's reading of the design.
+**Found by** a model's reading of the design. On Kafka 3.9.1, Java's `abortTransaction` then timed out after 30 s.
 
 **Cause.** Baton refuses its records. But Kafka's coordinator may have added the partition, and so sends a marker, which Baton refused too. The transaction could then never end.
 

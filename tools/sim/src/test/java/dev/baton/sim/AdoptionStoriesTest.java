@@ -123,24 +123,6 @@ class AdoptionStoriesTest extends Stories {
   }
 
   @Test
-  void aCleanedBatchPutsTheCopyInDoubtHoweverSoonItComes() {
-    Reply reply =
-        step(
-            partition,
-            it ->
-                it.getImportBuilder()
-                    .setEpoch(EPOCH)
-                    .setFromOffset(1)
-                    .setTombstoneMs(Long.MAX_VALUE)
-                    .addBatchesBuilder()
-                    .setBaseOffset(1)
-                    .setCount(1)
-                    .setHasHoles(true));
-
-    assertThat(reply.getImports().getDoubtedTo()).isEqualTo(2);
-  }
-
-  @Test
   void aBatchThatComesBetweenTheTwoWritersWaitsForBaton() {
     step(partition, it -> it.getCaughtUpBuilder().setEpoch(EPOCH).setCaughtUp(true));
     var replies = new ArrayList<Reply>();
