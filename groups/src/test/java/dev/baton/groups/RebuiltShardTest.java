@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group shard goes on from an old copy or from none, and the data partitions have survived. */
 final class RebuiltShardTest extends RealmFixture {
@@ -74,6 +75,17 @@ final class RebuiltShardTest extends RealmFixture {
     shard.handOff(realm.one);
     realm.downIndex = -1;
     assertThat(new Connection(realm.one).committed(1)).isEqualTo(40);
+  }
+
+  @Test
+  @ExpectedToFail("The partition that is down may have commits of a later creation of the group")
+  void theOffsetsOfOtherPartitionsCanBeReadMeanwhile() {
+    commit(0, 40);
+    realm.downIndex = 1;
+
+    Connection next = rebuildFrom(Map.of());
+
+    assertThat(next.await(next.sendFetch(0)).errorCode()).isZero();
   }
 
   private void commit(int partition, long offset) {

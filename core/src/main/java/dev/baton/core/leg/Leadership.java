@@ -227,6 +227,13 @@ public final class Leadership {
           .getOpenBuilder()
           .setRestartIndex(replica.id().isData() ? 0 : persistent.log().lastIndex() + 1)
           .setRestartAtMs(host.scheduler().wallClockMs());
+      if (!replica.id().isData()
+          && host.directory().nodeState().getFeatureLevel() >= FeatureLevel.OLDER_RESTARTS) {
+        entry
+            .setFeatureLevel(FeatureLevel.OLDER_RESTARTS)
+            .getOpenBuilder()
+            .setKeepsOlderRestarts(true);
+      }
     }
     return entry;
   }

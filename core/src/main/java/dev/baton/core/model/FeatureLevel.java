@@ -66,6 +66,9 @@ public final class FeatureLevel {
   /** Every node tells a partition's leader which of its ends kafkajs asks for. */
   public static final int KNOWN_LOOKUPS = 10;
 
+  /** A timeline keeps the first of many restarts in a row. */
+  public static final int OLDER_RESTARTS = 10;
+
   public static final int LATEST = 10;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

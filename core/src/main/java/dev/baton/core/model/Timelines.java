@@ -5,6 +5,8 @@ import dev.baton.core.proto.Lineage;
 import dev.baton.core.proto.Timeline;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Proves that a log has forked, and says which branch lost committed entries.
@@ -14,7 +16,7 @@ import java.util.Optional;
  * index 40, and another has committed index 90 without it. Then the first went back to before 40.
  */
 public final class Timelines {
-  /** A branch that has restarted more often than this since its fork may go unnoticed. */
+  /** So many of the latest are kept, and as many of the older ones. */
   static final int MAX_RESTARTS = 16;
 
   /** The same snapshot can be started twice. Only then does a clock decide, for the first start. */
@@ -31,12 +33,28 @@ public final class Timelines {
         .build();
   }
 
-  public static Timeline with(Timeline timeline, Timeline.Restart restart) {
+  public static Timeline with(Timeline timeline, Timeline.Restart restart, boolean keepsOlder) {
     Timeline.Builder next = timeline.toBuilder().addRestarts(restart);
     if (next.getRestartsCount() > MAX_RESTARTS) {
+      if (keepsOlder) {
+        thin(next.addOlder(next.getRestarts(0)), restart.getAtMs());
+      }
       next.setForgottenThrough(next.getRestarts(0).getIndex()).removeRestarts(0);
     }
     return next.build();
+  }
+
+  /** A fork is the first of a row of restarts, so the one goes that came soonest, for its age. */
+  private static void thin(Timeline.Builder timeline, long nowMs) {
+    if (timeline.getOlderCount() > MAX_RESTARTS) {
+      long[] at = timeline.getOlderList().stream().mapToLong(Timeline.Restart::getAtMs).toArray();
+      IntStream.range(1, at.length)
+          .boxed()
+          .min(
+              Comparator.comparingDouble(
+                  i -> Math.abs(at[i] - at[i - 1]) / (Math.abs(nowMs - at[i]) + 1.0)))
+          .ifPresent(timeline::removeOlder);
+    }
   }
 
   /** Whether the one that has come further is all that there is to know of both. */
@@ -58,7 +76,9 @@ public final class Timelines {
 
   private static Optional<Timeline.Restart> forkOf(Lineage.Log branch, Lineage.Log other) {
     Timeline others = other.getTimeline();
-    return branch.getTimeline().getRestartsList().stream()
+    return Stream.concat(
+            branch.getTimeline().getOlderList().stream(),
+            branch.getTimeline().getRestartsList().stream())
         .filter(
             restart ->
                 areOfOneEra(branch, other)

@@ -49,7 +49,8 @@ public final class RouteFold {
         Timeline.Restart.newBuilder()
             .setIndex(open.getRestartIndex())
             .setAtMs(open.getRestartAtMs());
-    return next.setTimeline(Timelines.with(route.getTimeline(), restart.build()));
+    return next.setTimeline(
+        Timelines.with(route.getTimeline(), restart.build(), open.getKeepsOlderRestarts()));
   }
 
   /**

@@ -44,6 +44,16 @@ class TimelinesTest {
   }
 
   @Test
+  void aForkStillShowsBehindManyRestartsInARow() {
+    long[] common = LongStream.rangeClosed(1, 40).map(it -> it * 1_000).toArray();
+    long[] forked =
+        LongStream.concat(LongStream.of(common), LongStream.range(41_000, 41_200)).toArray();
+
+    assertThat(Timelines.wentBack(log(41_200, forked), log(41_001, common))).isTrue();
+    assertThat(log(41_200, forked).getTimeline().getOlderCount()).isEqualTo(Timelines.MAX_RESTARTS);
+  }
+
+  @Test
   void norDoesOneOfAnotherEra() {
     Lineage.Log.Builder recovered = log(900).toBuilder();
     recovered.getTimelineBuilder().setEra(7);
@@ -54,7 +64,11 @@ class TimelinesTest {
   private static Lineage.Log log(long reached, long... restarts) {
     Timeline timeline = Timeline.getDefaultInstance();
     for (long index : restarts) {
-      timeline = Timelines.with(timeline, Timeline.Restart.newBuilder().setIndex(index).build());
+      timeline =
+          Timelines.with(
+              timeline,
+              Timeline.Restart.newBuilder().setIndex(index).setAtMs(index / 1_000).build(),
+              true);
     }
     return Lineage.Log.newBuilder().setTimeline(timeline).setReached(reached).build();
   }

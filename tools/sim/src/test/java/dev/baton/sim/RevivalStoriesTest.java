@@ -199,6 +199,29 @@ class RevivalStoriesTest extends Stories {
   }
 
   @Test
+  void aSourceThatHasRestartedTwentyTimesOnItsSnapshotsIsStillFoundOut() {
+    start(3, 3);
+    List<Machine> source = realm.cluster(OLD);
+    Map<Machine, MemoryDisk> snapshots = new LinkedHashMap<>();
+    source.forEach(it -> snapshots.put(it, it.drive().backup()));
+    scenario.createTopic("later", 1);
+    scenario.runFor(2_000);
+    scenario.checks().witnesses().forEach(realm::removeWitness);
+    realm.cluster(NEW).forEach(Machine::kill);
+    snapshots.forEach(Machine::restore);
+    for (int i = 0; i < 20; i++) {
+      source.forEach(Machine::kill);
+      source.forEach(Machine::start);
+      scenario.runFor(5_000);
+    }
+
+    realm.cluster(NEW).forEach(Machine::start);
+    scenario.runFor(10_000);
+
+    assertThat(realm.serving()).map(Incarnation::machine).isEqualTo(realm.cluster(NEW));
+  }
+
+  @Test
   void aMemberKeepsItsReplicaWhateverARouteSays() {
     start(3, 3);
     scenario.write(partition, 3);
