@@ -42,7 +42,7 @@ class ServerNameIT {
     for (String name : List.of("kafka-prod", "kafka_prod", "kafka.example.")) {
       try (var socket = new Socket("127.0.0.2", port)) {
         ByteBuffer hello = helloTo(name);
-        socket.getOutputStream().write(hello.array(), 0, hello.position());
+        socket.getOutputStream().write(hello.array(), hello.arrayOffset(), hello.position());
 
         assertThat(socket.getInputStream().read()).as(name).isEqualTo(HANDSHAKE_RECORD);
       }

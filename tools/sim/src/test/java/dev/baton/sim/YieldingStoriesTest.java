@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.port.Observer.Event;
 import dev.baton.sim.client.Producer;
+import dev.baton.sim.client.ScriptedProducer;
+import dev.baton.sim.world.Cpu;
 import dev.baton.sim.world.Layout;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With no limit from the operator, planned work waits while live writes do. */
 class YieldingStoriesTest extends OperatorStories {
@@ -48,6 +54,42 @@ class YieldingStoriesTest extends OperatorStories {
 
     scenario.runFor(30_000);
     assertThat(partitionsOn(OLD)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 4_000})
+  void aMoveToWeakerNodesMakesNoWriteWaitThreeSeconds(int micros) {
+    realm.cluster(NEW).forEach(it -> it.limitCpu(new Cpu(micros, 100)));
+    List<ScriptedProducer> probes =
+        scenario.clients().partitions().stream()
+            .map(it -> new ScriptedProducer(scenario, it))
+            .toList();
+
+    scenario.startMove(OLD, NEW);
+
+    for (int sequence = 0; sequence < 30; sequence++) {
+      for (ScriptedProducer probe : probes) {
+        long sentAtMs = realm.timeline().nowMs();
+        probe.store(sequence);
+        assertThat(realm.timeline().nowMs() - sentAtMs).isLessThan(3_000);
+      }
+      scenario.runFor(500);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "until most nodes have said that they are full, a silence looks like a death",
+      withExceptions = AssertionError.class)
+  void theFirstStallOfAnOverloadElectsNobody() {
+    long elections = count(Event.ELECTED);
+
+    leader().work(1_000, () -> {});
+    scenario.runFor(700);
+    realm.cluster(OLD).forEach(it -> it.limitCpu(new Cpu(4_000, 100)));
+    scenario.runFor(5_000);
+
+    assertThat(count(Event.ELECTED)).isEqualTo(elections);
   }
 
   private void overload(String cluster) {
