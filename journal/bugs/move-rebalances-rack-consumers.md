@@ -8,13 +8,13 @@ With equal names, a replication factor of 2 gave 10 rebalances, and a rolling re
 **Cause.** Java's group leader rejoins whenever the set of racks of a partition's replicas changes in Metadata (KIP-881).
 
 **Fix.** Only racks that never change prevent that, so Metadata gives Java consumers none (`ShownRacks`). Reads within a zone need only node ids. A leader hint would bring a node's rack back,
-so a Java consumer with a rack gets hints without endpoints. The group then did not rebalance in that move, nor with a factor of 2, nor as Java 3.9 with a client id of its own.
+so a Java consumer gets hints without endpoints. The group then did not rebalance in that move, nor with a factor of 2, nor as Java 3.9 with a client id of its own.
 
 Leaving racks out only for members that have joined with one was not built. Their first Metadata comes before the join, and the change would itself be a rebalance.
 
 **What remains.** A consumer that forbids automatic topics asks as an admin client does, so it is known only by `consumer` in its client id, as in the default ones of Java, Streams and Connect.
 Racks are still shown below level 10 and in an adoption, as earlier releases and Kafka show them. A group with `client.rack` rebalances when that ends, and once if it starts at a retired Kafka's brokers.
 
-**Cost.** Java's classic assignors and Kafka Streams cannot assign by rack, so more reads cross zones where a partition is not in all of them. A consumer with a rack that is sent to an unknown node first refreshes its metadata.
+**Cost.** Java's classic assignors and Kafka Streams cannot assign by rack, so more reads cross zones where a partition is not in all of them. One that is sent to an unknown node first refreshes its metadata.
 
 **Tests.** `ZoneReadsTest.aMoveChangesNoRackThatAJavaConsumerKnows`, and the one after it.

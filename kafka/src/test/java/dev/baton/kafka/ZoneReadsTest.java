@@ -73,13 +73,14 @@ class ZoneReadsTest extends OnFakeRealm {
   }
 
   /** A classic Java group with {@code client.rack} would rebalance at each change. */
-  @Test
-  void aMoveChangesNoRackThatAJavaConsumerKnows() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"north", "''"})
+  void aMoveChangesNoRackThatAJavaConsumerKnows(String rack) throws IOException {
     var request = metadata(TOPIC).setAllowAutoTopicCreation(true);
     realm.move(TOPIC, 1);
     realm.skipMs(1_000);
 
-    var refused = atLeader.call(from("north", 10, 0), VERSION, FetchResponseData.class);
+    var refused = atLeader.call(from(rack, 10, 0), VERSION, FetchResponseData.class);
 
     assertThat(partitions(refused)).anyMatch(it -> it.currentLeader().leaderId() == 2);
     assertThat(refused.nodeEndpoints()).isEmpty();

@@ -171,8 +171,7 @@ final class FetchRouting {
 
   /** A hint's endpoint would replace the rack that Metadata has given the node, or left out. */
   boolean omitsEndpoints() {
-    return !zone.isEmpty()
-        && ShownRacks.mayBeLeftOut(exchange.client().profile(), mirror.catalog());
+    return ShownRacks.mayBeLeftOut(exchange.client().profile(), mirror.catalog());
   }
 
   /** An answer now would have to refuse a partition that can be served in a moment. */
