@@ -67,6 +67,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Heirs and drains](heirs-and-drains.md): placement, and the waits of restarts and moves on real machines.
 - [Admission on an overloaded node](admission.md): bounding the work that clients hand to the protocol loop.
 - [Overload](overload.md): one model of each node's room, and one budget for all reactions to slowness.
+- [Stalls on seven cores](stalls-on-seven-cores.md): moves under storms with the limit on waits, and where their seconds go.
 - [Retry storms](retry-storms.md): waits while thousands of producers reconnect at once.
 - [Full disks](full-disks.md): refusing records while a reserve is left.
 - [Placing by bytes](placing-by-bytes.md): where sizes come from, what fits, and what that costs in peers.
