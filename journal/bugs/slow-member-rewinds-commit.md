@@ -11,6 +11,8 @@ has stored (`OffsetBatch.rewindsSuccessor`). In the same run Java threw `CommitF
 
 A note at every eviction was suggested. It would miss a member that leaves at its poll timeout, and any that is slower than the note lasts.
 
+**It showed again.** A model tester of writes made the successor slow too, with the same client id and address. Commits without an epoch were told apart only by those. Java's are now told apart by the member that they name.
+
 **Cost.** A Java KIP-848 consumer that has unsubscribed cannot lower another's offset until it subscribes again. Use an admin client, or a new consumer.
 
 **Tests.** `MemberEpochTest.aMemberThatDropsItsEpochUntoldDoesNotRewindItsSuccessor`, and the one after it.

@@ -212,6 +212,8 @@ final class MemberEpochTest extends RealmFixture {
 
     assertThat(former.commit(new Member("first", -1), 50)).isEqualTo(Errors.NONE);
     assertThat(former.commit(new Member("first", -1), 40)).isEqualTo(Errors.NONE);
+    assertThat(Connection.ofJava(realm.one).commit(new Member("namesake", -1), 20))
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
     assertThat(Connection.ofJava(realm.one).commit(Member.NONE, 10)).isEqualTo(Errors.NONE);
   }
 

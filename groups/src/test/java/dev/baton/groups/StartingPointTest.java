@@ -87,6 +87,20 @@ final class StartingPointTest extends RealmFixture {
   }
 
   @Test
+  void onlyAMembersCommitLetsItGoFarBackToThatEnd() {
+    client.leave(member);
+    assertThat(client.commit(Member.NONE, -1).code()).isZero();
+    member = client.join();
+    client.committed(0);
+    tellStartAtEnd(member.id());
+    realm.endOffset = 1_000;
+
+    assertThat(rejoin(realm.one).committed(0)).isEqualTo(NONE);
+    client.await(client.sendCommit(Connection.commitRequest(member, 1, 50)));
+    assertThat(rejoin(realm.one).committed(0)).isEqualTo(9);
+  }
+
+  @Test
   void whatAFormerMemberHasShownDoesNotCount() {
     String former = member.id();
     tellStartAtEnd(former);

@@ -291,7 +291,8 @@ class RejoinTest extends OnFakeRealm {
     joinWith(assignor);
 
     // A partition that does not exist causes no later call.
-    consumer.call(listOffsets(99, timestamp), 3, ListOffsetsResponseData.class);
+    consumer.call(
+        listOffsets(99, timestamp).setIsolationLevel((byte) 1), 3, ListOffsetsResponseData.class);
 
     StartAtEnd told =
         GroupCall.parseFrom(realm.get(() -> realm.old.lastRequest).getGroup()).getStartAtEnd();
@@ -314,7 +315,9 @@ class RejoinTest extends OnFakeRealm {
       }
       if (forEnd) {
         other.call(
-            listOffsets(0, ListOffsetsRequest.LATEST_TIMESTAMP), 3, ListOffsetsResponseData.class);
+            listOffsets(0, ListOffsetsRequest.LATEST_TIMESTAMP).setIsolationLevel((byte) 1),
+            3,
+            ListOffsetsResponseData.class);
       }
     }
 

@@ -79,7 +79,8 @@ public final class Committer {
 
   static long identity(HashStream64 stream, int generation, String member, Origin origin) {
     var hash = stream.reset().putInt(generation);
-    if (generation >= 0) {
+    // Without an epoch, Java names a member only if it has been one.
+    if (generation >= 0 || (origin.getJava() && !member.isEmpty())) {
       hash.putString(member);
     } else {
       hash.putString(origin.getClientId()).putString(origin.getClientHost());

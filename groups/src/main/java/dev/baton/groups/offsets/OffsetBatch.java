@@ -309,6 +309,11 @@ final class OffsetBatch {
           .setGeneration(generation());
       write.isFirst = requireNonNull(write.last).counter == 0;
       Committer last = requireNonNull(write.last);
+      if (generation() > 0
+          && write.commit.getOffset() >= 0
+          && (last.generation != generation() || !last.isAbove(0))) {
+        term.starts().onFirstCommit(group, write.partition.topic());
+      }
       boolean sameSender = last.identity == identity || isOwnOfAnotherEpoch(last);
       last.note(
           write.commit,

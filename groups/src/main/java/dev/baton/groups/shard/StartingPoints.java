@@ -136,14 +136,14 @@ public final class StartingPoints {
         gather.partStarted();
         learn(key, generation, gather::partDone);
       } else if (rejoined) {
-        boolean commits = committed.getTopicsList().contains(partition.topic());
-        boolean startedThere = startedAt(ends).get(partition.index());
+        boolean hasOffsets = committed.getTopicsList().contains(partition.topic());
         broker.call(
             partition,
             Requests.BARRIER,
             gather.part(
                 bounds -> {
-                  if (Replies.isOk(bounds) && goesOnFrom(end, startedThere, commits, bounds)) {
+                  if (Replies.isOk(bounds)
+                      && goesOnFrom(ends, partition.index(), hasOffsets, bounds)) {
                     positions.put(partition, Math.max(end, bounds.getStartOffset()));
                   }
                 }));
@@ -153,9 +153,24 @@ public final class StartingPoints {
   }
 
   /** A group that commits what it reads has read nothing where it has no commit. */
-  private static boolean goesOnFrom(long end, boolean startedThere, boolean commits, Reply bounds) {
-    return (startedThere || end <= bounds.getStartOffset())
+  private static boolean goesOnFrom(TopicEnds ends, int index, boolean hasOffsets, Reply bounds) {
+    long end = endOf(ends.getOffsetsList(), index);
+    boolean wasEmpty = end <= bounds.getStartOffset();
+    boolean commits = ends.getCommitted() || (wasEmpty && hasOffsets);
+    return (wasEmpty || startedAt(ends).get(index))
         && (commits || bounds.getOffset() - end <= MAX_REPLAYED_RECORDS);
+  }
+
+  /** For a member's first position on a partition. A reset does not show that a group commits. */
+  public void onFirstCommit(String group, int topic) {
+    var key = new Key(topic, group);
+    if (!unlogged.containsKey(key) && !shard.state().containsKey(key.encode())) {
+      return;
+    }
+    TopicEnds ends = entryOf(key, generationOf(group));
+    if (ends.getOffsetsCount() > 0 && !ends.getCommitted()) {
+      store(key, ends.toBuilder().setCommitted(true).build());
+    }
   }
 
   /** It holds for that member's partitions alone, as another may be set to start elsewhere. */

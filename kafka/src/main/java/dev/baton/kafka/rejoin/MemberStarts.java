@@ -17,6 +17,7 @@ import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import java.util.List;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 
@@ -28,6 +29,8 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
  *   <li>It comes by the connection of the member's join, which no other consumer shares.
  *   <li>The member must have made one lately, and all that the partition has had were for the end.
  * </ul>
+ *
+ * The end is the stable one, which kafkajs asks for by default, as that is what coordinators log.
  */
 public final class MemberStarts {
 
@@ -45,16 +48,20 @@ public final class MemberStarts {
   private MemberStarts() {}
 
   /** The barrier of a ListOffsets, which tells the leader what kafkajs may be asking. */
-  public static Request barrierFor(long timestamp, short version) {
+  public static Request barrierFor(long timestamp, short version, boolean readCommitted) {
     if (version > LAST_KAFKAJS_VERSION) {
       return Requests.BARRIER;
     }
-    return timestamp == LATEST_TIMESTAMP ? FOR_END : FOR_START;
+    if (timestamp != LATEST_TIMESTAMP) {
+      return FOR_START;
+    }
+    return readCommitted ? FOR_END : Requests.BARRIER;
   }
 
   public static void onListOffsets(
       Mirror mirror, ClientProfile client, ListOffsetsRequestData request) {
-    if (!client.uncommitted().lookups().isKafkajsMember()) {
+    if (!client.uncommitted().lookups().isKafkajsMember()
+        || request.isolationLevel() != IsolationLevel.READ_COMMITTED.id()) {
       return;
     }
     StartAtEnd.Builder start = startOf(client);
