@@ -1,6 +1,6 @@
 # Stalls on seven cores
 
-These are the first real runs with [the limit on waits](bugs/move-never-yields.md). **Every move under a storm missed the 3 s.** None had a violation, a rebalance or a failed send.
+These are the first real runs with [the limit on waits](bugs/move-never-yields.md). **Every move under a storm missed the 3 s.** No move had a violation, a rebalance or a failed send.
 
 Nodes and load shared 7 cores of a 32-core virtual machine, whose other cores and one disk had other work. Builds were trained, and heaps 1 GB, or 2 for `fan-in`.
 Three nodes moved to five, unless a row says otherwise. Each row is one run, in order. A star marks a run that shared its cores with a build or a simulation.
@@ -27,6 +27,7 @@ Three nodes moved to five, unless a row says otherwise. Each row is one run, in 
 | `stress --scale 0.03 --rate 24000` | 6.3 | 118 | 0 | 250 |
 | `adopt --load depot --scale 0.2` * | 4.6 | 99 | | Over 90 |
 | `stress` as above, with `--surge-at 0s --surge-for 40s --surge-factor 2.5`. The gate closed and opened by itself | 6.1 | 118 | 0 | Over 85 |
+| `stress-kill --scale 0.03 --rate 13000`, 4 nodes to 5 | 9.3 | 49 | 411 | 10 |
 
 The limit lies between 40,000 and 70,000 a second. By the first, 24,000, 36,000 and 60,000 stand for 60%, 90% and 150%.
 
@@ -46,13 +47,25 @@ It gave a report each time, so the run without one is still unexplained.
 
 **Adoption** has its worst waits as the second wave begins, when the new nodes' compilers take 1.7 cores and none is idle. That suggests the same cause, and does not prove it for the 4.8 s on 32 cores.
 
-**`stress-kill`** had its three longest waits at the three storms. The 19.6 s did not recur, and stays untraced.
+**`stress-kill`** had its three longest waits at the three storms. In its second run the load was behind for 27 s. The stock consumer's wait of 9.3 s there was not traced, and that build had
+[a bug](bugs/hinted-rack-stalls-java-consumer.md) that stalls it. The 19.6 s did not recur, and stays untraced.
 
 **Elections.** No timed run without a kill had one, even at 70,000 a second. While the 15 nodes' load started, some fell silent and lost their leaders.
 Peers are patient only once most have said that they are full. `YieldingStoriesTest.theFirstStallOfAnOverloadElectsNobody` shows that, and is expected to fail.
 More patience would delay every true failover, and was not tried.
 
 **Wrong guesses.** That the limit on waits misses the port's queue: it counts it. That it is too lax for `fan-in`: 375 ms changed little.
+
+## Upgrades
+
+| `upgrade --load depot`, three nodes | Worst write, s | Worst delivery, s |
+|---|--:|---|
+| The second build, at `--scale 0.2` | 0.3 | Never: groups did not reach the end of 13 partitions |
+| The second build, at 0.1 * | 0.4 | 37, and the run was not checked to its end |
+| b212ca2d at 0.1, at the same time * | 0.4 | 0.7 |
+
+Java consumers logged "invalid full fetch response" again and again. That is the sign of [a rack in a leader hint](bugs/hinted-rack-stalls-java-consumer.md), which
+2b24e314 has since removed. The job was not run on that commit.
 
 ## 40,000 producers
 
