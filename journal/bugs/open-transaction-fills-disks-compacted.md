@@ -12,3 +12,6 @@ paused, and at which offset.
 **Cost.** On a disk that is filling, a live transaction of over 5 s can be aborted, even if cleaning would free nothing.
 
 **Test.** `TransactionStoriesTest.aTransactionThatHoldsUpCompactionIsShownAndAbortedOnceDisksNeedTheRoom`.
+
+**Afterwards.** A second tester filled one disk of three, and every transaction of over 7 s was aborted for no gain. Now most members must be short of room,
+and a pass must be able to run.

@@ -187,7 +187,7 @@ public final class Compaction {
       var mark = Compact.Mark.newBuilder().setOffset(window.data().cleaned().cleanedTo());
       prepare(Compact.newBuilder().setMark(mark.setAtMs(leader.appendMs())));
     } else if (toClose == null && window.end() == 0) {
-      awaitTransactions(window);
+      awaitTransactions(window, blocked);
     } else if (blocked != null) {
       obstacle = blocked;
     } else if (toClose != null) {
@@ -199,10 +199,12 @@ public final class Compaction {
     }
   }
 
-  private void awaitTransactions(Window window) {
+  private void awaitTransactions(Window window, @Nullable String blocked) {
     List<Chunk> held = window.heldBack();
     if (held.isEmpty()) {
       noteContent();
+    } else if (blocked != null) {
+      obstacle = blocked;
     } else {
       obstacle = "a transaction is open at offset " + window.data().stableOffset();
       leader.makeRoomAmong(held);

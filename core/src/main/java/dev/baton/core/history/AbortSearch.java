@@ -14,14 +14,15 @@ import dev.baton.core.state.Aborts;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -87,7 +88,12 @@ public final class AbortSearch {
     private final long to;
     private final Consumer<Optional<List<AbortedTransaction>>> done;
     private final Deque<Span> spans;
-    private final Map<Long, AbortedTransaction> byMarker = new TreeMap<>();
+
+    /** A recovery gives all that were open at a hole the same offset for their markers. */
+    private final Set<AbortedTransaction> byMarker =
+        new TreeSet<>(
+            Comparator.comparingLong(AbortedTransaction::getMarkerOffset)
+                .thenComparingLong(AbortedTransaction::getProducerId));
 
     Search(Replica replica, long from, long to, Consumer<Optional<List<AbortedTransaction>>> done) {
       this.replica = replica;
@@ -109,7 +115,7 @@ public final class AbortSearch {
       }
       aborts.listed(from, to).stream()
           .filter(it -> it.getMarkerOffset() >= listedFrom)
-          .forEach(it -> byMarker.put(it.getMarkerOffset(), it));
+          .forEach(byMarker::add);
     }
 
     void proceed() {
@@ -119,7 +125,7 @@ public final class AbortSearch {
         // The state forgets an abort with its records, which a reader may hold all the same.
         done.accept(Optional.empty());
       } else if (span == null) {
-        done.accept(Optional.of(List.copyOf(byMarker.values())));
+        done.accept(Optional.of(List.copyOf(byMarker)));
       } else {
         var key =
             new Key(replica.id(), Math.max(span.getFrom(), records.retainedFrom()), records.gaps());
@@ -144,7 +150,7 @@ public final class AbortSearch {
           scan.cleared(span, aborts.reachingInto(span)).forEach(aborted::remove);
         }
         // A scan sees only the end of a transaction that began before its span.
-        aborted.forEach(it -> byMarker.putIfAbsent(it.getMarkerOffset(), it));
+        byMarker.addAll(aborted);
         proceed();
         return;
       }

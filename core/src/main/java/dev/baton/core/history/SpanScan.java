@@ -21,7 +21,7 @@ public final class SpanScan {
   private static final int BYTES_PER_TRANSACTION = 64;
   private static final int OVERHEAD_BYTES = 512;
 
-  /** By producer, oldest first. Each has its latest batch's offset in the place of its marker's. */
+  /** By producer, oldest first. Each has its latest record's offset in place of its marker's. */
   private final SequencedMap<Long, AbortedTransaction.Builder> open = new LinkedHashMap<>();
 
   private final List<AbortedTransaction> aborted = new ArrayList<>();
@@ -75,7 +75,7 @@ public final class SpanScan {
       open.computeIfAbsent(
               producer,
               _ -> AbortedTransaction.newBuilder().setProducerId(producer).setFirstOffset(offset))
-          .setMarkerOffset(offset);
+          .setMarkerOffset(position - 1);
     }
   }
 

@@ -118,7 +118,7 @@ final class OpenTransactions {
                       replica.id()
                           + ": the transaction of producer "
                           + open.getProducerId()
-                          + " is aborted, as it kept expired records on a disk that needs the room");
+                          + " is aborted, as it kept old records on a disk that needs the room");
             }
             calls.call(replica.id(), Requests.marker(reply.getMarker()), _ -> {});
           }

@@ -156,9 +156,10 @@ final class Retention {
     enforce();
   }
 
-  /** Aborts the transactions that keep more of these chunks than the disks can spare. */
-  void makeRoomAmong(List<Chunk> due) {
-    transactions.abortBefore(crowdingBefore(due));
+  /** For chunks that are due to be cleaned. That may free nothing, so one disk is no reason. */
+  void makeRoomAmong(List<Chunk> held) {
+    long spareBytes = Shares.ofMostMembers(host, replica.route(), Retention::overdueShare);
+    transactions.abortBefore(crowdingBefore(held, spareBytes));
   }
 
   private long swappedTo() {
@@ -199,7 +200,7 @@ final class Retention {
    * the answer, and what has aged meanwhile may be under a retention that was raised meanwhile.
    */
   private void trim(List<Chunk> expired) {
-    makeRoomAmong(expired);
+    transactions.abortBefore(crowdingBefore(expired));
     long beforeOffset = trimmableBefore(expired);
     if (beforeOffset > 0) {
       term.propose(
@@ -238,8 +239,11 @@ final class Retention {
 
   /** Whatever holds back a record before this offset keeps more than the disks can spare. */
   private long crowdingBefore(List<Chunk> expired) {
-    long spareBytes = spareBytes();
-    for (Chunk chunk : expired.reversed()) {
+    return crowdingBefore(expired, spareBytes());
+  }
+
+  private long crowdingBefore(List<Chunk> due, long spareBytes) {
+    for (Chunk chunk : due.reversed()) {
       spareBytes -= chunk.getBytes();
       if (spareBytes < 0) {
         return chunk.getEndOffset() > heldFrom() ? chunk.getEndOffset() : 0;

@@ -39,6 +39,16 @@ final class Shares {
     return least;
   }
 
+  /** The least share that most members keep within. */
+  static long ofMostMembers(Host host, Route route, ToLongFunction<NodeState> share) {
+    long[] shares =
+        Routes.nodes(route.getLeg()).stream()
+            .mapToLong(it -> on(host, it, share))
+            .sorted()
+            .toArray();
+    return shares[shares.length / 2];
+  }
+
   private static long on(Host host, int node, ToLongFunction<NodeState> share) {
     NodeState nodeState =
         node == host.node() ? host.directory().nodeState() : host.directory().nodeState(node);

@@ -46,6 +46,15 @@ class SpanScanTest {
   }
 
   @Test
+  void whatIsOpenAtLostRecordsIsHiddenUpToItsLastRecord() {
+    ByteString payload = batch(name(1, 0, 0), 0).getPayload();
+    scan.add(Batch.newBuilder().setCount(5).setPayload(payload).build());
+    scan.skipTo(9);
+
+    assertThat(scan.aborted(4, 5)).map(AbortedTransaction::getMarkerOffset).containsExactly(4L);
+  }
+
+  @Test
   void aSketchClearsNoAbortedTransactionAndAllOthersBeforeOneSmallGap() {
     for (int seed = 0; seed < 500; seed++) {
       checkASketch(new Random(seed), 1 + seed % 4);

@@ -268,6 +268,26 @@ class BackupStoriesTest extends MarkerStories {
   }
 
   @Test
+  void everyTransactionThatIsOpenAtAHoleInAStoreStaysHidden() throws IOException {
+    beginWithATable(NEW);
+    Map<Machine, MemoryDisk> before = backUp();
+    for (Transaction each : List.of(FIRST, OTHER)) {
+      write(each.toBuilder().setProducerEpoch(5).build(), 0, "aborted");
+    }
+    scenario.clients().padBatches(70_000);
+    keyed.write(partition, "before", "lost", "after", "kept");
+    Map<Machine, MemoryDisk> after = backUp();
+
+    for (Machine member : members()) {
+      damage(after.get(member).folder("packs"), "lost");
+      member.restore(mixed(before.get(member), after.get(member)));
+    }
+    recover();
+
+    assertThat(keys()).contains("kept").doesNotContain("lost", "aborted");
+  }
+
+  @Test
   void aGapAfterTheLastAbortHidesNoTransactionThatCommitsBeyondIt() {
     begin(3, 0);
     write(FIRST, 0, "aborted");
@@ -389,7 +409,10 @@ class BackupStoriesTest extends MarkerStories {
   private static void damageAndLoseJournal(Machine machine, String... keys) throws IOException {
     machine.kill();
     machine.drive().damageJournal();
-    MemoryDisk store = machine.drive().contents().folder("segments");
+    damage(machine.drive().contents().folder("segments"), keys);
+  }
+
+  private static void damage(MemoryDisk store, String... keys) throws IOException {
     for (String name : store.list()) {
       try (DiskFile file = store.open(name)) {
         String text =

@@ -104,6 +104,9 @@ class TransactionStoriesTest extends TransactionStories {
     scenario.runFor(40_000);
     assertThat(leader().process().status().problems().toString())
         .contains("table-0: a transaction is open");
+    follower(0).drive().shrink(1 << 30, 40 << 20);
+    scenario.runFor(10_000);
+    succeeds(done -> producer.send(table, ONE_RECORD, done));
 
     idle.expectFence();
     members().forEach(it -> it.drive().shrink(1 << 30, 40 << 20));
