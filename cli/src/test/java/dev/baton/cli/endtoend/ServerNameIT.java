@@ -42,8 +42,7 @@ class ServerNameIT {
 
     for (String name : List.of("kafka-prod", "kafka_prod", "kafka.example.")) {
       try (var socket = new Socket("127.0.0.2", port)) {
-        ByteBuffer hello = helloTo(name);
-        socket.getOutputStream().write(hello.array(), hello.arrayOffset(), hello.position());
+        Channels.newChannel(socket.getOutputStream()).write(helloTo(name));
 
         assertThat(socket.getInputStream().read()).as(name).isEqualTo(HANDSHAKE_RECORD);
       }
