@@ -3,6 +3,7 @@ package dev.baton.adopt.importer;
 import static java.util.stream.Collectors.toSet;
 
 import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.adopt.link.UsedTransactionalIds;
 import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Inspection.Verdict;
 import dev.baton.core.model.Adoptions;
@@ -162,13 +163,7 @@ final class CutReadiness {
   }
 
   private void noteTransactions(List<String> ids, long toOffset) {
-    liveTransactions =
-        ids.stream()
-            .findFirst()
-            .map(
-                ("the transactional producer '%s' writes to it, and would hang after the cut. Stop"
-                        + " it, and wait for Kafka's producer.id.expiration.ms")
-                    ::formatted);
+    liveTransactions = ids.stream().findFirst().map(id -> UsedTransactionalIds.obstacle(id, "it"));
     if (ids.isEmpty()) {
       noTransactionsTo = toOffset;
     }
