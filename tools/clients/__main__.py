@@ -44,7 +44,11 @@ PLANS = {
     ),
     "adoption": Plan(["steady", "move", "back", "move", "retire"], 3, 50, 12, 0, adopts=True),
     "faults": Plan(
-        ["kill-in-move", *["faulty-move", "faulty-upgrade"] * 2], 5, 100, 10, cuts_links=True
+        ["pause", "cut", "kill-in-move", *["faulty-move", "faulty-upgrade"] * 2],
+        5,
+        100,
+        10,
+        cuts_links=True,
     ),
 }
 STEPS_THAT_STOP_NO_NODE = {"steady", "move", "back", "turn"}

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import accumulate
 
+from clients.checker import excuses
 from clients.checker.record import (
     Assignment,
     Commit,
@@ -22,6 +23,9 @@ from clients.checker.record import (
 MAX_STALL_MS = 3_000
 # After a kill, kafka-go looks for a new leader only at its own refresh.
 KAFKA_GO_REFRESH_MS = 6_000
+
+# A message may be sent a little before its intended time.
+JITTER_MS = 20
 
 # For each of two members, at each of the four changes of coordinator that a step can bring.
 MAX_BURSTS_OF_DROPPED_COMMITS = 8
@@ -126,14 +130,14 @@ def stored_in_sending_order(record: Record) -> Iterator[str]:
                 continue
             if latest is None or rank[value] > rank[latest]:
                 latest = value
-            elif message.acked and _is_owed_order(record, message):
+            elif message.acked and not excuses.may_fall_behind(record, message):
                 yield f"{value} was sent before {latest}, and stored after it"
 
 
 def stored_once(record: Record) -> Iterator[str]:
     for value, copies in _copies(record).items():
         message = record.messages.get(value)
-        if message and copies > _most_copies(record, message):
+        if message and copies > excuses.most_copies(record, message):
             yield f"{value} is stored {copies} times"
 
 
@@ -171,11 +175,9 @@ def members_resume_from_commits(record: Record) -> Iterator[str]:
 
 
 def retries_get_their_offsets(record: Record) -> Iterator[str]:
-    """With idempotence, librdkafka takes a later batch's success for that of a failed one."""
-    infers = record.library == "librdkafka" and record.idempotent
     for message in _with_true_offsets(record):
-        inferred = infers and not record.had_calm(message)
-        if message.acked and message.answers and message.offset < 0 and not inferred:
+        lacks = message.acked and message.answers and message.offset < 0
+        if lacks and not excuses.may_lack_offset(record, message):
             yield f"{message.value} was acknowledged with no offset at {message.settled}"
 
 
@@ -196,15 +198,27 @@ def every_send_ends(record: Record) -> Iterator[str]:
             yield f"{message.value} was neither acknowledged nor refused"
 
 
+def no_stall_fails_a_send(record: Record) -> Iterator[str]:
+    for message in record.messages.values():
+        if not message.acked and message.settled < math.inf:
+            met = record.faults_in(message.intended, message.settled)
+            if met and all(fault.is_stall for fault in met):
+                yield f"{message.value} failed at {message.settled}, in a short pause or cut"
+
+
 def stalls_are_short(record: Record) -> Iterator[str]:
     """One kill leaves a quorum. More may not, and a client waits out any node that is silent."""
-    began_with_a_kill = record.faults and record.faults[0].kind == "kill"
-    excuses = record.faults[1:] if began_with_a_kill else record.faults
-    excused_from = excuses[0].at if excuses else math.inf
+    lone_kills = [
+        each
+        for each in record.faults
+        if each.kind == "kill" and len(record.faults_in(each.at, each.at)) == 1
+    ]
     for message in record.messages.values():
         step = next((each for each in record.steps if each.holds(message.intended)), None)
+        met = record.faults_in(message.intended, message.settled)
+        excused_from = next((each.at for each in met if each not in lone_kills), math.inf)
         stall_ms = min(message.settled, excused_from) - message.intended
-        refreshing = record.library == "kafka-go" and not record.had_calm(message)
+        refreshing = record.library == "kafka-go" and (met or excuses.met_election(record, message))
         if step and stall_ms > MAX_STALL_MS + (KAFKA_GO_REFRESH_MS if refreshing else 0):
             yield f"{message.value} waited {stall_ms} ms during '{step.name}'"
 
@@ -219,7 +233,7 @@ def never_early(record: Record) -> Iterator[str]:
 
 def no_errors(record: Record) -> Iterator[str]:
     for error in record.errors:
-        if _holds_dead_connections(record, error.at) and DEAD_CONNECTION.match(error.text):
+        if excuses.holds_dead_connections(record, error.at) and DEAD_CONNECTION.match(error.text):
             continue
         if (step := record.planned_step(error.at)) and not _is_dropped_commit(record, error):
             yield f"at {error.at}, during '{step.name}': {error.text}"
@@ -264,7 +278,7 @@ CHECKS: dict[int, list[Check]] = {
         commits_are_earned,
         members_resume_from_commits,
     ],
-    5: [one_writer, every_send_ends, stalls_are_short],
+    5: [one_writer, every_send_ends, no_stall_fails_a_send, stalls_are_short],
     6: [never_early],
     7: [no_errors, few_commits_are_dropped, no_rebalances],
 }
@@ -285,8 +299,19 @@ def violations(record: Record, *, judge_waits: bool) -> list[Violation]:
 
 def _with_true_offsets(record: Record) -> list[Message]:
     """Offsets that are reported for a batch with a scheduled message mean nothing."""
-    unreliable = {message.partition for message in record.messages.values() if message.due}
-    return [each for each in record.messages.values() if each.partition not in unreliable]
+    scheduled: dict[int, list[Message]] = defaultdict(list)
+    for message in record.messages.values():
+        if message.due:
+            scheduled[message.partition].append(message)
+    return [
+        message
+        for message in record.messages.values()
+        if not any(_may_share_batch(message, each) for each in scheduled[message.partition])
+    ]
+
+
+def _may_share_batch(one: Message, other: Message) -> bool:
+    return one.intended - JITTER_MS <= other.settled and other.intended - JITTER_MS <= one.settled
 
 
 def _is_dropped_commit(record: Record, error: Complaint) -> bool:
@@ -301,37 +326,13 @@ def _is_refused_by_kafka(record: Record, error: Complaint) -> bool:
     return bool(moves_groups and REFUSED_COMMIT.match(error.text))
 
 
-def _is_owed_order(record: Record, message: Message) -> bool:
-    """Without idempotence, a retry after a fault may fall behind later ones."""
-    calm = record.had_calm(message) and not _holds_dead_connections(record, message.settled)
-    return record.idempotent or calm
-
-
-def _holds_dead_connections(record: Record, time: float) -> bool:
-    """Sarama notices that a node has stopped only at its next use, which the next step brings."""
-    latest = [step.name for step in record.steps if step.began <= time][-2:]
-    return record.library == "sarama" and any(name in ("upgrade", "retire") for name in latest)
-
-
 def _dropped_by_library(record: Record) -> set[str]:
-    """After a fault, kafkajs can report success for a message that no broker has answered."""
-    if record.library != "kafkajs":
-        return set()
     stored = _copies(record)
     return {
         message.value
         for message in record.messages.values()
-        if not record.had_calm(message)
-        and not stored[message.value]
-        and not (message.acked and message.answers > 0)
+        if not stored[message.value] and excuses.may_be_dropped(record, message)
     }
-
-
-def _most_copies(record: Record, message: Message) -> float:
-    """After a fault, kafkajs can also send anew what was answered, under a new sequence number."""
-    if record.had_calm(message):
-        return 1
-    return max(1, message.answers) if record.idempotent else math.inf
 
 
 def _copies(record: Record) -> Counter[str]:

@@ -23,6 +23,7 @@ Each line is an object with an `event` and its time `at`, in epoch milliseconds 
     From the harness
     step       name, began, done, faulty         Its command was done then, and it lingered
     fault      kind, text                        It is about to break something
+    healed                                       The last fault is undone, and its node runs
     adoption                                     The run begins on Apache Kafka
 """
 
@@ -30,7 +31,7 @@ import json
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -39,7 +40,11 @@ Event = dict[str, Any]
 # How long after its step a fault can still show: librdkafka waits that long for a silent node.
 AFTERMATH_MS = 60_000
 
-STEPS_WITH_ELECTIONS = {"move", "back", "upgrade"}
+# After a stall, TCP may take about as long again to resend.
+SETTLING_MS = 5_000
+
+# No client gives a request up in this time.
+LONGEST_STALL_MS = 7_000
 
 
 @dataclass
@@ -96,6 +101,17 @@ class Fault:
     at: int
     kind: str
     text: str
+    healed: float = math.inf
+
+    @property
+    def is_stall(self) -> bool:
+        """A short pause or cut, which must cost nothing but time."""
+        is_short = self.healed - self.at <= LONGEST_STALL_MS
+        return is_short and self.kind in ("pause", "isolate", "cut_clusters")
+
+    @property
+    def closes_connections(self) -> bool:
+        return self.kind in ("kill", "restart", "wipe")
 
 
 @dataclass(frozen=True)
@@ -142,23 +158,15 @@ class Record:
 
     def is_calm(self, time: float, until: float | None = None) -> bool:
         """Whether nothing was broken, or recovering, at that time or in that span."""
-        last = time if until is None else until
-        return not any(each.at <= last and time <= self._over_at(each) for each in self.faults)
+        return not self.faults_in(time, time if until is None else until)
 
-    def had_calm(self, message: Message) -> bool:
-        return self.is_calm(message.intended, message.settled) and not self._met_election(message)
-
-    def _met_election(self, message: Message) -> bool:
-        """Kafka's elections refuse writes in flight, which is a fault to these producers."""
-        if not self.adoption or (self.idempotent and self.library != "kafkajs"):
-            return False
-        return any(
-            step.began <= message.settled and message.intended < step.at
-            for step in self.steps
-            if step.name in STEPS_WITH_ELECTIONS
-        )
+    def faults_in(self, first: float, last: float) -> list[Fault]:
+        """Those that can show in that span."""
+        return [each for each in self.faults if each.at <= last and first <= self._over_at(each)]
 
     def _over_at(self, fault: Fault) -> float:
+        if fault.is_stall:
+            return fault.healed + SETTLING_MS
         return next((s.at for s in self.steps if s.holds(fault.at)), math.inf) + AFTERMATH_MS
 
     def planned_step(self, time: float) -> Step | None:
@@ -203,6 +211,8 @@ class Record:
                 self.steps.append(Step(**fields))
             case "fault":
                 self.faults.append(Fault(**fields))
+            case "healed":
+                self.faults[-1] = replace(self.faults[-1], healed=event["at"])
             case "adoption":
                 self.adoption = True
             case unknown:

@@ -19,6 +19,9 @@ UPGRADE_ATTEMPTS = 60
 SLOW_HANDOFFS_PER_SECOND = 2
 MID_MOVE_S = 10
 
+# Shorter than any client waits for an answer.
+STALL_S = 5
+
 # Longer than Java waits for an answer.
 FREEZE_S = 35
 
@@ -43,6 +46,8 @@ class Steps:
             "signpost": realm.leave_signpost,
         }
         self._faulty: dict[str, Callable[[], None]] = {
+            "pause": partial(self._stall_each, realm.pause),
+            "cut": partial(self._stall_each, realm.isolate),
             "kill": self._kill,
             "freeze": self._freeze,
             "kill-in-move": self._kill_in_mid_move,
@@ -88,9 +93,16 @@ class Steps:
         self._realm.pause_move()
         self._move_back()
 
+    def _home_nodes(self) -> list[Node]:
+        return [node for node in self._realm.nodes() if node.cluster == self._realm.home]
+
     def _any_home_node(self) -> Node:
-        nodes = [node for node in self._realm.nodes() if node.cluster == self._realm.home]
-        return self._draw.choice(nodes)
+        return self._draw.choice(self._home_nodes())
+
+    def _stall_each(self, fault: Fault) -> None:
+        for node in self._home_nodes():
+            self._strike(fault, node, STALL_S)
+            time.sleep(STALL_S)
 
     def _kill(self) -> None:
         self._strike(self._realm.kill, self._any_home_node(), down_s=2)
@@ -122,6 +134,7 @@ class Steps:
     def _strike(self, fault: Fault, node: Node, down_s: float) -> None:
         self._events.add("fault", kind=fault.__name__, text=f"{node.id} for {down_s:.1f} s")
         fault(node, down_s)
+        self._events.add("healed")
 
     def _under_faults(self, action: Callable[[], None]) -> None:
         done = threading.Event()

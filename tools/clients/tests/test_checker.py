@@ -85,7 +85,7 @@ def swap_the_sending_of_b_and_c(events: Events) -> None:
     events.insert(events.index(find(events, "sent", "b")), sent)
 
 
-# In a partition with scheduled messages, whose reported offsets are not checked.
+# As a scheduled message, whose reported offset is not checked.
 LOSE_C = [drop("stored", "c"), drop("delivered", "c"), change("sent", "c", due=1)]
 SKIP_B = change("acked", "b", answers=0, offset=-1)
 NO_OFFSET = change("acked", "c", offset=-1)
@@ -101,11 +101,26 @@ DELIVER_A_AGAIN = add(event("delivered", 11_100, member=0, partition=0, offset=0
 REJOIN_AFTERWARDS = add(event("assigned", 11_000, member=0, partitions=[0]))
 FAULT = add(event("fault", 250, kind="pause", text=""))
 KILL = add(event("fault", 250, kind="kill", text=""))
+STALL = add(event("fault", 250, kind="pause", text=""), event("healed", 5_250))
+CUT = add(event("fault", 250, kind="isolate", text=""), event("healed", 5_250))
+FREEZE = add(event("fault", 250, kind="pause", text=""), event("healed", 35_250))
+EARLIER_KILL = add(event("fault", -9_000, kind="kill", text=""), event("healed", -6_000))
+EARLIER_STALL = add(event("fault", -9_000, kind="pause", text=""), event("healed", -6_000))
+UNANSWERED = change("acked", "c", answers=0)
+ANSWERED_TWICE = change("acked", "c", answers=2)
 ERROR = add(event("error", 800, text="timed out"))
 DROPPED_COMMIT = dropped_commit(800)
 DROPS_COMMITS = change("client", commit_failure="Retriable")
 REJOIN = add(event("assigned", 950, member=1, partitions=[]))
 SLOW_ACK = change("acked", "c", at=3_401)
+
+HARMS_OF_RETRIES: list[tuple[str, list[Spoil]]] = [
+    ("acknowledged_is_stored", [*LOSE_C, UNANSWERED, KAFKAJS]),
+    ("stored_once", [STORE_C_TWICE]),
+    ("stored_once", [STORE_C_TWICE, ANSWERED_TWICE, KAFKAJS, IDEMPOTENT]),
+    ("stored_in_sending_order", [swap_the_sending_of_b_and_c]),
+    ("retries_get_their_offsets", [NO_OFFSET, LIBRDKAFKA, IDEMPOTENT]),
+]
 
 VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("something_happened", [drop("committed")]),
@@ -128,8 +143,21 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("acknowledged_is_stored", [*LOSE_C, FAULT, SKIP_B, IDEMPOTENT]),
     ("acknowledged_is_stored", [*LOSE_C, FAULT, SKIP_B, KAFKAJS, IDEMPOTENT]),
     ("acknowledged_is_stored", [drop("stored", "later"), drop("delivered", "later")]),
+    *(
+        (check, [*spoils, fault])
+        for fault in (STALL, CUT, EARLIER_KILL)
+        for check, spoils in HARMS_OF_RETRIES
+    ),
+    ("stored_once", [STORE_C_TWICE, ANSWERED_TWICE, IDEMPOTENT, KILL]),
+    ("stored_in_sending_order", [swap_the_sending_of_b_and_c, KAFKAJS, KILL]),
+    ("stored_in_sending_order", [swap_the_sending_of_b_and_c, KAFKA_GO, KILL]),
+    ("no_stall_fails_a_send", [change("acked", "c", event="failed", text="timed out"), CUT]),
+    ("no_errors", [ERROR, EARLIER_STALL]),
+    ("stalls_are_short", [SLOW_ACK, EARLIER_STALL]),
+    ("stalls_are_short", [SLOW_ACK, EARLIER_STALL, KILL]),
+    ("one_writer", [change("sent", "a", due=1), change("acked", "c", offset=1)]),
     ("stored_was_sent", [add(*journey("stranger", 0, 3, at=450)[2:])]),
-    ("stored_was_sent", [change("sent", "c", partition=1)]),
+    ("stored_was_sent", [change("sent", "c", partition=1, due=1)]),
     ("offsets_are_dense", [change(kind, "later", offset=1) for kind in ("stored", "delivered")]),
     ("group_sees_the_log", [change("delivered", "b", value="a")]),
     ("group_sees_the_log", [drop("delivered", "c")]),
@@ -193,8 +221,16 @@ ALLOWED: dict[str, list[Spoil]] = {
     "a message sent anew after a fault": [
         STORE_C_TWICE,
         FAULT,
+        KAFKAJS,
         IDEMPOTENT,
-        change("acked", "c", answers=2),
+        ANSWERED_TWICE,
+    ],
+    "a success made up in a long freeze": [*LOSE_C, UNANSWERED, FREEZE, KAFKAJS],
+    "a wait in a stall": [SLOW_ACK, STALL],
+    "no offset beside a scheduled message": [
+        change("sent", "b", due=1),
+        change("acked", "b", at=405),
+        NO_OFFSET,
     ],
     "a look that began before the commit": [change("looked", began=590, offset=-1)],
     "reading again from the commit": [
