@@ -44,6 +44,22 @@ class RestoreTest {
     assertThat(node.storage.diskId()).isEqualTo(newId);
   }
 
+  @Property(tries = 50, shrinking = ShrinkingMode.OFF)
+  void soDoesOneWhoseManifestIsDamaged(@ForAll long seed, @ForAll StoreFormat format)
+      throws IOException {
+    SimulatedNode node = written(seed, format);
+    long id = node.storage.diskId();
+    node.disk.openOrCreate("restored").close();
+    node.disk.flipBit(path -> path.endsWith("manifest"));
+
+    assertThat(node.start()).isEqualTo(appended);
+    long newId = node.storage.diskId();
+    node.disk.crash();
+
+    assertThat(node.start()).isEqualTo(appended);
+    assertThat(node.storage.diskId()).isEqualTo(newId).isNotEqualTo(id);
+  }
+
   @Example
   void oneWhoseJournalIsGoneStartsBlankOnce() throws IOException {
     SimulatedNode node = written(1, StoreFormat.PACKS);

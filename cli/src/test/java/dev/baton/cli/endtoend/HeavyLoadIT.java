@@ -2,7 +2,6 @@ package dev.baton.cli.endtoend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.baton.cli.endtoend.RawClient.Request;
 import dev.baton.cli.local.NodeListing;
@@ -75,6 +74,14 @@ class HeavyLoadIT {
 
   private record Place(int partition, long offset) {}
 
+  private static final class NodeOutOfMemory extends Exception {
+    private static final long serialVersionUID = 1;
+
+    NodeOutOfMemory(AssertionError cause) {
+      super(cause);
+    }
+  }
+
   private interface Step {
     void take(RawClient client, Random random) throws Exception;
   }
@@ -108,16 +115,23 @@ class HeavyLoadIT {
   }
 
   /**
-   * The budgets must be full at one instant, so a run that survives shows nothing. It runs only on
-   * request, as it would starve the timed tests beside it.
+   * It runs only on request, as it would starve the timed tests beside it. Any other failure is not
+   * expected.
    */
   @Test
   @EnabledIfSystemProperty(named = "heap.smallest", matches = "true")
-  @ExpectedToFail("All budgets together, and what a node needs anyway, are more than this heap")
+  @ExpectedToFail(
+      value = "All budgets together, and what a node needs anyway, are more than this heap",
+      withExceptions = NodeOutOfMemory.class)
   void norDoesOneWithTheSmallestHeap() throws Exception {
-    run(64, 3, Duration.ofSeconds(30));
-
-    abort("no node ran out of memory this time");
+    try {
+      run(64, 3, Duration.ofSeconds(30));
+    } catch (AssertionError failure) {
+      if (String.valueOf(failure.getMessage()).contains("OutOfMemoryError")) {
+        throw new NodeOutOfMemory(failure);
+      }
+      throw failure;
+    }
   }
 
   private void run(int heapMib, int nodes, Duration load) throws Exception {

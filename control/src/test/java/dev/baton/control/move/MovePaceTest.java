@@ -35,19 +35,20 @@ class MovePaceTest {
     assertThat(startedInASecond(DATA, 24_000, waitMs)).isEqualTo(perSecond);
   }
 
-  @Test
-  void theDefaultPaceHardlyRisesWhileCongestedNodesHoldItBack() {
+  @ParameterizedTest
+  @CsvSource({"475, 500, 800", "1500, 0, 0"})
+  void theDefaultPaceHardlyRisesWhileCongestedNodesHoldItBack(int waitMs, int least, int most) {
     move = MOVE.toBuilder().clearHandoffsPerSecond().build();
     pace.refill(move, NODES, 0, 0, 1);
 
     int started = 0;
     for (long nowMs = MovePace.STEP_MS; nowMs <= 20_000; nowMs += MovePace.STEP_MS) {
-      for (pace.refill(move, NODES, nowMs, 475, 0.1); pace.allows(); started++) {
+      for (pace.refill(move, NODES, nowMs, waitMs, 0.1); pace.allows(); started++) {
         pace.spend(DATA, 24_000);
       }
     }
 
-    assertThat(started).isBetween(500, 800);
+    assertThat(started).isBetween(least, most);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionTest {
   private static final int QUEUED = 64;
@@ -73,7 +74,23 @@ class AdmissionTest {
   }
 
   @Test
-  void aQuietConnectionPassesThoseThatFlood() {
+  void aQuietConnectionPassesThoseThatFloodOnceEachHasHadATurn() {
+    List<Integer> waits = waitsOfAQuietConnection();
+
+    assertThat(waits.removeFirst()).isLessThan(91_000);
+    assertThat(waits).allMatch(work -> work < 1_500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "until a connection has had a turn, nothing shows that it floods",
+      withExceptions = AssertionError.class)
+  void andBeforeThat() {
+    assertThat(waitsOfAQuietConnection()).allMatch(work -> work < 1_500);
+  }
+
+  private List<Integer> waitsOfAQuietConnection() {
+    var waits = new ArrayList<Integer>();
     flood(3_000, 1);
     var quiet = new Sender(Kind.OTHER, 1);
     for (int sent = 1; sent <= 10; sent++) {
@@ -85,9 +102,9 @@ class AdmissionTest {
       while (quiet.served < sent) {
         turn();
       }
-      // Until a connection has had one round, nothing shows that it floods.
-      assertThat(started).isLessThan(sent == 1 ? 3_000 * ROUND : before + 1_500);
+      waits.add(started - before);
     }
+    return waits;
   }
 
   @Test

@@ -319,23 +319,37 @@ class CompactionSafetyStoriesTest extends CompactionStories {
   /** Its holes hold up the release, and it copies nothing until compaction has made room. */
   @Test
   void compactionFreesAFullMemberThatHasMissedRecordsAndRestarted() {
+    restartAFullMemberThatHasMissed(200);
+    assertThat(route().getUnreleased()).isTrue();
+
+    compact();
+
+    awaitRelease();
+  }
+
+  /** These may fit in the room that a checkpoint frees, and be copied before any compaction. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30, 60, 120})
+  void andOneThatHasMissedFewer(int batches) {
+    restartAFullMemberThatHasMissed(batches);
+
+    compact();
+
+    awaitRelease();
+  }
+
+  private void restartAFullMemberThatHasMissed(int batches) {
     begin(3, 0);
     scenario.clients().drawKeysFrom(5);
     Machine full = follower(0);
     full.drive().shrink(1 << 20, 150_000);
-    // Fewer could fit in the room that a checkpoint frees, and be copied with no compaction.
-    while (count(Event.SKIPPED_FOR_DISK) < 200) {
+    while (count(Event.SKIPPED_FOR_DISK) < batches) {
       scenario.write(partition, 20);
       scenario.runFor(100);
     }
     full.kill();
     full.start();
     scenario.runFor(10_000);
-    assertThat(route().getUnreleased()).isTrue();
-
-    compact();
-
-    awaitRelease();
   }
 
   @Test

@@ -333,6 +333,27 @@ class DrainStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void plansThatAreLostWithTheirLinksAreSentAgain() {
+    start(5, 3, 30);
+    scenario.write(partition, 5);
+    Wires.Mend unheard = wires.drop((_, _, message) -> message.hasHistoryCopied());
+    startCopyFirstMove();
+    scenario.runFor(10_000);
+
+    unheard.mend();
+
+    new Recovery(scenario).demandThatTheMoveEnds();
+    awaitOpenOn(Layout.NEW);
+  }
+
+  private void startCopyFirstMove() {
+    var move =
+        new MoveRequest(
+            Layout.OLD, Layout.NEW, List.of("orders"), List.of(), 0, 0, 0, true, false, List.of());
+    scenario.order("start move", (operator, done) -> operator.startMove(move, done));
+  }
+
+  @Test
   void aMoveThatWaitsForADrainedTargetHoldsUpNoDecommissionOnItsSource() {
     start(5, 3, 30);
     scenario.write(partition, 5);
@@ -345,10 +366,7 @@ class DrainStoriesTest extends MaintenanceStories {
                     .setHistoryCopied(
                         message.getHistoryCopied().toBuilder().setPlacementVersion(-1))
                     .build());
-    var request =
-        new MoveRequest(
-            Layout.OLD, Layout.NEW, List.of("orders"), List.of(), 0, 0, 0, true, false, List.of());
-    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    startCopyFirstMove();
     scenario.runUntil(
         "all shadow",
         () ->

@@ -227,9 +227,10 @@ class FullDiskStoriesTest extends Stories {
     assertThat(count(Event.HISTORY_COPIED)).isPositive();
   }
 
-  @Test
-  void takingPacksBackAfterABadJournalDoesNotFillADiskThatHadRoom() {
-    takePacksBackWithoutFillingTheDisk(2 * ROOM_BYTES);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void takingPacksBackAfterABadJournalDoesNotFillADiskThatHadRoom(int rooms) {
+    takePacksBackWithoutFillingTheDisk(rooms * ROOM_BYTES);
   }
 
   @Test

@@ -55,6 +55,24 @@ class LateBatchStoriesTest extends TransactionStories {
     assertThat(kafka.clients().checks().end(LEDGER)).as("a record and its marker").isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"LIBRDKAFKA", "KAFKAJS"})
+  void norDoesOneWhoseCloseIsHeldUpForLongerThanAProbeWaits(Library library) {
+    startWithPorts(0);
+    TransactionalProducer producer = begin(library);
+    succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
+    producer.stallWritesTo(LEDGER, 900);
+    producer.send(LEDGER, ONE_RECORD, _ -> {});
+    producer.stallWritesTo(LEDGER, 10_000);
+    succeeds(producer::purgeAndAbort);
+
+    producer.begin();
+    succeeds(done -> producer.add(LEDGER, done));
+    scenario.runFor(12_000);
+
+    assertThat(kafka.clients().checks().end(LEDGER)).as("a record and its marker").isEqualTo(2);
+  }
+
   @Test
   void norDoesOneThatLayAtAPausedNodeWhileItsConnectionStayedOpen() {
     abortWithoutHangingUp(

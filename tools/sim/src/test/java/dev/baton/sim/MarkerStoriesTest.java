@@ -106,6 +106,7 @@ class MarkerStoriesTest extends MarkerStories {
   @Test
   void aWatcherNeverTakesAnOpenOrAbortedBatchForCommitted() {
     begin(3, 0);
+    scenario.runFor(1_000); // The follower folds all earlier entries.
     var heard = new ArrayList<Object>();
     follower(0)
         .process()
@@ -131,8 +132,7 @@ class MarkerStoriesTest extends MarkerStories {
     end(FIRST, false);
     scenario.runFor(1_000);
 
-    // An earlier entry may have been folded first, while nothing was open.
-    assertThat(heard.stream().dropWhile(Stability.PLAIN::equals))
+    assertThat(heard)
         .containsExactly(
             new Stability(0, 0), Kind.TRANSACTIONAL, Kind.ABORT, new Stability(Long.MAX_VALUE, 2));
   }

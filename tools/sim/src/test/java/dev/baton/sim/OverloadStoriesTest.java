@@ -57,8 +57,6 @@ class OverloadStoriesTest extends Stories {
       }
       scenario.runFor(2_500);
     }
-    // Work that has queued for a simulated disk stays slow, and would end as one node's own stall.
-    realm.machines().forEach(machine -> limit(machine, shortage, false));
     assertThat(acknowledgedIn(5_000) / 5)
         .as("it is overloaded, yet serves")
         .isBetween(usual / 4, 9 * usual);

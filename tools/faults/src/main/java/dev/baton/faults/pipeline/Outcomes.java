@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 
 /** What the processors asked for and were told, and the check of a reader against that. */
 final class Outcomes {
@@ -42,6 +43,11 @@ final class Outcomes {
   /** A client that nobody has replaced has got an error. */
   synchronized void failed(Exception cause) {
     errors.add(cause.getCause() == null ? cause.toString() : cause + ": " + cause.getCause());
+  }
+
+  /** The first rebalances must refuse the offsets of the members that they overtake. */
+  synchronized void groupHasFormed() {
+    errors.removeIf(error -> error.contains(CommitFailedException.class.getName()));
   }
 
   synchronized List<String> errors() {

@@ -65,6 +65,7 @@ public final class Pipeline implements AutoCloseable {
     if (!await(outcomes::hasAbortedAndFenced)) {
       throw new Broken("the pipeline has not got going: " + outcomes + " " + errors());
     }
+    outcomes.groupHasFormed();
   }
 
   /** Those that processors have got before they were replaced. */

@@ -46,13 +46,11 @@ final class TransactionFaults {
       throws Exception {
     try (var pipeline = new Pipeline(Realm.bootstrap(trial.realm.cluster(Realm.OLD)))) {
       pipeline.awaitWarm();
-      // The group's first rebalances may refuse a transaction's offsets.
-      int whileJoining = pipeline.errors().size();
       script.play(trial);
       trial.heal();
       trial.settle();
       trial.log.note("the pipeline has " + pipeline.finish());
-      List<String> errors = pipeline.errors().stream().skip(whileJoining).toList();
+      List<String> errors = pipeline.errors();
       errors.forEach(error -> trial.log.note("a processor failed: " + error));
       if (!mayFail && !errors.isEmpty()) {
         throw new Broken("a planned move failed " + errors.size() + " transactions");

@@ -3,6 +3,7 @@ package dev.baton.faults.suite;
 import dev.baton.bench.report.Report;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.PartitionStatus;
+import dev.baton.faults.rig.Broken;
 import dev.baton.faults.rig.Node;
 import dev.baton.faults.trial.Aim;
 import dev.baton.faults.trial.Fault;
@@ -21,7 +22,11 @@ import java.util.stream.Collectors;
 
 /** Measures what faults cost in time, one after another on one realm. */
 public final class Waits {
-  private static final double KILL_LIMIT_MS = 3_000;
+  private static final int PROMISED_MS = 3_000;
+
+  /** A stock client may wait out its request timeout on a silent node. */
+  private static final int SILENT_MS = 30_000 + PROMISED_MS;
+
   private static final int MOVE_SECONDS = 10;
   private static final Duration STEADY = Duration.ofSeconds(30);
   private static final Duration OUTAGE = Duration.ofSeconds(15);
@@ -33,7 +38,12 @@ public final class Waits {
   private static final Duration GAP = Duration.ofSeconds(3);
 
   /** A stretch of the run. It is charged for the messages that were due in it, or just before. */
-  record Window(String name, long fromEpochMs, long toEpochMs, boolean limited, String remark) {
+  record Window(String name, long fromEpochMs, long toEpochMs, int limitMs, String remark) {
+    boolean isKept(long timedFromEpochMs, List<Report.Second> timeline) {
+      return worstMs(timedFromEpochMs, timeline, it -> Math.max(it.ackMs(), it.deliveryMs()))
+          <= limitMs;
+    }
+
     double worstMs(
         long timedFromEpochMs, List<Report.Second> timeline, ToDoubleFunction<Report.Second> wait) {
       long first = (fromEpochMs - timedFromEpochMs) / 1000 - 1;
@@ -74,11 +84,7 @@ public final class Waits {
       String line =
           "%-24s write %6.0f ms, delivery %6.0f ms  %s"
               .formatted(window.name(), ackMs, deliveryMs, window.remark());
-      if (window.limited()) {
-        session.count(ackMs <= KILL_LIMIT_MS, line);
-      } else {
-        session.conclude("     " + line);
-      }
+      session.count(window.isKept(fromMs, report.timeline()), line);
     }
     session.conclude(
         "     the bench itself sent up to %.0f ms late"
@@ -87,32 +93,34 @@ public final class Waits {
 
   private void play() throws Exception {
     var writer = new FreshWriter(trial.realm);
-    measure("no fault", false, () -> countFailovers(() -> sleep(STEADY)));
-    measure("move, no fault", false, () -> countFailovers(this::move));
+    measure("no fault", PROMISED_MS, () -> countFailovers(() -> sleep(STEADY)));
+    measure("move, no fault", PROMISED_MS, () -> countFailovers(this::move));
     for (Aim aim : List.of(Aim.SOURCE_LEADER, Aim.TARGET_LEADER, Aim.BOTH_LEADERS)) {
       startMove();
       measure(
-          "kill " + aim, true, () -> "killed " + trial.strike.now(Fault.KILL, aim) + sleep(OUTAGE));
-      measure("  restart", false, this::recover);
+          "kill " + aim,
+          PROMISED_MS,
+          () -> "killed " + trial.strike.now(Fault.KILL, aim) + sleep(OUTAGE));
+      measure("  restart", PROMISED_MS, this::recover);
     }
     for (Fault fault : Fault.SLOWDOWNS) {
       startMove();
       measure(
           fault + " in a move",
-          true,
+          PROMISED_MS,
           () -> "slowed " + trial.strike.now(fault, Aim.SOURCE_LEADER) + sleep(OUTAGE));
-      measure("  recovery", false, this::recover);
+      measure("  recovery", PROMISED_MS, this::recover);
     }
     for (Fault fault : List.of(Fault.FREEZE, Fault.UNPLUG)) {
-      measure(fault + " a node", false, () -> silence(fault, writer));
-      measure("  return", false, this::recover);
+      measure(fault + " a node", SILENT_MS, () -> silence(fault, writer));
+      measure("  return", PROMISED_MS, this::recover);
     }
   }
 
-  private void measure(String name, boolean limited, Step step) throws Exception {
+  private void measure(String name, int limitMs, Step step) throws Exception {
     long fromEpochMs = System.currentTimeMillis();
     String remark = step.take();
-    windows.add(new Window(name, fromEpochMs, System.currentTimeMillis(), limited, remark));
+    windows.add(new Window(name, fromEpochMs, System.currentTimeMillis(), limitMs, remark));
     sleep(GAP);
   }
 
@@ -157,6 +165,10 @@ public final class Waits {
     trial.strike.at(fault, victim);
     writer.writeAround(victim, led, witness);
     long tookMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+    if (tookMs > PROMISED_MS) {
+      throw new Broken(
+          "the partitions of %s took fresh writes only after %d ms".formatted(victim, tookMs));
+    }
     sleep(SILENCE);
     return "%d partitions of %s took fresh writes within %d ms"
         .formatted(led.size(), victim, tookMs);

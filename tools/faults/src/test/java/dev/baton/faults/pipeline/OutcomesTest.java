@@ -5,10 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.junit.jupiter.api.Test;
 
 class OutcomesTest {
   private final Outcomes outcomes = new Outcomes();
+
+  @Test
+  void onlyOffsetsThatTheFirstRebalancesRefusedAreExcused() {
+    outcomes.failed(new CommitFailedException("early"));
+    outcomes.failed(new IllegalStateException("other"));
+    outcomes.groupHasFormed();
+    outcomes.failed(new CommitFailedException("late"));
+
+    assertThat(outcomes.errors()).hasSize(2).noneMatch(error -> error.endsWith("early"));
+  }
 
   @Test
   void aCommitThatGotNoAnswerMayAppearOrNot() {

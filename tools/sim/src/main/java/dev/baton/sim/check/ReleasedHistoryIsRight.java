@@ -39,13 +39,11 @@ final class ReleasedHistoryIsRight implements Witness {
   private final Set<Copy> garbled = new LinkedHashSet<>();
   private final Set<Stored> everStored = new HashSet<>();
 
-  /** A store that finds damage does not say which batches it dropped, so these are unknown. */
-  private final Set<Member> damaged = new HashSet<>();
-
+  /** A store that finds damage does not say which of that partition's batches it has dropped. */
   @Override
   public void on(Member at, Event event, PartitionId partition) {
     if (event == Event.DAMAGE_FOUND) {
-      damaged.add(at);
+      garbled.removeIf(copy -> copy.holder.equals(at) && copy.key.owner().equals(partition));
     }
   }
 
@@ -108,7 +106,6 @@ final class ReleasedHistoryIsRight implements Witness {
     Violation.unless(
         copy.offset > chain.lastOffsetsAtSeal.getOrDefault(copy.key, -1L)
             || !chain.leg.getMembersList().contains(copy.holder)
-            || damaged.contains(copy.holder)
             || chain.keepers.stream().allMatch(node -> stoodInWithout(chain, node, copy)),
         this,
         () ->

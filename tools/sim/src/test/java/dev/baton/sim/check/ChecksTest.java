@@ -8,6 +8,7 @@ import dev.baton.core.api.Broker.Reading;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.TopicSetting;
+import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Deliver;
 import dev.baton.core.proto.Entry;
@@ -232,6 +233,23 @@ class ChecksTest {
 
     checks.witnesses().forEach(witness -> witness.stored(standIn, PARTITION, batch, true));
     assertBreaks("ReleasedHistoryIsRight", () -> lendAndRelease(standIn, 3));
+  }
+
+  @Test
+  void foundDamageExcusesOnlyWhatItsPartitionThenHeld() {
+    lead(NODE.toBuilder().setNode(2).build(), 1);
+    findDamage(PARTITION);
+    store(Garbling.garble(stored(send(0), 0, 0)));
+    findDamage(new PartitionId(PARTITION.topic(), PARTITION.index() + 1));
+    Leg next = Leg.newBuilder().setNumber(2).addMembers(NODE).build();
+    apply(1, Entry.newBuilder().setLeg(1).setSeal(Seal.newBuilder().setNext(next)));
+    assertBreaks(
+        "ReleasedHistoryIsRight",
+        () -> apply(2, Entry.newBuilder().setLeg(2).setRelease(Release.getDefaultInstance())));
+  }
+
+  private void findDamage(PartitionId in) {
+    checks.witnesses().forEach(witness -> witness.on(NODE, Event.DAMAGE_FOUND, in));
   }
 
   private void lendAndRelease(Member standIn, int leg) {

@@ -19,7 +19,13 @@ class WideRunTest {
     assertThat(idle.ordinary().envelopes()).isLessThan(idle.controller().envelopes() / 4);
 
     assertThat(run.loseRelay().snapshots()).isZero();
-    assertThat(run.move(400).ordinary().strayLinks()).isZero();
+    // The relay that has restarted greets every node, which is no part of the move.
+    assertThat(run.idle().ordinary().linksAwake()).isBetween(1.0, 8.0);
+    WideRun.Loads moving = run.move(400);
+    assertThat(moving.ordinary().strayLinks()).isZero();
+    assertThat(moving.ordinary().linksAwake())
+        .as("the source, and its idle links")
+        .isLessThan(24 + 8);
     assertThat(run.idle().ordinary().linksAwake()).isBetween(1.0, 8.0);
     assertThat(run.failNodes()).as("simulated ms without a leader").isBetween(1L, 1_000L);
     run.check();
