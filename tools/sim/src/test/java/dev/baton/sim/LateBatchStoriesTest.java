@@ -57,14 +57,15 @@ class LateBatchStoriesTest extends TransactionStories {
 
   @ParameterizedTest
   @EnumSource(names = {"LIBRDKAFKA", "KAFKAJS"})
-  void norDoesOneWhoseCloseIsHeldUpForLongerThanAProbeWaits(Library library) {
+  void norDoesOneWhoseProbeGoesUnanswered(Library library) {
     startWithPorts(0);
+    useIdCoordinatedElsewhere();
     TransactionalProducer producer = begin(library);
     succeeds(done -> producer.send(LEDGER, ONE_RECORD, done));
     producer.stallWritesTo(LEDGER, 900);
     producer.send(LEDGER, ONE_RECORD, _ -> {});
     producer.stallWritesTo(LEDGER, 10_000);
-    succeeds(producer::purgeAndAbort);
+    succeeds(done -> producer.end(ABORT, done));
 
     producer.begin();
     succeeds(done -> producer.add(LEDGER, done));
