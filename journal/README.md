@@ -42,6 +42,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [Holding, forwarding and shedding clients](shedding-clients.md): how each library is sent to a new node.
 - [Leader epochs](leader-epochs.md): letting consumers notice a restore, without Java's race at every move.
+- [What the checkers excuse](excuses-of-the-checkers.md), beside Kafka, and [a second reading of changed tests](second-reading-of-tests.md).
 - [Stock clients, library by library](stock-clients.md): the timing of each, and a run of the client test.
 - [Forwarding or redirecting](forward-or-redirect.md): the same choice, measured on real nodes.
 - [Draining by proxy](proxy-or-source.md): who serves history that the target has yet to copy.

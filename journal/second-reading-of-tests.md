@@ -10,7 +10,7 @@ A model that had written none of them read the changes to tests since 7a67c960, 
 | `MarkerStoriesTest`'s watcher | It skipped leading events | The follower first catches up, and the list is exact |
 | `WideRunTest` | The limit of 30 links in a move, which [was luck](bugs/wide-run-limit-passed-by-luck.md) | Under 32: the 24 sources, and the idle limit |
 | `compactionFreesAFullMemberThatHasMissedRecordsAndRestarted` | Fewer than 200 missed batches | 10, 30, 60 and 120 must end in a release too |
-| The mutant `transaction-vouch-without-a-probe` | Its first form, which ignores a failed probe | That is `transaction-vouch-after-a-failed-probe`. In all stories a reset had closed the connection first. A new one holds the close up for longer than the probe waits |
+| The mutant `transaction-vouch-without-a-probe` | Its first form, which ignores a failed probe | That is `transaction-vouch-after-a-failed-probe`. In all stories a reset had closed the connection first. In a new one the probe goes unanswered |
 | `FullDiskStoriesTest` | Its expected failure got less room, and nothing tested the former room | That room must pass. 90% of it still fails |
 | `MovePaceTest` | A wait of 1,500 ms | No handoff may start at that wait |
 | `OverloadStoriesTest` | One node stayed the worst off to the end | Restored, and it passes |

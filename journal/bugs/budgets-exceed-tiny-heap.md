@@ -20,5 +20,5 @@ it passed with two nodes a cluster for 10 s, and killed nodes with three for 40 
 **Cost.** Requests take turns sooner on such heaps.
 
 **Tests.** `AppendMessageTest`, `LimitsTest`, and `HeavyLoadIT` with the settings above, which CI does not run.
-`HeavyLoadIT.norDoesOneWithTheSmallestHeap` is expected to fail, and needs `-Dheap.smallest=true`: it loads the machine fully for up to two minutes. The deaths depend on timing, so a run
-that survives counts as skipped.
+`HeavyLoadIT.norDoesOneWithTheSmallestHeap` is expected to fail, and needs `-Dheap.smallest=true`: it loads the machine fully for up to two minutes. Only a node's `OutOfMemoryError` is expected.
+That depends on timing, so repeat a run that survives before you take the mark off.
