@@ -15,7 +15,7 @@ A model that had written none of them read the changes to tests since 7a67c960, 
 | `MovePaceTest` | A wait of 1,500 ms | No handoff may start at that wait |
 | `OverloadStoriesTest` | One node stayed the worst off to the end | Restored, and it passes |
 | `DrainStoriesTest` | Links that reset while plans are sent | A story of its own, in which the move must end once they are mended |
-| `HeavyLoadIT`'s smallest heap | Any failure was expected, and a pass was skipped | Only a node's `OutOfMemoryError` is expected. A pass or another failure fails it |
+| `HeavyLoadIT`'s smallest heap | Any failure was expected, and a pass was skipped | Only a node's `OutOfMemoryError` is expected. A pass or another failure fails it. It was not run |
 | `AdmissionTest`'s quiet connection | Its limit of 1,500 in a flood's first round | Restored as an expected failure. The limit that holds is 91,000, not some 160,000 |
 
 `WideRunTest`'s count of stray links failed on four seeds of four. The relay that it had just restarted was still in touch with every node when the move began.
