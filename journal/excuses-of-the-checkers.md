@@ -44,6 +44,9 @@ kafka-go's deliveries waited 46 s in the cuts, which was not traced.
 Seeds 1 to 30 passed, of which two found damage. In one run of `transactions-move` the pipeline had no error, but the bench failed: a Java consumer
 rejected every fetch for a minute. That build lacked "Give no Java consumer a rack in a leader hint", which fits. The run was not repeated.
 
+**The new limits of `scripts/faults waits` have not been seen to hold.** Its one run ended before any window was judged: after the freeze, a write of `FreshWriter` got no answer in 5 s.
+That write has no producer id, so the new leader probably holds it while the former one is silent. This was not traced. If so, the probe needs a producer id.
+
 ## Kept, though these runs do not bear it out
 
 | Excuse | Why |
