@@ -18,7 +18,9 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Other records under a used sequence were acknowledged and dropped](W8-other-records-dropped.md)
 - [`abandon` of a third cluster and a held move waited for each other](abandon-and-held-move-wait-for-each-other.md)
 - [Through a blank survivor, `abandon` said that there was no such cluster](abandon-by-blank-node-denies-cluster.md)
+- [`abandon` gave up after a restore, and could not be run again](abandon-cannot-be-rerun.md)
 - [Abandoning a third cluster ended the hold of another move](abandon-ends-other-hold.md)
+- [`abandon` erased what the backups' stores held](abandon-erases-backups-store.md)
 - [After abandon, a disk that turned up served records that were given up](abandon-found-disk-splits.md)
 - [`abandon` left out topics that the asked survivor had missed](abandon-list-omits-later-topics.md)
 - [`abandon` took a cluster that was only cut off for lost](abandon-of-a-cut-off-cluster.md)
@@ -38,6 +40,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Adding an ACL closed the user's connections](added-acl-closes-connection.md)
 - [An admin change could halt a healthy node](admin-change-halts-node.md)
 - [A topic that Kafka had compacted was never compacted again](adopted-topic-never-compacts.md)
+- [An adoption lacked some guards of a move between clusters](adoption-lacks-guards-of-a-move.md)
 - [After a move, aiokafka was told an end that was a minute old](aiokafka-gets-stale-end.md)
 - [Plain aiokafka was taken for an old Sarama, and lost messages when its node stopped](aiokafka-taken-for-sarama.md)
 - [Metadata that had awaited a quorum could wait for room without end](answer-awaits-room-for-ever.md)
@@ -49,6 +52,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Consumers with a backlog killed the source of a move](backlog-readers-kill-source.md)
 - [`recover` and `abandon` waited for each other after a restore](backup-from-before-retire-is-stuck.md)
 - [A bad journal stopped writes on a disk that had room](bad-journal-refuses-writes.md)
+- [A leader hint sends Java consumers to a node's old address](bare-hint-sends-consumer-to-old-address.md)
 - [A producer with an id from Baton died at a later cut](batons-producer-ids-cannot-resume.md)
 - [A plain batch with another producer's id shuts that producer out](borrowed-id-fences-other-producer.md)
 - [All budgets together exceeded a heap of 128 MiB](budgets-exceed-tiny-heap.md)
@@ -78,6 +82,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [The Kubernetes steps could not initialize the cluster](container-steps-cannot-init.md)
 - [Offsets that were copied with their leader epochs were refused, or stopped a Java group](copied-offsets-refused.md)
 - [A move with `--copy-first` waited for broken links](copy-first-waits-for-links.md)
+- [A leader's crash deadlocked librdkafka consumers](crash-deadlocks-librdkafka-consumer.md)
 - [A crash at a first start could look like a restore](crash-taken-for-restore.md)
 - [Nodes that were all short of CPU made a move worse](crowded-nodes-judge-each-other.md)
 - [With logins on, a cluster that was cut from the catalog stopped after 30 s](cut-cluster-loses-lease.md)
@@ -99,15 +104,18 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A few descriptions at once filled the coordinators' heaps](describe-groups-kills-coordinators.md)
 - [Many DescribeProducers at once filled a node's heap](describe-producers-kills-node.md)
 - [A move reordered producers that were 35 ms away](distant-producers-reorder.md)
+- [A partition that is down holds up a rebuilt group shard](down-partition-holds-rebuilt-shard.md)
 - [A move just after a group's last KIP-848 member left gave its partitions no owner](downgrade-then-move-orphans-partitions.md)
 - [Two drained members held up a decommission, though other nodes were free](drained-members-hold-decommission.md)
 - [Scheduled messages that fell due together killed every node](due-together-fills-heap.md)
 - [The command line let an earlier release recover or abandon](earlier-release-asked-to-recover.md)
 - [An earlier release recovered the catalog, and forgotten partitions started at offset 0](earlier-release-leaps-catalog.md)
 - [A group whose offsets had been deleted was never swept](emptied-group-never-swept.md)
+- [A Kafka log that ends in an empty batch has a lower end after its cut](empty-batch-lowers-end.md)
 - [A regular expression within all limits halted most nodes](empty-groups-regex-halts-nodes.md)
 - [Idle partitions' ended transactions kept new ones out](ended-transactions-keep-out-new.md)
 - [An OffsetFetch with an epoch but no member logged an error](epoch-without-member-logs-error.md)
+- [A consumer without epochs skips in a recreated topic](epochless-consumer-skips-recreated-topic.md)
 - [Errors and long waits that planned steps still cause](errors-in-planned-steps.md)
 - [An evicted KIP-848 member's commit rewound its successor's](evicted-member-rewinds-commit.md)
 - [A user's text in an exception could start a line of the log](exception-forges-log-line.md)
@@ -117,7 +125,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A restart trusted pages that had never reached the disk](failed-writeback-then-restart.md)
 - [Records beside a scheduled one were acknowledged with other records' offsets](false-offsets-beside-scheduled.md)
 - [One large message killed the leader when many consumers waited for it](fanout-heap.md)
-- [A fast clock admits a message that is scheduled too far ahead](fast-clock-admits-far-schedule.md)
+- [A fast clock admitted a message that is scheduled too far ahead](fast-clock-admits-far-schedule.md)
 - [A fenced producer's write was stored and acknowledged](fenced-producers-write-is-acknowledged.md)
 - [A Fetch answer passed its limit though no batch did](fetch-over-max-bytes.md)
 - [A planned move stalls librdkafka without idempotence that has few requests in flight](few-in-flight-stall-in-move.md)
@@ -127,6 +135,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A forced refresh made idempotent librdkafka store records twice](forced-refresh-doubles-librdkafka.md)
 - [A forgotten kafkajs producer never wrote again](forgotten-producer-fails.md)
 - [A forgotten producer's new scheduled message failed](forgotten-producer-scheduled-fails.md)
+- [A forgotten producer's stored batch was called too large](forgotten-retry-called-too-large.md)
 - [A forgotten producer's retry was stored twice](forgotten-retry-stored-twice.md)
 - [A topic that `recover` had forgotten started again at offset 0](forgotten-topic-reuses-offsets.md)
 - [A lease could be renewed by a partition that had left the cluster](forwarded-check-renews-lease.md)
@@ -134,15 +143,19 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A lost disk that turned up made every write need all replicas](found-disk-stops-writes.md)
 - [franz-go without acknowledgements stayed on a drained node, and lost messages when it stopped](franz-go-without-acks-stays.md)
 - [A frozen machine woke, and carried out admin requests that had timed out](frozen-machine-applies-given-up-request.md)
+- [Compaction could not free disks that were all full](full-disks-deadlock-compaction.md)
 - [A full leader kept a new disk empty](full-leader-blocks-refill.md)
 - [A partition at its limits killed small nodes at each checkpoint](full-partition-kills-checkpoint.md)
 - [A viewer's glob froze or halted nodes](glob-freezes-node.md)
 - [Members took the heap long before their budget refused one](group-budget-undercounts.md)
+- [An adopted group's cut could stay closed, or hold up the rest](groups-cut-stays-closed.md)
 - [A halting upgrade killed its restart command](halt-kills-restart-command.md)
 - [One Heartbeat halted its coordinator](heartbeat-halts-coordinator.md)
 - [A change that the network held back undid later ones](held-back-change.md)
+- [A rack in a leader hint stalled Java consumers in an upgrade](hinted-rack-stalls-java-consumer.md)
 - [Partitions that were created during a hold had no standbys](hold-misses-new-partitions.md)
 - [A topic that was created during a later wave of a hold had no standbys](hold-misses-topic-of-partial-wave.md)
+- [One huge batch stopped all copies from its broker, and no status said so](huge-batch-stops-copies.md)
 - [A hung read keeps its fetch after the lead has gone](hung-read-keeps-its-fetch.md)
 - [A leader whose disk's reads hung kept its consumers waiting](hung-reads-stop-consumers.md)
 - [An admin client that hung up could halt its node](hung-up-admin-client-halts-node.md)
@@ -153,12 +166,16 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [After `retire`, a kept Java 4.0 or 4.1 admin client's `listOffsets` hung for 60 s](java-40-admin-lost-after-retire.md)
 - [A Java admin client that purged records was never sent on in a move](java-41-delete-records-stranded.md)
 - [Java's commit can overtake its own records](java-commit-overtakes-sends.md)
+- [Java 4 either races with its validation, or misses a break](java-validation-races-or-misses.md)
 - [Three gaps in how a node copes without the catalog](joining-gaps-in-a-cut.md)
 - [A record whose time had just passed fell behind its producer's next](just-past-time-reorders.md)
+- [At its groups' cut, Kafka 3.9 can say that a group has no offset](kafka-39-tells-of-no-offset.md)
 - [kafka-go reported "Rebalance In Progress" in planned steps](kafka-go-sync-refused.md)
+- [An outage of the adopted Kafka evicted groups that had already moved](kafka-outage-evicts-members.md)
 - [A drain gave up on kafka-python 2.0.2 before it had followed](kafka-python-202-never-sent-on.md)
 - [A kafkajs retry rewound a committed offset](kafkajs-retry-rewinds-commit.md)
 - [kafkajs dropped a seek back just after it had had to rejoin](kafkajs-seek-dropped.md)
+- [A stop made kafkajs groups skip where they had no commit](kafkajs-start-at-end-skips.md)
 - [A broker left out of Metadata broke idempotent kafkajs](kafkajs-unlisted-broker-fails-sends.md)
 - [An adopted partition expired records after Kafka had lifted their retention](kafkas-raised-retention-ignored.md)
 - [A follower that kept stalling killed both healthy nodes](lagging-follower-kills-majority.md)
@@ -182,6 +199,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A kafkajs member that resumed minutes after a move skipped all that had come in its pause](late-resume-skips-after-move.md)
 - [A node that woke from a pause deleted a recreated topic](late-topic-deletion.md)
 - [A creation that was held up for a whole decommission seated its topic on the removed nodes](late-topic-on-removed-nodes.md)
+- [A transactional producer that first wrote after the cut could hang](late-transaction-hangs-in-adoption.md)
 - [`user add` garbled a password that was not UTF-8](latin1-password-mangled.md)
 - [A change of Kafka's leader during the copy revived a key](leader-change-in-copy-revives-key.md)
 - [A batch that went wrong in one node was stored by all](leader-damage-spreads.md)
@@ -192,6 +210,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [After a move, a librdkafka admin client's resets were applied and reported as failed](librdkafka-admin-resets-refused.md)
 - [An asynchronous commit of librdkafka failed with `_WAIT_COORD` in a move](librdkafka-commit-waits-once.md)
 - [A target that kept the source's name became part of it](linked-cluster-merges-by-name.md)
+- [In an adoption, a listing lacked the groups that were changing sides](listing-lacks-group-in-cut.md)
 - [A listing of groups was short when a node came back in the middle of it](listing-short-as-node-returns.md)
 - [With one link down, a listing of groups was silently short](listing-silently-short.md)
 - [File backups of running nodes restored nothing](live-backup-cannot-be-restored.md)
@@ -203,6 +222,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [An lz4 batch with large blocks stopped compaction](lz4-batch-stops-compaction.md)
 - [A record with millions of headers killed the node that parsed it](many-headers-kill-node.md)
 - [After 25 recoveries, a second restore of one backup used offsets again](many-leaps-ignore-the-clock.md)
+- [Over 16 restarts hid a fork](many-restarts-hide-a-fork.md)
 - [Deleted values outlived the maximum lag by the whole minimum lag](max-lag-adds-min-lag.md)
 - [The highest timestamp was wrong after DeleteRecords into a batch](max-timestamp-after-delete.md)
 - [The look-up of the highest timestamp called a compacted partition empty](max-timestamp-finds-nothing.md)
@@ -248,6 +268,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A store outlived its journal, and was believed](old-records-in-new-topic.md)
 - [One connection held a node's room for as long as it liked](one-client-holds-room.md)
 - [One dead node in a target of five hung a move](one-dead-target-node-hangs-move.md)
+- [One full disk stops a table's compaction on all members](one-full-disk-stops-compaction.md)
 - [One member that stayed behind put healthy ones out of sync](one-laggard-puts-others-out-of-sync.md)
 - [With one link to the controller down, a topic could not be deleted](one-link-blocks-deletion.md)
 - [One node's lost link to Kafka's controller stopped every adopted partition](one-link-fences-all-nodes.md)
@@ -258,7 +279,9 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [With one link down, the node between its ends was called safe to stop](one-link-safe-to-stop.md)
 - [One broken link stopped a move](one-link-stops-move.md)
 - [With one link down, a node kept consumers whose coordinator it could not reach](one-link-strands-groups.md)
+- [A crashed producer's transaction suspended compaction until the disks were full](open-transaction-fills-disks-compacted.md)
 - [A crashed producer's transaction suspended retention until the disks were full](open-transaction-fills-disks.md)
+- [An operator's abort could hit the next transaction](operator-aborts-next-transaction.md)
 - [An operator's abort could hit an old client's next transaction](operators-abort-hits-next-transaction.md)
 - [Records stayed for ever after a bad journal](orphans-after-bad-journal.md)
 - [Clocks that overshot and were set right expired new records](overshot-clock-expires-records.md)
@@ -268,9 +291,11 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Dead records filled a `packs` disk whose retained records took 60% of it](packs-dead-space-refuses-writes.md)
 - [Deleting a small topic freed nothing on a full disk](packs-delete-frees-nothing.md)
 - [A full `packs` disk stopped freeing room just before writes could resume](packs-stop-short-of-room.md)
+- [A copy that broke after part of its topic was released blocked `retire` for good](partial-release-strands-broken-copy.md)
 - [Creating partitions filled the heap](partitions-fill-heap.md)
 - [Deleting a credential gave PLAIN the replaced password back](password-comes-back-to-plain.md)
 - [A scheduled batch whose time was past got an offset](past-batch-gets-offset.md)
+- [A batch whose scheduled times were past was told no append time](past-batch-has-no-append-time.md)
 - [Relaying records that were once scheduled reordered them](past-header-reorders.md)
 - [One paused client stopped all larger requests on its node](paused-client-holds-request-room.md)
 - [A planned move doubled the messages of a paused kafka-python producer](paused-kafka-python-doubles-in-move.md)
@@ -278,6 +303,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A paused member skipped records if one node was removed and another drained within a minute](paused-member-skips-after-planned-stop.md)
 - [A paused member with no commit skipped records in a drain](paused-member-skips.md)
 - [A paused move halted an upgrade of its target](paused-move-halts-upgrade.md)
+- [A retired Kafka's clients keep recreating a topic that is too large](placeholder-deletion-loops.md)
 - [After `retire`, Kafka's brokers gave a topic id that Baton refused](placeholder-id-drops-first-records.md)
 - [Listing what abandon would do deleted the last copy](plain-abandon-deletes-last-copy.md)
 - [Listing what recover would do deleted the best copy](plain-recover-deletes-last-copy.md)
@@ -290,8 +316,10 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A raised `min.insync.replicas` was acknowledged, and ignored by leaders cut from the catalog](raised-min-isr-ignored-in-cut.md)
 - [Records expired by a retention that had been raised](raised-retention-ignored-in-cut.md)
 - [Raising `delete.retention.ms` during the copy revived a key](raised-tombstone-time-revives-key.md)
+- [Stopping every node at once doubles plain writes](realm-stop-doubles-plain-writes.md)
 - [Kafka's tool reported failure for its own rollback file](reassignment-rollback-file-fails.md)
 - [A move reordered a producer that was seconds behind](recompression-reorders-in-move.md)
+- [`recover` aborted a committed transaction whose coordinator was whole](recover-aborts-earlier-commit.md)
 - [Recover called a cluster whole that had no disk left](recover-calls-dead-cluster-whole.md)
 - [A recovery that was cut short listed nothing](recover-cut-short-lists-nothing.md)
 - [`recover` gave up compacted records that its disks held](recover-discards-other-passes.md)
@@ -336,6 +364,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A cluster linked after a restore could repeat producer ids](relinked-cluster-repeats-producer-ids.md)
 - [A decommissioned node that still ran held up recover, abandon and moves](removed-node-blocks-recover.md)
 - [A decommissioned node's old feature level held up `recover`](removed-node-holds-recover-at-level-3.md)
+- [`recover` took a renamed node for its own former process](renamed-node-blocks-recover.md)
 - [A renewed node vouched for records that nobody had checked](renewed-node-vouches-unchecked.md)
 - [A repair was kept only in memory](repair-undone-by-kill.md)
 - [A repeated deletion called a credential gone while a cut-off cluster took it](repeated-credential-deletion-says-gone.md)
@@ -349,6 +378,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [The report calls a topic damaged once its compaction is off](report-fails-once-compaction-is-off.md)
 - [A cut that reset connections lost and doubled kafkajs's messages](reset-taken-for-a-crash.md)
 - [A restart forgot that a disk had been turned back](restart-forgets-turned-back-disk.md)
+- [One node's restart made another stand aside, where all disks were slow](restart-makes-slow-disk-stand-aside.md)
 - [A node that restarted in a cut expired records by its old config](restarted-node-expires-by-old-config.md)
 - [A restore after two recoveries lowered the leader epoch](restore-lowers-leader-epoch.md)
 - [A cluster that was once restored could not go back a release all at once](restored-cluster-cannot-go-back.md)
@@ -362,6 +392,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A cluster that was retired during a cut took a removed user for ever](retired-in-cut-keeps-revoked-user.md)
 - [`retire` called nodes of 0.1.0 signposts](retired-old-build-is-no-signpost.md)
 - [A target that lost power after `retire` trusted the source's snapshots](retirement-forgotten-in-a-replay.md)
+- [A retry got offset -1 though the log had its first copy](retry-acknowledged-with-no-offset.md)
 - [After `recover`, a retry doubled the unscheduled records of a batch](retry-doubles-rest-of-scheduled-batch.md)
 - [A retry was told the append time of another batch](retry-told-another-append-time.md)
 - [Plain batches changed places when a new leader stalled and its predecessor led again](returning-leader-reorders.md)
@@ -387,6 +418,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A drain took a member that had sought to the end back to its generation's start](seek-to-end-replays.md)
 - [Skipped sequences filled the heap](sequence-gaps-fill-heap.md)
 - [Broken links stopped a move where no source member reached every target](several-links-stop-move.md)
+- [`move wait` never ended for a share of Kafka](share-wave-wait-never-ends.md)
 - [A cut of 3 s lost, doubled and reordered default producers' messages](short-cut-loses-and-doubles.md)
 - [A leader's short stall made librdkafka without idempotence store messages twice](short-stall-doubles-plain-librdkafka.md)
 - [A dead member stayed while its coordinator kept changing](short-terms-keep-dead-members.md)
@@ -396,6 +428,10 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A source that gave no count hid its partitions from the check of the target's heaps](silent-source-opens-heap-gate.md)
 - [Two wrong clocks expired new records](slow-clocks-expire-new-records.md)
 - [Three stalls that were listed as known, and have no fix](slow-links-secure-moves-and-old-routes.md)
+- [A slow listing lacked a group whose coordinator changed](slow-listing-lacks-group.md)
+- [A slow member doubles plain writes under a raised `min.insync.replicas`](slow-member-doubles-strict-writes.md)
+- [A slow member stalled a topic with a raised `min.insync.replicas` for as long as it was slow](slow-member-keeps-needed-seat.md)
+- [A slow KIP-848 member's commit rewound its successor's](slow-member-rewinds-commit.md)
 - [One slow node kept an upgrade by zones from ever stopping a zone](slow-node-halts-upgrade-by-zones.md)
 - [Another client's slow upload stalled writes in a move](slow-upload-stalls-moved-writes.md)
 - [Verdicts of slowness cascaded](slow-verdicts-cascade.md)
@@ -416,6 +452,8 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A starved node made kafkajs report success for dropped messages](starved-node-drops-kafkajs-send.md)
 - [A static member with no rebalance timeout flooded the log](static-member-floods-log.md)
 - [A planned stop stored plain batches twice](stop-drops-answers.md)
+- [A stopped transactional application holds up an adoption for a day](stopped-transactions-block-adoption.md)
+- [Of the transactions that were open at a hole in a backup, only one stayed hidden](store-hole-shows-aborted-transactions.md)
 - [The retry of a stored batch was called not stored](stored-retry-called-not-stored.md)
 - [A node that already held more than its heap could carry did not start](stored-state-exceeds-heap.md)
 - [A retry storm in mid-move stalls writes for over 3 s](storm-stalls-a-move.md)
@@ -436,7 +474,8 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A second process with a live node's id left the real node cut off](twin-leaves-node-unreachable.md)
 - [Two faults among three members stall a partition](two-faults-stall-a-partition.md)
 - [Changes of users and ACLs went unrecorded, and a viewer could load the disks](unaudited-access-and-viewers-rate.md)
-- [librdkafka hangs or stalls after an abort with no flush](unflushed-abort-hangs-librdkafka.md)
+- [A listener with client certificates refused names with an underscore](underscore-host-refused.md)
+- [librdkafka hung after an abort with no flush](unflushed-abort-hangs-librdkafka.md)
 - [An unnamed plain producer held a drain for 6 minutes](unnamed-producer-holds-drain.md)
 - [A former leader that could not reach its successor froze its consumer](unreachable-leader-frozen-fetch.md)
 - [One partition out of reach stopped librdkafka consumers for good](unreachable-partition-hangs-librdkafka.md)
@@ -445,8 +484,10 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A store of an earlier release stayed set aside for ever](upgrade-bad-journal-fills-disk.md)
 - [An upgrade forgot that a disk had been turned back](upgrade-forgets-turned-back-disk.md)
 - [An upgrade from 0.1.0 can fail one asynchronous commit](upgrade-from-first-release-fails-a-commit.md)
+- [The manual's rename of an installation broke its nodes' status page](upgrade-step-breaks-page.md)
 - [Clocks that differ halted an upgrade](upgrade-subtracts-wall-clocks.md)
 - [In mid-upgrade, a time beyond 366 days was acknowledged](upgrade-takes-time-beyond-limit.md)
+- [An upgrade never began where writes always took over 1 s](upgrade-waits-for-slow-disks.md)
 - [Confluent's builds of the Java client were taken for other versions](vendor-versions-misread.md)
 - [`verify` did not read a journal that was checked just before](verify-skips-journal.md)
 - [`verify` waited for good on a damaged pack](verify-waits-for-room.md)
@@ -459,9 +500,13 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [After `move back`, Kafka lacked the batches that Baton had compacted](way-back-forgets-compacted-batches.md)
 - [Records deleted just before `move back` returned on Kafka](way-back-revives-deleted-records.md)
 - [A well-compressed batch stopped compaction](well-compressed-batch-stops-compaction.md)
+- [What an adoption cannot prevent, as only Kafka answers](what-only-kafka-answers.md)
 - [A wide classic group reached the limit on groups](wide-classic-group-refused.md)
 - [The wide run's limit on links was met by luck](wide-run-limit-passed-by-luck.md)
 - [Emptied source nodes counted as holders of a history](wiped-source-counts-as-holder.md)
 - [A witness forgot how far a restored disk had once been](witness-forgets-furthest-position.md)
+- [A write-off between two aborts hid a committed transaction](write-off-hides-committed-transaction.md)
+- [An aborted batch just before a write-off's gap was delivered](write-off-shows-aborted-batch.md)
 - [One wrong clock expired records, and delivered scheduled messages early](wrong-clock-expires.md)
 - [A Java producer whose only leader fell silent just after its start never found the next](young-java-producer-loops-on-paused-leader.md)
+- [A zombie took its transactional id back from a rebuilt shard](zombie-takes-lost-id.md)

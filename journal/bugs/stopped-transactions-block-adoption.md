@@ -1,14 +1,12 @@
-# A stopped transactional application held up an adoption for a day
+# A stopped transactional application holds up an adoption for a day
 
 **Found by** a model tester (clients and connectors).
 
 **How it showed.** 90 s after a transactional producer had exited, `move start --from kafka` still refused, and named no remedy.
 
-**Cause.** An id counted as in use until Kafka's partitions forgot its producer, which takes 24 hours by default.
+**Cause.** An id counts as in use until Kafka's partitions forget its producer, which takes 24 hours by default.
 
-**Fix.** An id that was fenced, and has begun no transaction since, does not count. The refusal names the command that fences it. The tester's script
-fences nothing, so it still shows.
+**Fix.** None yet. One was taken back: it passed ids in the state `Empty`, so that the operator could fence them. A second tester showed that every
+restart gives that state too, so a running application passed, and failed after the cut. Left to try: the operator names the stopped ids.
 
-**Test.** `AdoptionRemediesIT.aLateTransactionalProducerAndAnOversizedBatchHoldOnlyTheirOwnCuts`, on Kafka 4.4.
-
-**Rejected.** Going by the time of its last write. An hourly job would pass, and be refused after the cut.
+**Test.** None.

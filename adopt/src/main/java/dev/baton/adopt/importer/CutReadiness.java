@@ -3,7 +3,6 @@ package dev.baton.adopt.importer;
 import static java.util.stream.Collectors.toSet;
 
 import dev.baton.adopt.link.KafkaPartition;
-import dev.baton.adopt.link.UsedTransactionalIds;
 import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Inspection.Verdict;
 import dev.baton.core.model.Adoptions;
@@ -163,7 +162,13 @@ final class CutReadiness {
   }
 
   private void noteTransactions(List<String> ids, long toOffset) {
-    liveTransactions = ids.stream().findFirst().map(id -> UsedTransactionalIds.obstacle(id, "it"));
+    liveTransactions =
+        ids.stream()
+            .findFirst()
+            .map(
+                ("the transactional producer '%s' writes to it, and would hang after the cut. Stop"
+                        + " it, and wait for Kafka's producer.id.expiration.ms")
+                    ::formatted);
     if (ids.isEmpty()) {
       noTransactionsTo = toOffset;
     }

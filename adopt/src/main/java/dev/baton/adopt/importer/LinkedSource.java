@@ -4,7 +4,6 @@ import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaView;
-import dev.baton.adopt.link.UsedTransactionalIds;
 import dev.baton.core.api.RealmView;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
@@ -333,10 +332,11 @@ final class LinkedSource implements KafkaSource {
           consumer,
           broker.id(),
           new ListTransactionsRequest.Builder(request),
-          answer ->
-              UsedTransactionalIds.in((ListTransactionsResponseData) answer)
-                  .map(it -> it.transactionalId())
-                  .toList(),
+          answer -> {
+            var listed = (ListTransactionsResponseData) answer;
+            Errors.forCode(listed.errorCode()).maybeThrow();
+            return listed.transactionStates().stream().map(it -> it.transactionalId()).toList();
+          },
           gather.part((Optional<List<String>> ids) -> ids.ifPresent(answers::add)));
     }
     gather.then(

@@ -11,7 +11,6 @@ import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaView;
-import dev.baton.adopt.link.UsedTransactionalIds;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.model.Sizes;
@@ -194,9 +193,10 @@ public final class KafkaSurvey implements AutoCloseable {
         .filter(it -> it.inTransaction() || ids.containsKey(it.producerId()))
         .map(
             it ->
-                UsedTransactionalIds.obstacle(
-                    ids.getOrDefault(it.producerId(), "" + it.producerId()),
-                    it.partition().topic()));
+                "the transactional producer '%s' writes to %s, and would hang after the cut"
+                    .formatted(
+                        ids.getOrDefault(it.producerId(), "" + it.producerId()),
+                        it.partition().topic()));
   }
 
   private static CompletableFuture<Answers<Map<String, String>>> configsOf(
@@ -251,9 +251,10 @@ public final class KafkaSurvey implements AutoCloseable {
         brokers,
         _ -> new ListTransactionsRequest.Builder(new ListTransactionsRequestData()),
         response -> {
+          var answer = (ListTransactionsResponseData) response.data();
+          Errors.forCode(answer.errorCode()).maybeThrow();
           var ids = new HashMap<Long, String>();
-          UsedTransactionalIds.in((ListTransactionsResponseData) response.data())
-              .forEach(it -> ids.put(it.producerId(), it.transactionalId()));
+          answer.transactionStates().forEach(it -> ids.put(it.producerId(), it.transactionalId()));
           return ids;
         });
   }

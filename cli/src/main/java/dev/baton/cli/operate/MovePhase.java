@@ -2,6 +2,7 @@ package dev.baton.cli.operate;
 
 import dev.baton.cli.console.Failure;
 import dev.baton.core.api.MoveStatus;
+import dev.baton.core.model.Adoptions;
 import java.util.Locale;
 
 /** The phases of a move that one can wait for. */
@@ -36,9 +37,15 @@ public enum MovePhase {
     int unopened = move.planned() + move.shadowing() + move.sealed();
     return switch (this) {
       case DRAINING -> unopened;
-      case DONE -> unopened + move.draining() + (move.terms().hold() ? 0 : move.held());
+      case DONE -> unopened + move.draining() + (staysHeld(move) ? 0 : move.held());
       case RELEASED -> unopened + move.draining() + move.held();
     };
+  }
+
+  /** Kafka's topics are released only whole. */
+  private static boolean staysHeld(MoveStatus move) {
+    return move.terms().hold()
+        || (move.from().equals(Adoptions.KAFKA) && move.terms().percent() > 0);
   }
 
   @Override

@@ -191,7 +191,10 @@ class AdoptionRemediesIT {
 
   @Test
   void aLateTransactionalProducerAndAnOversizedBatchHoldOnlyTheirOwnCuts() throws Exception {
-    kafka.up(4, "transaction.state.log.num.partitions=1");
+    kafka.up(
+        4,
+        "producer.id.expiration.check.interval.ms=500",
+        "transaction.state.log.num.partitions=1");
     create(new NewTopic("orders", Map.of(0, List.of(0, 1, PLAIN_BROKER), 1, TestKafka.BROKERS)));
     create(new NewTopic("other", 1, (short) 3).configs(Map.of("max.message.bytes", "30000000")));
     try (var producer = producer(Map.of("max.request.size", "30000000"))) {
@@ -222,7 +225,8 @@ class AdoptionRemediesIT {
       assertThat(kafka.partition(0, FIRST).leaderId()).isIn(TestKafka.BROKERS);
     }
 
-    kafka.admin().forceTerminateTransaction("payments").result().get();
+    configure(
+        new ConfigResource(ConfigResource.Type.BROKER, ""), "producer.id.expiration.ms", "1000");
     kafka.admin().deleteRecords(Map.of(OTHER, RecordsToDelete.beforeOffset(1))).all().get();
     both.awaitMove();
     assertThat(read(FIRST)).extracting(ConsumerRecord::value).containsExactly("committed");
