@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.baton.adopt.Adoption;
 import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.control.node.Node;
+import dev.baton.core.call.LastWrites;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState.Stage;
 import dev.baton.kafka.cleaner.CleanerWorker;
@@ -143,14 +144,22 @@ final class RunningNode implements AutoCloseable {
     Node node = core;
     if (node != null && kafka.isOpen() && !loop.isShuttingDown()) {
       LOG.info("Asked to stop, so draining first");
-      var drained = new CompletableFuture<Boolean>();
-      loop.execute(() -> node.maintenance().prepareToStop(() -> drained.complete(true)));
-      if (!drained.completeOnTimeout(false, DRAIN_TIMEOUT_MS, MILLISECONDS).join()) {
+      if (!finishes(node.maintenance()::prepareToStop, DRAIN_TIMEOUT_MS)) {
         LOG.warn("Stopping after {} s, with the drain unfinished", DRAIN_TIMEOUT_MS / 1000);
       }
       kafka.dismissClients();
+      if (!loop.isShuttingDown() && !finishes(node::leave, LastWrites.LONGEST_WAIT_MS)) {
+        LOG.warn("Stopping with writes under way that may need this node");
+      }
     }
     stop();
+  }
+
+  /** Runs a step on the protocol loop, and says whether it has ended in time. */
+  private boolean finishes(Consumer<Runnable> step, long timeoutMs) {
+    var finished = new CompletableFuture<Boolean>();
+    loop.execute(() -> step.accept(() -> finished.complete(true)));
+    return finished.completeOnTimeout(false, timeoutMs, MILLISECONDS).join();
   }
 
   /** Closes every socket and ends the core. Any thread may call it, more than once. */

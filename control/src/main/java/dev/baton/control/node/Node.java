@@ -29,6 +29,7 @@ import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.Operator;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.HedgedCommits;
+import dev.baton.core.call.LastWrites;
 import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.catalog.AccessFences;
 import dev.baton.core.catalog.CatalogCopy;
@@ -413,6 +414,12 @@ public final class Node {
 
   public Maintenance maintenance() {
     return maintenance;
+  }
+
+  /** The last step of a planned stop, once the node's own clients have their answers. */
+  public void leave(Runnable done) {
+    var data = replicas.all().stream().filter(it -> it.id().isData());
+    LastWrites.await(host, calls, data.map(Replica::route).toList(), done);
   }
 
   private boolean leads(PartitionId partition) {

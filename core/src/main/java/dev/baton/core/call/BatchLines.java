@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +28,13 @@ final class BatchLines<T> {
 
   private static final class Line<T> {
     final NavigableMap<Long, T> waiting = new TreeMap<>();
+    final long first;
     final Object place;
     int underWay;
     long lastStored;
 
-    Line(Object place) {
+    Line(long first, Object place) {
+      this.first = first;
       this.place = place;
     }
   }
@@ -58,8 +61,15 @@ final class BatchLines<T> {
     return true;
   }
 
-  void onSent(Key key, Object place) {
-    lines.computeIfAbsent(key, _ -> new Line<>(place)).underWay++;
+  /** The partitions to which a batch up to that number may still be under way. */
+  Stream<PartitionId> unsettledUpTo(long number) {
+    return lines.entrySet().stream()
+        .filter(line -> line.getValue().first <= number && line.getValue().lastStored < number)
+        .map(line -> line.getKey().partition());
+  }
+
+  void onSent(Key key, long number, Object place) {
+    lines.computeIfAbsent(key, _ -> new Line<>(number, place)).underWay++;
   }
 
   /** The batch had no effect, and is to be sent again. */

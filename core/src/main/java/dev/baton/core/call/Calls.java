@@ -179,6 +179,24 @@ public final class Calls {
     formerLeaders.await(partition, barrier, done);
   }
 
+  /** Waits for the plain batches that are under way here to the partitions of that member. */
+  void afterBatchesThatNeed(int member, Runnable done) {
+    awaitBatches(member, lastId, host.scheduler().nowMs() + LastWrites.LONGEST_WAIT_MS, done);
+  }
+
+  private void awaitBatches(int member, long upToId, long untilMs, Runnable done) {
+    boolean isNeeded =
+        lines
+            .unsettledUpTo(upToId)
+            .flatMap(partition -> Stream.ofNullable(host.routes().get(partition)))
+            .anyMatch(route -> Routes.nodes(route.getLeg()).contains(member));
+    if (isNeeded && host.scheduler().nowMs() < untilMs) {
+      host.scheduler().after(EXPIRY_INTERVAL_MS, () -> awaitBatches(member, upToId, untilMs, done));
+    } else {
+      done.run();
+    }
+  }
+
   /** The longest that a producer's batch has waited to be stored, since this was last asked. */
   public long takeLongestWriteMs() {
     long ms = longestWriteMs;
@@ -328,15 +346,20 @@ public final class Calls {
     if (line != null && lines.delays(line, pending.id, pending, placeOf(pending.partition))) {
       return true;
     }
+    if (line != null && endsWithItsQuorum(pending.partition)) {
+      finish(pending, noLeader(pending.partition));
+      return true;
+    }
     if (local != null) {
-      if (!local.term().takesWrites()) {
+      // A plain batch that is appended with no quorum gets no outcome, and may be stored twice.
+      if (!local.term().takesWrites() || (line != null && !local.term().hasQuorumThatStays())) {
         return false;
       }
       dead.onSignOfLife(pending.partition);
       if (line == null) {
         local.entrance().handle(pending.request, reply -> retry(pending, reply));
       } else {
-        lines.onSent(line, local.term());
+        lines.onSent(line, pending.id, local.term());
         local.entrance().handle(pending.request, reply -> leaveLine(line, pending, reply, true));
       }
       return true;
@@ -357,6 +380,14 @@ public final class Calls {
     dead.onSignOfLife(pending.partition);
     forward(pending, route, route.getLeader());
     return true;
+  }
+
+  /** To hold a batch then would only delay this node's own stop. */
+  private boolean endsWithItsQuorum(PartitionId partition) {
+    Route route = host.directory().isStopping(host.node()) ? host.routes().get(partition) : null;
+    return route != null
+        && 2 * Routes.nodes(route.getLeg()).stream().filter(host.directory()::isLeaving).count()
+            >= route.getLeg().getMembersCount();
   }
 
   private static BatchLines.@Nullable Key lineOf(Pending pending, int origin) {
@@ -445,7 +476,7 @@ public final class Calls {
     BatchLines.Key line = pending.line;
     // Another node's batch may come round to this one again, and must not wait for itself then.
     if (line != null && line.origin() == host.node()) {
-      lines.onSent(line, node);
+      lines.onSent(line, pending.id, node);
       pending.onAnswer = reply -> leaveLine(line, pending, reply, false);
     } else {
       pending.onAnswer = reply -> finish(pending, reply);

@@ -71,7 +71,9 @@ public final class UnsequencedWrites {
       return;
     }
     Request.Barrier question = call.getRequest().getBarrier();
-    if (question.hasConsumer()) {
+    if (question.getBeforeLeaving()) {
+      calls.afterBatchesThatNeed(from.getNode(), () -> answer.accept(Replies.OK));
+    } else if (question.hasConsumer()) {
       if (question.getWillRejoin()) {
         rejoinListener.accept(question.getConsumer());
       }

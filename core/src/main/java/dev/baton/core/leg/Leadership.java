@@ -90,6 +90,13 @@ public final class Leadership {
     return !sealing && !ended;
   }
 
+  /** Whether an entry could commit without the members that are out of reach, or are leaving. */
+  public boolean hasQuorumThatStays() {
+    return !host.directory().isLeaving(self)
+        && quorum.isReached(
+            node -> host.directory().isLeaving(node) ? null : replica.participant(node));
+  }
+
   /** Has {@link Replica#prefetch} load the service's {@link Hot} objects too. */
   public void prefetchWith(Object servesTheTerm) {
     service = servesTheTerm;

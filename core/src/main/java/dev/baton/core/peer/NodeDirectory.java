@@ -269,6 +269,11 @@ public final class NodeDirectory {
     return stands != null && stands.getStopping();
   }
 
+  /** Whether the node is in the last step of a planned stop, or has ended after that. */
+  public boolean isLeaving(int node) {
+    return lastNodeState(node).getLeaving();
+  }
+
   /**
    * All known nodes by rising id, alive or not. One that is removed, or was never admitted, counts
    * only while it is up.

@@ -1,5 +1,6 @@
 package dev.baton.core.service;
 
+import dev.baton.core.call.Calls;
 import dev.baton.core.call.Service;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.codec.Payloads;
@@ -45,6 +46,7 @@ final class DataService implements Service {
   private static final Reply CANNOT_KEEP_UP =
       Replies.of(Status.OVERLOADED, "the partition's members cannot keep up");
   private static final Reply NOT_STORED = Replies.refused("the batch is not stored");
+  private static final Reply COPIES_CONFIRMED = Reply.newBuilder().setCopiesConfirmed(true).build();
 
   private final Host host;
   private final Replica replica;
@@ -77,6 +79,7 @@ final class DataService implements Service {
 
   DataService(
       Host host,
+      Calls calls,
       Replica replica,
       Leadership term,
       Reader reader,
@@ -106,7 +109,7 @@ final class DataService implements Service {
             clocks,
             retention,
             scheduledDelivery);
-    this.minInSync = new MinInSync(replica, term);
+    this.minInSync = new MinInSync(host, calls, replica, term);
     this.replica = replica;
     this.term = term;
     this.clocks = clocks;
@@ -146,6 +149,8 @@ final class DataService implements Service {
       deleteRecords(request, done);
     } else if (request.getBarrier().hasPendingCommit()) {
       promise(request.getBarrier().getPendingCommit(), done);
+    } else if (request.getBarrier().getConfirmsCopies()) {
+      term.barrier(Replies.then(_ -> minInSync.confirmEarlier(COPIES_CONFIRMED, done), done));
     } else if (request.hasBarrier()) {
       if (request.getBarrier().getReadReplica() != 0) {
         term.noteReadReplica(request.getBarrier().getReadReplica());
@@ -254,7 +259,7 @@ final class DataService implements Service {
         records,
         verdict,
         Replies.then(
-            needsMore ? stored -> minInSync.confirm(stored, true, done) : done,
+            needsMore ? stored -> minInSync.confirmEarlier(stored, done) : done,
             refusal -> done.accept(withEvidence(records, refusal))));
   }
 
@@ -288,7 +293,7 @@ final class DataService implements Service {
   private boolean acknowledgeRetry(Records records, Consumer<Reply> done) {
     Reply stored = replica.state().data().acknowledgeRetry(records);
     if (stored != null && needsMoreCopies(records)) {
-      minInSync.confirm(stored, true, done);
+      minInSync.confirmEarlier(stored, done);
     } else if (stored != null) {
       done.accept(stored);
     }
@@ -343,7 +348,7 @@ final class DataService implements Service {
     } else if (records.getScheduledCount() > 0 && !scheduleBudget.admits(replica, records)) {
       done.accept(Replies.of(Status.OVERLOADED, "too many scheduled messages are pending"));
     } else {
-      append(sent, needsMore ? reply -> minInSync.confirm(reply, false, done) : done);
+      append(sent, needsMore ? reply -> minInSync.confirm(sent, reply, done) : done);
     }
   }
 

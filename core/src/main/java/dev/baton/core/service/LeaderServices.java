@@ -142,6 +142,7 @@ public final class LeaderServices {
               retention,
               new DataService(
                   host,
+                  calls,
                   replica,
                   term,
                   reader,

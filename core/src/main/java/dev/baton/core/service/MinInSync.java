@@ -1,9 +1,13 @@
 package dev.baton.core.service;
 
+import dev.baton.core.call.Calls;
+import dev.baton.core.leg.Host;
 import dev.baton.core.leg.InSyncReplicas;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.function.Consumer;
@@ -15,12 +19,18 @@ import org.jspecify.annotations.Nullable;
  * while too few members are in sync, and acknowledged only once that many have synced them.
  */
 final class MinInSync {
+  private final Host host;
+  private final Calls calls;
+  private final PartitionId partition;
   private final int members;
   private final InSyncReplicas copies;
 
   private int configured;
 
-  MinInSync(Replica replica, Leadership term) {
+  MinInSync(Host host, Calls calls, Replica replica, Leadership term) {
+    this.host = host;
+    this.calls = calls;
+    this.partition = replica.id();
     this.members = replica.route().getLeg().getMembersCount();
     this.copies = term.copies();
   }
@@ -37,14 +47,29 @@ final class MinInSync {
     return copies.membersInSync() >= wanted() ? null : shortfall(Status.OVERLOADED);
   }
 
-  /** Passes on that a batch is stored once enough members have all that is folded in by now. */
-  void confirm(Reply outcome, boolean isRetry, Consumer<Reply> done) {
+  /** Passes on that the batch has just been stored, once enough members have it. */
+  void confirm(Records batch, Reply outcome, Consumer<Reply> done) {
+    if (!Replies.isOk(outcome)) {
+      done.accept(outcome);
+    } else if (batch.hasProducerId()) {
+      copies.await(wanted(), false, answer(outcome, done));
+    } else {
+      var plain = new UnconfirmedBatch(host.scheduler(), calls, partition, answer(outcome, done));
+      copies.await(wanted(), false, plain::onCounted);
+    }
+  }
+
+  /** Passes on the outcome once enough members have all that is folded in by now. */
+  void confirmEarlier(Reply outcome, Consumer<Reply> done) {
     if (Replies.isOk(outcome)) {
-      copies.await(
-          wanted(), isRetry, met -> done.accept(met ? outcome : shortfall(Status.TOO_FEW_COPIES)));
+      copies.await(wanted(), true, answer(outcome, done));
     } else {
       done.accept(outcome);
     }
+  }
+
+  private Consumer<Boolean> answer(Reply outcome, Consumer<Reply> done) {
+    return met -> done.accept(met ? outcome : shortfall(Status.TOO_FEW_COPIES));
   }
 
   /** Zero if a majority is enough. */

@@ -8,6 +8,7 @@ import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.PeerMessage;
@@ -18,8 +19,10 @@ import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +73,64 @@ class MinInSyncStoriesTest extends OperatorStories {
     assertThat(Routes.nodes(scenario.route(partition).getLeg()))
         .hasSize(3)
         .doesNotContain(slow.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 1_500})
+  void aSlowMemberFailsNoPlainBatchThatIsStored(int syncMs) {
+    start(4, 0, 24);
+    create(scenario.anyServer(), 3, 3);
+    scenario.runFor(20_000);
+
+    follower(0).drive().slowDownEvenly(syncMs);
+    Collection<Reply> replies = writePlainBatches(100, 50);
+    scenario.runFor(15_000);
+
+    assertThat(replies).hasSize(100).allMatch(Replies::isOk);
+    assertThat(replies).extracting(Reply::getOffset).isSorted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAShortStall(boolean ofTheLeader) {
+    start(3, 0);
+    create(scenario.anyServer(), 3, 3);
+    Machine stalled = ofTheLeader ? leader() : follower(0);
+    Wires.Mend acks = dropAcksOf(follower(0));
+    Collection<Reply> replies = writePlainBatches(1, 100);
+
+    stalled.pause();
+    acks.mend();
+    scenario.runFor(4_000);
+    assertThat(replies).isEmpty();
+    stalled.resume();
+    scenario.runFor(3_000);
+
+    assertThat(replies).extracting(Reply::getStatus).containsExactly(Status.OK);
+  }
+
+  @Test
+  void aPlainBatchThatAMemberNeverGetsIsNotAcknowledged() {
+    start(3, 0);
+    create(scenario.anyServer(), 3, 3);
+
+    follower(0).pause();
+    Collection<Reply> replies = writePlainBatches(1, 11_000);
+
+    assertThat(replies).extracting(Reply::getStatus).containsExactly(Status.TOO_FEW_COPIES);
+  }
+
+  /** Gives the replies as they come, in the order of their batches. */
+  private Collection<Reply> writePlainBatches(int count, int apartMs) {
+    var producer = new ScriptedProducer(scenario, partition);
+    Machine first = leader();
+    var replies = new TreeMap<Integer, Reply>();
+    for (int i = 0; i < count; i++) {
+      int number = i;
+      producer.postPlain(number, first, reply -> replies.put(number, reply));
+      scenario.runFor(apartMs);
+    }
+    return replies.values();
   }
 
   @Test

@@ -124,7 +124,7 @@ public final class NodeAdmin {
       realm.trace().count("operator: SIGTERM");
       stopping.add(process);
       Runnable exit = () -> realm.timeline().afterMicros(0, () -> bounce(process));
-      process.run(() -> process.maintenance().prepareToStop(exit));
+      process.run(() -> process.maintenance().prepareToStop(() -> process.leave(exit)));
     }
   }
 

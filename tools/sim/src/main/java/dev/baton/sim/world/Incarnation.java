@@ -244,6 +244,10 @@ public final class Incarnation {
     return node.maintenance();
   }
 
+  public void leave(Runnable done) {
+    node.leave(done);
+  }
+
   /** By this process's monotonic clock. */
   public long nowMs() {
     return loop.nowMs();
