@@ -84,7 +84,7 @@ final class Election {
   private Scheduler.@Nullable Timer turn;
   private long retryMs = FIRST_RETRY_MS;
   private long abstainsUntilMs;
-  private boolean hasStoodForDrained;
+  private boolean hasStoodInstead;
 
   Election(Replica replica) {
     this.replica = replica;
@@ -223,7 +223,7 @@ final class Election {
                         .setPreVote(request.getPreVote())
                         .setGranted(granted)));
     host.journal().whenDurable(() -> host.peers().send(from, reply));
-    hasStoodForDrained |= standsInstead;
+    hasStoodInstead |= standsInstead;
     // A drained member's last pre-vote may have come too early, and its next turn is far off.
     boolean isIdle =
         campaign == null || (campaign.preVote && host.directory().isDraining(host.node()));
@@ -233,13 +233,25 @@ final class Election {
   }
 
   /**
-   * A drained winner would hand over again, and its clients would move twice. It is refused only
-   * once in an election, as it may reach voters that this node does not.
+   * A drained winner would hand over again, and its clients would move twice. A candidate is
+   * refused only once in an election, as it may reach voters that this node does not.
    */
   private boolean mayStandInsteadOf(int candidate) {
-    return !hasStoodForDrained
-        && host.directory().isDraining(candidate)
+    return !hasStoodInstead
+        && (host.directory().isDraining(candidate) || isOutOfTurn(candidate))
         && successors().contains(host.node());
+  }
+
+  /**
+   * A busy node's timers are later than the delay between ranks. The less busy of two heirs would
+   * win every partition of a dead leader, and be overloaded. Where a candidate needs no vote from
+   * here, a rival would only split the votes.
+   */
+  private boolean isOutOfTurn(int candidate) {
+    return rank(host.node()) < rank(candidate)
+        && host.scheduler().nowMs() >= abstainsUntilMs
+        && !Quorum.isReached(
+            persistent.leg(), node -> node == host.node() ? null : replica.participant(node));
   }
 
   void onReply(Member from, VoteReply reply) {
@@ -441,7 +453,7 @@ final class Election {
     leader = newLeader;
     if (newLeader != null) {
       retryMs = FIRST_RETRY_MS;
-      hasStoodForDrained = false;
+      hasStoodInstead = false;
       replica.noteChange();
     }
   }

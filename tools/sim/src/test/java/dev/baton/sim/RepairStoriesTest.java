@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a cluster does about a lost node, and what it tells its operator when it can do nothing. */
 class RepairStoriesTest extends Stories {
@@ -45,13 +46,15 @@ class RepairStoriesTest extends Stories {
     assertThat(readFrom(heir)).hasSize(20);
   }
 
-  @Test
-  void bothFollowersShareTheWorkOfADeadLeader() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 150, 300})
+  void bothFollowersShareTheWorkOfADeadLeader(int turnOfOneMs) {
     start(3, 0, 300);
     scenario.recover();
     Machine dead = leader();
     List<PartitionId> orphans = partitions(300).filter(it -> scenario.leader(it) == dead).toList();
 
+    follower(0).work(turnOfOneMs, () -> {});
     dead.kill();
     scenario.runFor(1_000);
 
