@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The layout of a Produce request and of its response, which has the same topics and partitions.
  */
-public final class ProduceMessage implements Api.MaybeSentOnce, Response {
+public final class ProduceMessage implements Api.MaybeSentOnce, Api.WithBatches, Response {
   private static final short FIRST_VERSION_WITH_LOG_START = 5;
   private static final short FIRST_VERSION_WITH_MESSAGES = 8;
   private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
@@ -70,6 +70,15 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Response {
   @Override
   public boolean isSentOnce() {
     return acks == 0;
+  }
+
+  @Override
+  public long oldestBatchTimestamp() {
+    long oldest = writes.isEmpty() ? -1 : Long.MAX_VALUE;
+    for (int i = 0; i < writes.size(); i++) {
+      oldest = Math.min(oldest, writes.get(i).maxTimestamp);
+    }
+    return oldest;
   }
 
   @Override

@@ -37,6 +37,7 @@ final class Admission {
 
   /** A connection, which waits for one request at a time. */
   static final class Flow {
+    final CatchUp catchUp = new CatchUp();
     private final Runnable resume;
     private final LongSupplier quietMs;
     private TurnQueue.@Nullable Place @Nullable [] places;
@@ -50,12 +51,8 @@ final class Admission {
       this.quietMs = quietMs;
     }
 
-    /**
-     * A producer that has reconnected retries its batches one by one. Were each to join the end of
-     * the queue, the last would wait five times as long as anyone else.
-     */
     private boolean isCatchingUp() {
-      return requests < RECONNECT_REQUESTS && quietMs.getAsLong() < PROMPT_MS;
+      return catchUp.keepsPlace() && quietMs.getAsLong() < PROMPT_MS;
     }
 
     private TurnQueue.Place placeFor(int lane) {
@@ -92,9 +89,6 @@ final class Admission {
 
   /** A producer's five pipelined requests share one turn, and so one write of their answers. */
   private static final int TURN_WORK = 5;
-
-  /** ApiVersions, a login, Metadata, five retries, and the five batches that waited behind them. */
-  private static final int RECONNECT_REQUESTS = 16;
 
   /**
    * A request that follows an answer within this time was probably waiting for it. In a storm that
@@ -172,6 +166,10 @@ final class Admission {
         ? turnWorkLeft > 0 && (lane == turnLane || hasRoom(lane))
         : turn == null && queuedWork < maxQueuedWork && hasRoom(lane) && lane.queue.isEmpty()) {
       flow.requests++;
+      flow.catchUp.onAdmitted();
+      if (!hasTurn && lane == writes) {
+        flow.catchUp.onNewPlace();
+      }
       return true;
     }
     if (hasTurn) {
@@ -185,8 +183,11 @@ final class Admission {
       if (lane.queue.isEmpty()) {
         lane.servedWork = Math.max(lane.servedWork, turnLane.servedWork);
       }
-      lane.queue.add(
-          flow.placeFor(lane.index), (hasTurn && lane == turnLane) || flow.isCatchingUp());
+      boolean carriesOn = (hasTurn && lane == turnLane) || flow.isCatchingUp();
+      if (!carriesOn && lane == writes) {
+        flow.catchUp.onNewPlace();
+      }
+      lane.queue.add(flow.placeFor(lane.index), carriesOn);
     }
     return false;
   }
@@ -255,10 +256,14 @@ final class Admission {
       turn = next;
       turnLane = lane;
       turnWorkLeft = TURN_WORK;
+      long requestsBefore = next.flow.requests;
       try {
         next.flow.resume.run();
       } finally {
         turn = null;
+      }
+      if (lane == writes) {
+        next.flow.catchUp.onTurnOfWrites(next.flow.requests - requestsBefore);
       }
     }
   }

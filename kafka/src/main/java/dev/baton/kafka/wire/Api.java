@@ -16,6 +16,12 @@ public record Api(short minVersion, short maxVersion, Parser<?> parser, Handler<
     boolean isSentOnce();
   }
 
+  /** A request with record batches. */
+  public interface WithBatches {
+    /** The timestamp at which its oldest batch ends, once it is prepared. Negative for none. */
+    long oldestBatchTimestamp();
+  }
+
   /** Serves a request in two steps. */
   public interface Handler<R> {
     /** Runs as the request is read, and gives the step that runs in the connection's order. */

@@ -505,6 +505,9 @@ final class Connection implements ClientStream.Owner {
       }
       exchange.arrivedAfterMs = arrivals.afterMs();
       exchange.work = request.api().handler().prepare(exchange, request.body());
+      if (request.body() instanceof Api.WithBatches write) {
+        flow.catchUp.onWrite(write.oldestBatchTimestamp(), arrivals.afterMs(), arrivals.nowMs());
+      }
       work = Admission.workOf(exchange.requestBytes, request.fields());
       work += asksForAllTopics(request) ? clients.topics() / Limits.TOPICS_PER_WORK : 0;
       int restMs = budget.restMsAfter(size, request.fields(), exchange.expandedBytes);

@@ -35,7 +35,9 @@ class AdmissionTest {
           new WritePace(clock, () -> backlog, 1),
           clock::nowMs);
   private long quietMs = 1_000;
+  private Kind crowdKind = Kind.OTHER;
   private int started;
+  private int unansweredWrites;
 
   @Test
   void nobodyWaitsWhileTheProtocolLoopKeepsUp() {
@@ -145,6 +147,56 @@ class AdmissionTest {
     assertThat(workUntilServedInACrowd(producer, 1)).as("then it queues").isGreaterThan(CROWD / 2);
   }
 
+  /** After a handoff or a failover they come on a connection that other partitions use too. */
+  @ParameterizedTest
+  @ValueSource(longs = {3_600_000, 1_800_000_000_000L})
+  void retriesOnAnOldConnectionWaitForOneRoundTogether(long itsClockMs) {
+    Sender producer = settledProducer(itsClockMs);
+    int waited = 0;
+    for (int retry = 0; retry < 5; retry++) {
+      producer.timestamp = itsClockMs - 1_000;
+      waited += workUntilServedInACrowd(producer, 1);
+      producer.timestamp = itsClockMs;
+      waited += workUntilServedInACrowd(producer, 4);
+    }
+    waited += workUntilServedInACrowd(producer, 1);
+
+    assertThat(waited).isLessThan(2 * CROWD);
+  }
+
+  @Test
+  void whatWaitedBehindAFullWindowDoesNotWaitAgain() {
+    Sender producer = settledProducer(1_000);
+    for (int round = 0; round < 3; round++) {
+      assertThat(workUntilServedInACrowd(producer, 5)).isGreaterThan(CROWD / 2);
+      assertThat(workUntilServedInACrowd(producer, 5)).isLessThan(CROWD / 10);
+    }
+  }
+
+  @Test
+  void oldTimestampsKeepAPlaceForOnlyAFewRequests() {
+    Sender producer = settledProducer(1_000);
+    producer.timestamp = 0;
+
+    long rounds =
+        Stream.generate(() -> workUntilServedInACrowd(producer, 1))
+            .limit(60)
+            .filter(work -> work > CROWD / 2)
+            .count();
+
+    assertThat(rounds).isGreaterThanOrEqualTo(5);
+  }
+
+  /** It is past its first requests, and the crowd now writes too. */
+  private Sender settledProducer(long timestamp) {
+    quietMs = 1;
+    crowdKind = Kind.PRODUCE;
+    var producer = new Sender(Kind.PRODUCE, 1);
+    producer.timestamp = timestamp;
+    producer.send(20);
+    return producer;
+  }
+
   @Test
   void aFirstWritePassesThoseThatCameWhileItsConnectionShookHands() {
     new Sender(Kind.PRODUCE, WRITING).send(1);
@@ -232,6 +284,8 @@ class AdmissionTest {
     fillCrowd();
     int before = started;
     for (sender.send(requests); sender.unstarted > 0; fillCrowd()) {
+      admission.answered(unansweredWrites, Kind.PRODUCE);
+      unansweredWrites = 0;
       turn();
     }
     return started - before;
@@ -239,7 +293,7 @@ class AdmissionTest {
 
   private void fillCrowd() {
     while (crowd.removeIf(each -> each.served > 0) || crowd.size() < CROWD) {
-      crowd.add(new Sender(Kind.OTHER, 1));
+      crowd.add(new Sender(crowdKind, 1));
       crowd.getLast().send(1);
     }
   }
@@ -296,6 +350,7 @@ class AdmissionTest {
     final Admission.Flow flow = new Admission.Flow(() -> send(0), () -> quietMs);
     final int work;
     Kind kind;
+    long timestamp;
     int unstarted;
     int served;
 
@@ -307,6 +362,10 @@ class AdmissionTest {
     void send(int requests) {
       for (unstarted += requests; unstarted > 0 && admission.admits(flow, kind); unstarted--) {
         admission.started(work, kind);
+        if (kind == Kind.PRODUCE) {
+          flow.catchUp.onWrite(timestamp, clock.nowMs, clock.nowMs);
+          unansweredWrites += work;
+        }
         served++;
         started += work;
       }
