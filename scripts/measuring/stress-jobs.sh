@@ -10,6 +10,14 @@ job_stress_kill() { stress_move kills_in_move "$@"; }
 
 kills_in_move() { storm_in_move kill_until_released; }
 
+job_stress_kill_control() { stress_move kills_alone "$@"; }
+
+kills_alone() {
+  sleep 2 && touch "${storm_files[@]}"
+  { fill_time && echo "No move" >"$work/move-times"; } &
+  kill_until_released
+}
+
 # stress_move STEPS BENCH_OPTION...
 stress_move() {
   move_under_storms "$1" --load counts --commit mixed --churning-groups 200 --rewinding-groups 20 \
