@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The socket that listens for clients. A starved node closes it for a while. The kernel then
- * refuses clients at once, where the node would take seconds to accept and drop them all.
+ * The socket that listens for clients. A starved node hides it for a while. The kernel then refuses
+ * clients at once, where the node would take seconds to accept and drop them all.
  */
 final class Port {
   private static final long CHECK_MS = 250;
@@ -25,6 +25,10 @@ final class Port {
 
   /** What Netty needs for a peer's address and port. */
   private static final int ADDRESS_BYTES = 26;
+
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_BINDTOIFINDEX = 62;
+  private static final int NO_SUCH_INTERFACE = Integer.MAX_VALUE;
 
   private static final Logger LOG = LoggerFactory.getLogger(Port.class);
 
@@ -36,6 +40,18 @@ final class Port {
       attempt -> {
         if (attempt.isSuccess() && attempt.channel().isOpen()) {
           closeBehindBacklog((UnixChannel) attempt.channel());
+        }
+      };
+
+  /**
+   * A close would reset the handshakes that are under way, and kafkajs drops a batch that it has
+   * sent behind one. A port that is bound to no interface completes those, and gets no new ones.
+   */
+  private static final ChannelFutureListener HIDE_IF_BOUND =
+      attempt -> {
+        if (attempt.isSuccess() && attempt.channel().isOpen()) {
+          var listener = (Socket) ((UnixChannel) attempt.channel()).fd();
+          listener.setIntOpt(SOL_SOCKET, SO_BINDTOIFINDEX, NO_SUCH_INTERFACE);
         }
       };
 
@@ -73,7 +89,9 @@ final class Port {
 
   /** For the protocol loop. The port listens again once the node is no longer starved. */
   synchronized void pause() {
-    var _ = listening.addListener(CLOSE_IF_BOUND);
+    if (active) {
+      var _ = listening.addListener(HIDE_IF_BOUND);
+    }
     active = false;
     if (!paused) {
       paused = true;
@@ -130,7 +148,10 @@ final class Port {
         paused = false;
         return;
       }
-      if (!listening.isSuccess()) {
+      if (listening.isSuccess()) {
+        // Only a privileged process may undo the binding, so the port is made anew.
+        var _ = listening.addListener(CLOSE_IF_BOUND);
+      } else {
         LOG.warn("Trying again: {}", failure(address));
       }
       listening = server.bind(address);

@@ -7,11 +7,13 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
@@ -78,6 +80,40 @@ class PortTest extends OnFakeRealm {
       realm.run(port::pause);
 
       realm.await(() -> taken.get() == 1);
+    } finally {
+      port.close();
+      loops.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
+    }
+  }
+
+  /** With TCP_DEFER_ACCEPT, the kernel takes a handshake for unfinished until bytes follow. */
+  @Test
+  void andThoseWhoseHandshakeIsUnderWayThoughItRefusesNewOnes() throws Exception {
+    var loops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+    var server =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EpollServerSocketChannel.class)
+            .option(EpollChannelOption.TCP_DEFER_ACCEPT, 60)
+            .childHandler(
+                new ChannelInboundHandlerAdapter() {
+                  @Override
+                  public void channelRead(ChannelHandlerContext context, Object bytes) {
+                    var _ = context.writeAndFlush(bytes);
+                  }
+                });
+    var port =
+        new Port(realm.old, server, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    try (var dialling = new Socket()) {
+      dialling.connect(port.address());
+
+      realm.run(() -> realm.old.starved = true);
+      realm.run(port::pause);
+      loops.submit(() -> {}).sync();
+      dialling.getOutputStream().write(7);
+
+      assertThat(dialling.getInputStream().read()).isEqualTo(7);
+      assertThat(isListening(port)).isFalse();
     } finally {
       port.close();
       loops.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
