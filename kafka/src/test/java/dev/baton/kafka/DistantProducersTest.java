@@ -115,6 +115,18 @@ class DistantProducersTest extends OnFakeRealm {
   }
 
   @Test
+  void aLeavingNodeWaitsForItUntilThen() throws Exception {
+    promptKafkaPython();
+    realm.run(() -> realm.old.vacating = true);
+    realm.move(TOPIC, 1);
+    realm.stats(realm.old);
+
+    pass(100_000);
+
+    assertThat(realm.stats(realm.old).getDependentClients()).isOne();
+  }
+
+  @Test
   void oneThatHeedsNoPromptIsNotThrottledForEver() throws Exception {
     connectAndMove("kafka-python", 70);
     assertThat(write().throttleTimeMs()).isPositive();

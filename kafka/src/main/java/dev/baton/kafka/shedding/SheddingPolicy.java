@@ -293,8 +293,12 @@ public final class SheddingPolicy {
         && nowMs - profile.servedAtMs() < FRAGILE_PRODUCER_PATIENCE_MS) {
       return true;
     }
+    // A paused kafka-python may have answers unread, and is closed only once it has given those up.
+    boolean mayBePaused = needsPrompt(profile) && nowMs - profile.servedAtMs() >= STAY_MS;
     return vacantMs
-        < (profile.has(Trait.FRAGILE_PRODUCER) ? FRAGILE_PRODUCER_PATIENCE_MS : PATIENCE_MS);
+        < (profile.has(Trait.FRAGILE_PRODUCER) || mayBePaused
+            ? FRAGILE_PRODUCER_PATIENCE_MS
+            : PATIENCE_MS);
   }
 
   /** Why the node waits for a dependent client, and what helps. */
