@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -29,6 +30,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -43,7 +46,10 @@ final class FreshWriter {
   private static final String TOPIC = "fresh-writes";
   private static final int PARTITIONS = 30;
   private static final short VERSION = 12;
-  private static final int TIMEOUT_MS = 5_000;
+
+  /** Outlasts the longest hold of a batch, so that its wait can be judged. */
+  private static final int TIMEOUT_MS = 15_000;
+
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final Realm realm;
@@ -64,11 +70,30 @@ final class FreshWriter {
             .collect(Collectors.toMap(each -> each.partition(), each -> each.leaderId.orElse(-1)));
   }
 
+  static MemoryRecords plainBatch() {
+    return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[100]));
+  }
+
+  /** The first batch of a new idempotent producer. */
+  static MemoryRecords idempotentBatch(Node toAsk) throws IOException {
+    var init = new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(1);
+    var producer =
+        ((InitProducerIdResponse)
+                send(toAsk, new InitProducerIdRequest.Builder(init).build((short) 4)))
+            .data();
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE,
+        producer.producerId(),
+        producer.producerEpoch(),
+        0,
+        new SimpleRecord(new byte[100]));
+  }
+
   /**
    * Returns once each of the partitions has taken a write on a node other than the silent one. They
-   * are tried side by side, since each such write is first held for its producer's earlier ones.
+   * are tried side by side, since a plain batch is first held for its producer's earlier ones.
    */
-  void writeAround(Node silent, Set<Integer> partitions, Node toAsk)
+  void writeAround(Node silent, Set<Integer> partitions, Node toAsk, MemoryRecords batch)
       throws IOException, InterruptedException, ExecutionException {
     long endNanos = System.nanoTime() + PATIENCE.toNanos();
     Map<Integer, Integer> waiting = new HashMap<>();
@@ -87,7 +112,8 @@ final class FreshWriter {
                       && leader > 0
                       && leader != silent.id()) {
                     writes.put(
-                        partition, writers.submit(() -> write(realm.node(leader), partition)));
+                        partition,
+                        writers.submit(() -> write(realm.node(leader), partition, batch)));
                   }
                 });
         for (var write : writes.entrySet()) {
@@ -99,8 +125,7 @@ final class FreshWriter {
     }
   }
 
-  static boolean write(Node leader, int partition) throws IOException {
-    var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[100]));
+  static boolean write(Node leader, int partition, MemoryRecords records) throws IOException {
     var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(TIMEOUT_MS);
     data.topicData()
         .add(

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** Measures what faults cost in time, one after another on one realm. */
 public final class Waits {
@@ -26,6 +27,9 @@ public final class Waits {
 
   /** A stock client may wait out its request timeout on a silent node. */
   private static final int SILENT_MS = 30_000 + PROMISED_MS;
+
+  /** A batch without idempotence waits 10 s for earlier ones that a silent node may have. */
+  private static final int PLAIN_MS = 10_000 + PROMISED_MS;
 
   private static final int MOVE_SECONDS = 10;
   private static final Duration STEADY = Duration.ofSeconds(30);
@@ -159,19 +163,24 @@ public final class Waits {
             .filter(route -> route.getValue() == victim.id())
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
-    FreshWriter.write(victim, led.iterator().next()); // Loads the classes before the clock starts.
+    MemoryRecords idempotent = FreshWriter.idempotentBatch(witness);
+    // Loads the classes before the clock starts.
+    FreshWriter.write(victim, led.iterator().next(), FreshWriter.plainBatch());
 
     long startNanos = System.nanoTime();
     trial.strike.at(fault, victim);
-    writer.writeAround(victim, led, witness);
+    writer.writeAround(victim, led, witness, idempotent);
     long tookMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-    if (tookMs > PROMISED_MS) {
-      throw new Broken(
-          "the partitions of %s took fresh writes only after %d ms".formatted(victim, tookMs));
+    writer.writeAround(victim, led, witness, FreshWriter.plainBatch());
+    long plainMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+    String remark =
+        "%d partitions of %s took fresh writes after %d ms, and without idempotence after %d ms"
+            .formatted(led.size(), victim, tookMs, plainMs);
+    if (tookMs > PROMISED_MS || plainMs > PLAIN_MS) {
+      throw new Broken(remark);
     }
-    sleep(SILENCE);
-    return "%d partitions of %s took fresh writes within %d ms"
-        .formatted(led.size(), victim, tookMs);
+    sleep(SILENCE.minusMillis(plainMs - tookMs));
+    return remark;
   }
 
   /** A handoff raises the leg and the epoch by one each. An election raises the epoch alone. */
