@@ -7,6 +7,7 @@ import dev.baton.adopt.Adoption;
 import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.control.node.Node;
 import dev.baton.core.call.LastWrites;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState.Stage;
 import dev.baton.kafka.cleaner.CleanerWorker;
@@ -21,6 +22,7 @@ import dev.baton.server.net.PacedLoop;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
+import dev.baton.server.peer.LivenessProbe;
 import dev.baton.server.peer.PeerListener;
 import dev.baton.server.peer.PeerNetwork;
 import dev.baton.server.peer.TransferClient;
@@ -237,7 +239,7 @@ final class RunningNode implements AutoCloseable {
             security.on(Port.PEER),
             node::receive,
             node::stillReceiving,
-            node::connectionLost,
+            peer -> connectionLost(node, peer),
             new TransferServer(loop, transferLoop.next(), node::serve)::adopt);
     awaitBound("peer.listen", peerAddress, listener.bind(peerAddress));
     var subject =
@@ -265,6 +267,14 @@ final class RunningNode implements AutoCloseable {
         config.dataDir(),
         config.peer().advertise(),
         config.admin().advertise());
+  }
+
+  private void connectionLost(Node node, Member peer) {
+    node.connectionLost(peer);
+    var probe =
+        new LivenessProbe(loop, security.on(Port.ADMIN), node.broker().self().getAdminAddress());
+    node.expectedPeer(peer.getNode())
+        .ifPresent(info -> probe.ifRunning(info, () -> loop.guard(() -> node.stillRuns(peer))));
   }
 
   private Node recover(Recovery recovery) throws IOException {

@@ -98,6 +98,7 @@ import dev.baton.core.service.ProducerLimits;
 import dev.baton.core.stripe.Stripes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -371,6 +372,20 @@ public final class Node {
   /** The connection that carried this incarnation's envelopes has closed. */
   public void connectionLost(Member peer) {
     host.peers().connectionLost(peer);
+  }
+
+  /** That close was not the end of its process. */
+  public void stillRuns(Member peer) {
+    host.peers().stillRuns(peer);
+    if (!host.directory().isUp(peer.getNode())) {
+      calls.onReset(peer.getNode());
+    }
+  }
+
+  /** Empty for one that is not known, or has said that it is about to end. */
+  public Optional<NodeInfo> expectedPeer(int node) {
+    return Optional.ofNullable(host.directory().info(node))
+        .filter(_ -> !host.directory().isLeaving(node));
   }
 
   /** The realm's nodes that are not removed, retired or superseded. */

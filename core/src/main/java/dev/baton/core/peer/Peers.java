@@ -304,6 +304,14 @@ public final class Peers {
     }
   }
 
+  /** The incarnation has outlived the close of its connection, and so is only silent. */
+  public void stillRuns(Member peer) {
+    Link link = directory.link(peer.getNode());
+    if (link != null && peer.equals(link.peer)) {
+      link.closed = false;
+    }
+  }
+
   /** Whether the node's heartbeats have stopped with no close. Asking watches it for a while. */
   public boolean isSilent(int node) {
     Link link = directory.link(node);

@@ -22,6 +22,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batches without sequence numbers, between an old leader and a new one whose link fails. */
 class PlainBatchesTest {
@@ -110,6 +112,25 @@ class PlainBatchesTest {
     realm.scheduler.runFor(5_000);
 
     assertThat(answers).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsACloseOfAllItsConnectionsIfItIsSeenToRun(boolean runs) {
+    TestNode witness = start(3);
+    realm.settle();
+    write("first");
+
+    realm.setWeather((from, to) -> from == 2 || to == 2 ? List.of() : List.of(1));
+    realm.scheduler.runFor(5);
+    old.host.peers().connectionLost(fresh.host.self());
+    witness.host.peers().connectionLost(fresh.host.self());
+    if (runs) {
+      old.host.peers().stillRuns(fresh.host.self());
+    }
+    realm.scheduler.runFor(5_000);
+
+    assertThat(answers).hasSize(runs ? 0 : 1);
   }
 
   @Test

@@ -46,7 +46,7 @@ final class Dialer {
   private static final int UNACKNOWLEDGED_TIMEOUT_MS = 2_000;
 
   /** Name lookups block. There is at most one at a time for each address. */
-  private static final Executor LOOKUPS =
+  static final Executor LOOKUPS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("peer-lookup", /* daemon= */ true));
 
   private final EventLoop loop;
