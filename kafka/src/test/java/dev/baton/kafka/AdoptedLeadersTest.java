@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -32,6 +33,8 @@ import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMar
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -161,6 +164,27 @@ class AdoptedLeadersTest extends OnFakeRealm {
 
     assertThat(answer.markers().getFirst().topics().getFirst().partitions().getFirst().errorCode())
         .isEqualTo(expected.code());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ADOPTED, 12, INVALID_RECORD",
+    "ADOPTED, 10, INVALID_RECORD",
+    "SHADOWING, 12, NOT_LEADER_OR_FOLLOWER"
+  })
+  void aTransactionOfKafkasIsRefusedWithNoFatalError(
+      Upstream.Phase phase, int version, Errors expected) throws IOException {
+    realm.beginAdoption();
+    realm.reroute(TOPIC, 0, route -> route.setUpstream(Upstream.newBuilder().setPhase(phase)));
+    var batch =
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE, 7, (short) 0, 0, new SimpleRecord(new byte[1]));
+
+    var answer =
+        client.call(
+            produce(0, batch).setTransactionalId("payments"), version, ProduceResponseData.class);
+
+    assertThat(Errors.forCode(only(answer).errorCode())).isEqualTo(expected);
   }
 
   static class AnyBroker implements KafkaSide {

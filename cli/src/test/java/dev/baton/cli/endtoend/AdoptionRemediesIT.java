@@ -249,6 +249,7 @@ class AdoptionRemediesIT {
       }
       both.move("release", "--accept=clients", "--accept=health");
       assertRefused(producer);
+      producer.abortTransaction();
       restarted.initTransactions();
     }
     assertThat(read(FIRST)).isEmpty();

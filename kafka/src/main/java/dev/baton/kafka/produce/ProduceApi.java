@@ -32,6 +32,7 @@ import org.apache.kafka.common.errors.InvalidRequiredAcksException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.requests.ApiError;
 import org.jspecify.annotations.Nullable;
 
 /** Produce. Every batch waits for its quorum, whatever its {@code acks}, on whichever node. */
@@ -171,7 +172,7 @@ public final class ProduceApi {
     @Override
     public void run() {
       List<PartitionWrite> writes = message.writes;
-      if (awaitFeatureLevel() || (ruled ? awaitCatalogToRefuse() : awaitRules())) {
+      if (awaitTransactionGate() || (ruled ? awaitCatalogToRefuse() : awaitRules())) {
         return;
       }
       traffic.received(exchange.client());
@@ -186,20 +187,28 @@ public final class ProduceApi {
       partDone();
     }
 
-    /** Refuses a transaction's batches below their level. On true this step will run again. */
-    private boolean awaitFeatureLevel() {
-      if (message.transactionalId() == null || TransactionGate.isOpen(mirror)) {
+    /** Refuses a transaction's batches while Baton takes none. On true this step will run again. */
+    private boolean awaitTransactionGate() {
+      if (message.transactionalId() == null || TransactionGate.takesBatches(mirror)) {
         return false;
       }
       if (exchange.awaitCatalog()) {
         return true;
       }
-      Errors error =
-          exchange.isCatalogConfirmed()
-              ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED
-              : Errors.NOT_LEADER_OR_FOLLOWER;
-      refuseTopics((_, _) -> error);
+      for (PartitionWrite write : message.writes) {
+        PartitionId partition = MetadataCache.partition(topicOf(write), write.index);
+        if (!write.hasFailed()) {
+          refuseUnsent(write, TransactionGate.refusalOfBatch(mirror, exchange, partition));
+        }
+      }
       return false;
+    }
+
+    private void refuseUnsent(PartitionWrite write, ApiError refusal) {
+      write.fail(refusal.error(), refusal.message());
+      if (refusal.error().exception() instanceof RetriableException) {
+        exchange.client().refusedBatches().onRefusedUnnoted();
+      }
     }
 
     /** A batch may have outgrown its limit when it was recompressed. */
@@ -252,10 +261,7 @@ public final class ProduceApi {
       for (PartitionWrite write : message.writes) {
         Errors error = check.of(write.topicName, write.topicId);
         if (error != Errors.NONE) {
-          write.fail(error, null);
-          if (error.exception() instanceof RetriableException) {
-            exchange.client().refusedBatches().onRefusedUnnoted();
-          }
+          refuseUnsent(write, new ApiError(error, null));
         }
       }
     }

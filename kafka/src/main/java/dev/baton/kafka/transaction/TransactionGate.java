@@ -1,6 +1,10 @@
 package dev.baton.kafka.transaction;
 
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Route;
 import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.ClientCall;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
@@ -14,7 +18,9 @@ import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses transactions below their feature level. A producer is stopped at its first request, in a
@@ -36,6 +42,24 @@ public final class TransactionGate {
   /** Only a confirmed catalog proves that it is closed, as the level may just have been raised. */
   public static boolean isOpen(Mirror mirror) {
     return mirror.catalog().featureLevel() >= FeatureLevel.TRANSACTIONS;
+  }
+
+  /** Until an adopted Kafka is retired, only its coordinators know the producers. */
+  public static boolean takesBatches(Mirror mirror) {
+    return isOpen(mirror) && !Adoptions.isUnderWay(mirror.catalog().adoptedKafka());
+  }
+
+  /** The answer unless {@link #takesBatches}. In an adoption its producer can abort, and go on. */
+  public static ApiError refusalOfBatch(
+      Mirror mirror, Exchange exchange, @Nullable PartitionId partition) {
+    Route route = partition == null ? null : mirror.route(partition);
+    if (exchange.isCatalogConfirmed() && !isOpen(mirror)) {
+      return new ApiError(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, null);
+    }
+    return !exchange.isCatalogConfirmed() || route == null || Routes.isOnKafka(route)
+        ? new ApiError(Errors.NOT_LEADER_OR_FOLLOWER, null)
+        : new ApiError(
+            Errors.INVALID_RECORD, "Baton takes no transactions until `baton retire kafka`");
   }
 
   /** On false the request has been answered, or will be served again. */
