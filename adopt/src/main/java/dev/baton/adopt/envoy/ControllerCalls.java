@@ -78,11 +78,24 @@ final class ControllerCalls {
             new AlterPartitionReassignmentsRequestData()
                 .setTimeoutMs(TIMEOUT_MS)
                 .setTopics(List.copyOf(topics.values())));
-    sendAfter(lane, first, request);
+    sendAfter(lane, first, List.of(request));
   }
 
-  void sendAfter(String lane, CompletableFuture<?> first, AbstractRequest.Builder<?> request) {
-    var _ = watch(lane, request.apiKey(), first.thenCompose(_ -> errorsOf(lane, request)));
+  /** They go in order, and none waits for the answer to another. */
+  void sendAfter(
+      String lane, CompletableFuture<?> first, List<AbstractRequest.Builder<?>> requests) {
+    // The lane is busy from now on.
+    var _ =
+        watch(
+            lane,
+            requests.getFirst().apiKey(),
+            first.thenApply(
+                _ -> {
+                  for (AbstractRequest.Builder<?> request : requests) {
+                    var _ = send(lane, request);
+                  }
+                  return Set.of();
+                }));
   }
 
   void elect(String lane, List<TopicPartition> partitions) {

@@ -49,7 +49,9 @@ public record RetiredTopics(KafkaView view, Catalog catalog) {
   List<TopicImage> toDelete() {
     return theirs()
         .filter(
-            it -> lacksCounterpart(it) ? isExpected(it) : isPlaceholder(it.name()) && isLarger(it))
+            it ->
+                (lacksCounterpart(it) && isExpected(it))
+                    || ((isPlaceholder(it.name()) || lacksMark(it)) && isLarger(it)))
         .toList();
   }
 
@@ -110,7 +112,7 @@ public record RetiredTopics(KafkaView view, Catalog catalog) {
   }
 
   private boolean isLarger(TopicImage topic) {
-    Topic ours = counterpartOf(topic.id(), topic.name());
+    Topic ours = catalog.topic(topic.name());
     return ours != null && topic.partitions().size() > ours.getFirstLegsCount();
   }
 

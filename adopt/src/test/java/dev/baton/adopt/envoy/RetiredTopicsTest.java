@@ -6,13 +6,16 @@ import dev.baton.adopt.BothSides;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.testing.Samples;
 import dev.baton.groups.request.TopicIds;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metadata.PartitionChangeRecord;
+import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.image.TopicImage;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +95,26 @@ class RetiredTopicsTest {
 
     assertThat(both().describes("fresh")).isTrue();
     assertAgreed();
+  }
+
+  @Test
+  void aTopicThatKafkaAutoCreatedTooLargeIsReplacedInOneTurn() {
+    Leg leg = Samples.leg(1, Samples.CLUSTER, List.of(7));
+    sides.topics.add(topic("fresh", 0).addFirstLegs(leg).build());
+    Uuid fresh = createOnBatonNode("fresh");
+    sides.log(
+        new PartitionRecord()
+            .setTopicId(fresh)
+            .setPartitionId(1)
+            .setReplicas(List.of(7))
+            .setIsr(List.of(7)));
+
+    assertThat(
+            new TopicRequests(both(), _ -> null, List.of(7))
+                .of(both().toDelete(), both().toExtend()))
+        .map(it -> it.apiKey())
+        .containsExactly(ApiKeys.DELETE_TOPICS, ApiKeys.CREATE_TOPICS);
+    assertThat(lateChange()).isEmpty();
   }
 
   @Test
