@@ -2,6 +2,7 @@ package dev.baton.adopt.importer;
 
 import dev.baton.adopt.importer.KafkaSource.Batches;
 import dev.baton.adopt.importer.KafkaSource.Wanted;
+import dev.baton.adopt.link.EndMarker;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.core.proto.Import;
 import dev.baton.core.proto.ImportState;
@@ -145,8 +146,19 @@ final class Copy {
     return take(highWatermark, IMPORT_BYTES);
   }
 
-  Import.Builder takeTail() {
-    return take(Long.MAX_VALUE, Long.MAX_VALUE);
+  /** {@code storedTo} is the offset that Baton's next batch would get without the tail. */
+  Import.Builder takeTail(long storedTo) {
+    Import.Builder tail = take(Long.MAX_VALUE, Long.MAX_VALUE);
+    if (fetchedTo <= Math.max(storedTo, logStart)) {
+      return tail;
+    }
+    if (tail.getBatchesCount() == 0) {
+      tail.addBatchesBuilder().setBaseOffset(fetchedTo - 1).setCount(1).setLeaderEpoch(lastEpoch);
+    }
+    int last = tail.getBatchesCount() - 1;
+    return tail.getBatches(last).getPayload().isEmpty()
+        ? tail.setBatches(last, EndMarker.fill(tail.getBatchesBuilder(last)))
+        : tail;
   }
 
   void discard() {

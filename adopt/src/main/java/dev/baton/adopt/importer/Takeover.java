@@ -303,7 +303,9 @@ final class Takeover {
       survey(from, seen, oldLeader);
     } else {
       var proof = UpstreamChange.Prove.newBuilder().setEpoch(seen.leaderEpoch());
-      proof.setTail(from.takeTail());
+      // An earlier cut may have left a gap at the end.
+      proof.setTail(
+          from.takeTail(Math.max(context.logs.endOffset(id), upstream.getAdoptedOffset())));
       write(change().setProve(proof), _ -> dropCopy());
     }
   }

@@ -1,5 +1,6 @@
 package dev.baton.adopt.report;
 
+import dev.baton.adopt.link.EndMarker;
 import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.kafka.wire.StoredRecords;
 import java.nio.ByteBuffer;
@@ -117,7 +118,7 @@ final class LogCursor {
     aborted.clear();
     aborted.addAll(page.aborted());
     for (RecordBatch batch : page.batches()) {
-      if (batch.nextOffset() > nextOffset && batch.countOrNull() > 0) {
+      if (batch.nextOffset() > nextOffset && batch.countOrNull() > 0 && !EndMarker.is(batch)) {
         batches.add(batch);
       }
       nextOffset = Math.max(nextOffset, batch.nextOffset());

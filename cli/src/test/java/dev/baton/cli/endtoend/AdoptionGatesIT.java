@@ -154,6 +154,11 @@ class AdoptionGatesIT {
             "%o")) {
       both.move("start", "--from", "kafka", "--to", "new", "--hold");
       assertThat(AdoptedKafka.readCommitted(kafka.bootstrap(), ORDERS.getFirst())).hasSize(1);
+      assertThat(Program.run("kcat", "-b", kafka.bootstrap(), "-Q", "-t", "orders:0:-1"))
+          .contains("offset 3");
+      realm.baton("move", "report");
+      both.move("back");
+      both.move("start", "--from", "kafka", "--to", "new", "--hold");
       Map<String, Object> config = Map.of("bootstrap.servers", kafka.bootstrap());
       try (var producer =
           new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {

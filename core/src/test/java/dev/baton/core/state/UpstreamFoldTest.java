@@ -33,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UpstreamFoldTest {
   private static final int EPOCH = 4;
@@ -68,15 +67,6 @@ class UpstreamFoldTest {
 
     adopt(from(14));
     assertThat(produce().getOffset()).isEqualTo(14);
-  }
-
-  @Test
-  @ExpectedToFail(value = "empty batches are not stored", withExceptions = AssertionError.class)
-  void aLogThatEndsInAnEmptyBatchKeepsItsEnd() {
-    copy(from(0, batch(0, 2), batch(2, 2).clearPayload()));
-    adopt(from(4));
-
-    assertThat(state.data().endOffset()).isEqualTo(4);
   }
 
   @Test
