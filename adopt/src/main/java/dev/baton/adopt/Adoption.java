@@ -276,7 +276,7 @@ public final class Adoption implements KafkaSide, AutoCloseable {
       relay = new KafkaRelay(kafka);
       var standbys = new Standbys(broker.scheduler());
       standbyPort = new StandbyPort(broker, standbys);
-      importer = Importer.start(broker, kafka, standbys, loop);
+      importer = Importer.start(broker, adopter, kafka, standbys, loop);
       groups = new GroupImport(broker, adopter, kafka, relay, importer);
       outlook = new Outlook(broker, adopter, kafka, survey, groups::routeOf, listeners, loop);
       adopter.attach(outlook);

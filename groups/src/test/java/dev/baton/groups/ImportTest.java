@@ -158,6 +158,25 @@ final class ImportTest extends RealmFixture {
   }
 
   @Test
+  void aGroupComesInPartsThatMayBeRepeatedAfterAFailover() {
+    var joined = onKafka.subscribe("m", Connection.TOPIC);
+    for (var leader : List.of(realm.two, realm.one)) {
+      for (ImportedGroup.Record record : page(40).getGroups(0).getRecordsList()) {
+        store(
+            ImportPage.newBuilder()
+                .setPartition(PARTITION)
+                .addGroups(ImportedGroup.newBuilder().setName(GROUP).addRecords(record)));
+      }
+      shard.handOff(leader);
+    }
+    store(ImportPage.newBuilder().setPartition(PARTITION).setLast(true));
+
+    var answer = new Connection(realm.two).beat(Connection.staying(joined));
+    assertThat(answer.errorCode()).isZero();
+    assertThat(answer.memberEpoch()).isEqualTo(joined.memberEpoch());
+  }
+
+  @Test
   void aKip848MemberThatNeverComesExpires() {
     var joined = onKafka.subscribe("m", Connection.TOPIC);
     store(page(40));

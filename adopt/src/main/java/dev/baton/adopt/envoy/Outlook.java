@@ -158,7 +158,7 @@ public final class Outlook implements Adopter.KafkaSide {
         survey
             .configs()
             .thenAcceptBoth(
-                survey.examine(theirs),
+                survey.examine(theirs, broker.scheduler().wallClockMs()),
                 (fresh, outcome) ->
                     loop.execute(
                         () -> {

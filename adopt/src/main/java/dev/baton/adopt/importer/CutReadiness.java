@@ -1,21 +1,18 @@
 package dev.baton.adopt.importer;
 
-import static java.util.stream.Collectors.toSet;
-
 import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.adopt.link.KafkaWriter;
 import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Inspection.Verdict;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.ImportState;
-import dev.baton.core.proto.KafkaProducer;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.UpstreamChange;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * must be near Kafka's end, and pass the checks that its batches call for.
  *
  * <ul>
- *   <li>If it has transactions, none of the partition's producers may still have a transactional
- *       id. Kafka's coordinator would send its markers to Baton, and the producer would hang.
+ *   <li>If it has transactions, no transactional producer may have written since the move's plan.
+ *       See {@link KafkaWriter}.
  *   <li>If it met a gap or a cleaned batch, it may have missed the tombstone or the marker of what
  *       it had read before. No time rules that out, as each broker cleans by itself, under configs
  *       that change. So it is compared with Kafka's log, and discarded if it means something else.
@@ -141,23 +138,13 @@ final class CutReadiness {
     }
     asking = true;
     context.surveys++;
-    Consumer<Optional<List<String>>> done =
+    context.kafka.transactionalIds(
+        seen,
+        context.logs.plannedAtMs(id) - KafkaWriter.CUT_IDLE_MS,
         answer -> {
           context.surveys--;
           answer.ifPresent(ids -> noteTransactions(ids, toOffset));
           endTurn(liveTransactions.isPresent() ? OBSTACLE_RETRY_MS : RETRY_MS);
-        };
-    context.kafka.producers(
-        seen.leader(),
-        seen,
-        listed -> {
-          List<KafkaProducer> producers = listed.orElse(List.of());
-          if (producers.isEmpty()) {
-            done.accept(listed.map(_ -> List.of()));
-          } else {
-            context.kafka.transactionalIds(
-                producers.stream().map(KafkaProducer::getId).collect(toSet()), done);
-          }
         });
   }
 
@@ -166,8 +153,8 @@ final class CutReadiness {
         ids.stream()
             .findFirst()
             .map(
-                ("the transactional producer '%s' writes to it, and would hang after the cut. Stop"
-                        + " it, and wait for Kafka's producer.id.expiration.ms")
+                ("the transactional producer '%s' writes to it, and would fail after the cut. Stop"
+                        + " it, cancel the move, and start that again a minute later")
                     ::formatted);
     if (ids.isEmpty()) {
       noTransactionsTo = toOffset;

@@ -8,6 +8,7 @@ import dev.baton.adopt.importer.KafkaSource.Role;
 import dev.baton.adopt.importer.KafkaSource.Wanted;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaView;
+import dev.baton.adopt.link.KafkaWriter;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
@@ -218,8 +219,6 @@ final class GroupCut {
             retry("the end of Kafka's log cannot be read", this::step);
           } else if (log.nextOffset() < best.offset()) {
             readTail(seen, best);
-          } else if (log.hasOpenTransaction()) {
-            retry("a transaction with offsets is open in Kafka", this::step);
           } else {
             sort().ifPresent(pages -> lock(seen, pages));
           }
@@ -321,7 +320,7 @@ final class GroupCut {
               : fetched;
       got.batches().forEach(log::add);
     } catch (RuntimeException e) {
-      giveWay(e);
+      giveWay(String.valueOf(e.getMessage()));
       return;
     }
     failures = ready ? 0 : failures;
@@ -330,17 +329,22 @@ final class GroupCut {
 
   /** Without pages, it has arranged the next step itself. */
   private Optional<List<List<ImportPage>>> sort() {
+    // A cut between two transactions would lose nothing, but their producer could not go on.
+    if (log.hasTransactionSince(scheduler.wallClockMs() - KafkaWriter.CUT_IDLE_MS)) {
+      giveWay("a transactional producer commits their offsets, and `baton move plan` names it");
+      return Optional.empty();
+    }
     try {
       return Optional.of(target.sort(log));
     } catch (RuntimeException e) {
-      giveWay(e);
+      giveWay(String.valueOf(e.getMessage()));
       return Optional.empty();
     }
   }
 
-  private void giveWay(RuntimeException cause) {
+  private void giveWay(String cause) {
     ready = false;
-    retry(String.valueOf(cause.getMessage()), this::step);
+    retry(cause, this::step);
   }
 
   /** Warns once of a cause that lasts. */

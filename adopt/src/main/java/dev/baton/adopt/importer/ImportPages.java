@@ -41,7 +41,7 @@ final class ImportPages {
 
   private static final int PAGE_BYTES = 1 << 20;
 
-  /** More would not fit a call between nodes. Such a group keeps its offsets, and rebalances. */
+  /** More would not fit a call between nodes, so a larger group comes in parts. */
   private static final int MAX_MEMBERSHIP_BYTES = 4 << 20;
 
   /** The pages for one shard. */
@@ -100,15 +100,33 @@ final class ImportPages {
         (name, group) -> {
           Pile pile = piles.get(PartitionId.shardOf(name).index());
           List<ImportedGroup.Offset> offsets = List.copyOf(group.getOffsetsList());
-          if (group.clearOffsets().build().getSerializedSize() <= MAX_MEMBERSHIP_BYTES) {
-            pile.add(group.build());
-          }
+          addMembers(group, pile);
           for (int from = 0; from < offsets.size(); from += MAX_OFFSETS) {
             var some = offsets.subList(from, Math.min(from + MAX_OFFSETS, offsets.size()));
             pile.add(ImportedGroup.newBuilder().setName(name).addAllOffsets(some).build());
           }
         });
     return piles.stream().map(Pile::close).toList();
+  }
+
+  private static void addMembers(ImportedGroup.Builder group, Pile pile) {
+    var part = ImportedGroup.newBuilder().setName(group.getName());
+    int bytes = 0;
+    for (ImportedGroup.Record record : group.getRecordsList()) {
+      if (record.getSerializedSize() > MAX_MEMBERSHIP_BYTES) {
+        throw new KafkaException(
+            "the members of the classic group '%s' take over %d MiB; stop some until it has moved"
+                .formatted(group.getName(), MAX_MEMBERSHIP_BYTES >> 20));
+      }
+      if (bytes + record.getSerializedSize() > MAX_MEMBERSHIP_BYTES) {
+        pile.add(part.build());
+        part.clearRecords();
+        bytes = 0;
+      }
+      part.addRecords(record);
+      bytes += record.getSerializedSize();
+    }
+    pile.add(part.build());
   }
 
   private void add(ByteString key, ByteString value) {

@@ -3,12 +3,14 @@ package dev.baton.adopt.importer;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.report.LogComparisons;
 import dev.baton.adopt.standby.Standbys;
+import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.UpstreamChange;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -48,13 +51,13 @@ public final class Importer implements AutoCloseable {
 
   /** Call it on the protocol loop, which {@code loop} runs tasks on. */
   public static Importer start(
-      Broker broker, KafkaCluster cluster, Standbys standbys, Executor loop) {
+      Broker broker, Adopter adopter, KafkaCluster cluster, Standbys standbys, Executor loop) {
     var kafka = new LinkedSource(broker, cluster, loop);
     var context =
         new Context(
             broker.self().getId(),
             broker.scheduler(),
-            new BrokerLogs(broker, new LogComparisons(broker, cluster, loop)),
+            new BrokerLogs(broker, adopter, new LogComparisons(broker, cluster, loop)),
             kafka,
             standbys);
     var importer =
@@ -128,7 +131,8 @@ public final class Importer implements AutoCloseable {
     }
   }
 
-  private record BrokerLogs(Broker broker, LogComparisons comparisons) implements LocalLogs {
+  private record BrokerLogs(Broker broker, Adopter adopter, LogComparisons comparisons)
+      implements LocalLogs {
     @Override
     public @Nullable Route route(PartitionId id) {
       return broker.route(id);
@@ -142,6 +146,16 @@ public final class Importer implements AutoCloseable {
     @Override
     public long startOffset(PartitionId id) {
       return broker.startOffset(id);
+    }
+
+    @Override
+    public long plannedAtMs(PartitionId id) {
+      Move move = adopter.move();
+      return Optional.ofNullable(route(id))
+          .map(it -> it.getUpstream().getWish())
+          .filter(it -> it.getOnBaton() && it.getMoveId() == move.getId())
+          .map(_ -> move.getStartedMs())
+          .orElse(0L);
     }
 
     @Override

@@ -1,13 +1,13 @@
 package dev.baton.adopt.importer;
 
 import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.adopt.link.KafkaWriter;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.KafkaProducer;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -88,8 +88,9 @@ interface KafkaSource {
   void producers(
       int broker, KafkaPartition partition, Consumer<Optional<List<KafkaProducer>>> done);
 
-  /** The transactional ids that Kafka's coordinators know for these producers. */
-  void transactionalIds(Set<Long> producers, Consumer<Optional<List<String>>> done);
+  /** The transactional ids of the producers that are {@link KafkaWriter#isActiveSince} then. */
+  void transactionalIds(
+      KafkaPartition partition, long sinceMs, Consumer<Optional<List<String>>> done);
 
   /** Kafka refuses if the partition has changed since it was seen. */
   void setIsr(KafkaPartition seen, List<Integer> isr, Consumer<Boolean> done);

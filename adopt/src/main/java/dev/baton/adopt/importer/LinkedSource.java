@@ -4,6 +4,7 @@ import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaView;
+import dev.baton.adopt.link.KafkaWriter;
 import dev.baton.core.api.RealmView;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -36,6 +36,7 @@ import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
+import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -291,6 +292,23 @@ final class LinkedSource implements KafkaSource {
   @Override
   public void producers(
       int broker, KafkaPartition partition, Consumer<Optional<List<KafkaProducer>>> done) {
+    describeProducers(
+        broker,
+        partition,
+        listed ->
+            done.accept(listed.map(all -> all.stream().map(LinkedSource::positionOf).toList())));
+  }
+
+  private static KafkaProducer positionOf(ProducerState producer) {
+    return KafkaProducer.newBuilder()
+        .setId(producer.producerId())
+        .setEpoch(producer.producerEpoch())
+        .setNextSequence((producer.lastSequence() + 1) & Integer.MAX_VALUE)
+        .build();
+  }
+
+  private void describeProducers(
+      int broker, KafkaPartition partition, Consumer<Optional<List<ProducerState>>> done) {
     var topic =
         new DescribeProducersRequestData.TopicRequest()
             .setName(partition.topic())
@@ -308,22 +326,34 @@ final class LinkedSource implements KafkaSource {
             complain(partition.name(), Errors.forCode(found.errorCode()).exception());
             throw Errors.forCode(found.errorCode()).exception();
           }
-          return found.activeProducers().stream()
-              .map(
-                  it ->
-                      KafkaProducer.newBuilder()
-                          .setId(it.producerId())
-                          .setEpoch(it.producerEpoch())
-                          .setNextSequence((it.lastSequence() + 1) & Integer.MAX_VALUE)
-                          .build())
-              .toList();
+          return found.activeProducers();
         },
         done);
   }
 
   @Override
-  public void transactionalIds(Set<Long> producers, Consumer<Optional<List<String>>> done) {
-    var request = new ListTransactionsRequestData().setProducerIdFilters(List.copyOf(producers));
+  public void transactionalIds(
+      KafkaPartition partition, long sinceMs, Consumer<Optional<List<String>>> done) {
+    describeProducers(
+        partition.leader(),
+        partition,
+        listed -> {
+          List<Long> active =
+              listed.orElse(List.of()).stream()
+                  .map(KafkaWriter::new)
+                  .filter(it -> it.isActiveSince(sinceMs))
+                  .map(KafkaWriter::producerId)
+                  .toList();
+          if (active.isEmpty()) {
+            done.accept(listed.map(_ -> List.of()));
+          } else {
+            listTransactions(active, done);
+          }
+        });
+  }
+
+  private void listTransactions(List<Long> producers, Consumer<Optional<List<String>>> done) {
+    var request = new ListTransactionsRequestData().setProducerIdFilters(producers);
     List<Node> brokers = cluster.view().liveBrokers();
     var answers = new ArrayList<List<String>>();
     var gather = new Gather();

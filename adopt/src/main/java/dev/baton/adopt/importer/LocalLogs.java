@@ -17,6 +17,9 @@ interface LocalLogs {
 
   long endOffset(PartitionId id);
 
+  /** When the move that takes the partition passed its plan, by the wall clock, or else zero. */
+  long plannedAtMs(PartitionId id);
+
   /** Compares the copy with Kafka's log by what they mean, while the answer is wanted. */
   void check(PartitionId id, BooleanSupplier isWanted, Consumer<Compared> done);
 

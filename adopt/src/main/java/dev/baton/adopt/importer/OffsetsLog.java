@@ -38,6 +38,7 @@ public final class OffsetsLog {
   private long nextOffset;
   private int lastEpoch = -1;
   private long bytes;
+  private long lastMarkerMs = Long.MIN_VALUE;
 
   OffsetsLog(long startOffset) {
     nextOffset = startOffset;
@@ -82,8 +83,9 @@ public final class OffsetsLog {
     return MemoryRecords.readableRecords(ByteBuffer.wrap(fetched.getPayload().toByteArray()));
   }
 
-  boolean hasOpenTransaction() {
-    return !undecided.isEmpty();
+  /** Whether one is open, or has ended since then by Kafka's clock. */
+  boolean hasTransactionSince(long timeMs) {
+    return !undecided.isEmpty() || lastMarkerMs >= timeMs;
   }
 
   void forEach(BiConsumer<ByteString, ByteString> visitor) {
@@ -92,6 +94,7 @@ public final class OffsetsLog {
 
   private void add(RecordBatch batch, Record record) {
     if (batch.isControlBatch()) {
+      lastMarkerMs = batch.maxTimestamp();
       Map<ByteString, Value> decided = undecided.remove(batch.producerId());
       if (decided != null && ControlRecordType.parse(record.key()) == ControlRecordType.COMMIT) {
         decided.forEach(this::put);

@@ -11,6 +11,7 @@ import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.adopt.link.KafkaView;
+import dev.baton.adopt.link.KafkaWriter;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.model.Sizes;
@@ -63,7 +64,7 @@ public final class KafkaSurvey implements AutoCloseable {
   public record Outcome(
       List<Check> checks, Map<TopicPartition, Long> bytes, Map<TopicPartition, Long> commitBytes) {}
 
-  private record Writer(TopicPartition partition, long producerId, boolean inTransaction) {}
+  private record Writer(String topic, KafkaWriter producer) {}
 
   private final KafkaCluster kafka;
   private final KafkaLink toBrokers;
@@ -90,10 +91,9 @@ public final class KafkaSurvey implements AutoCloseable {
   }
 
   /** What running clients and the partitions' own state have against taking them. */
-  public CompletableFuture<Outcome> examine(List<KafkaPartition> taken) {
+  public CompletableFuture<Outcome> examine(List<KafkaPartition> taken, long wallClockMs) {
     KafkaView view = kafka.view();
     var transactions = transactionalIds(view.liveBrokers());
-    var writers = writers(view.liveBrokers(), taken);
     var groups = groups(view.liveBrokers());
     var commits =
         groups.thenCompose(
@@ -106,7 +106,9 @@ public final class KafkaSurvey implements AutoCloseable {
                             .map(ListedGroup::groupId)
                             .toList()));
     List<KafkaPartition> ofGroups = offsetsPartitions(view);
-    var formats = oldFormats.among(Stream.concat(taken.stream(), ofGroups.stream()).toList(), view);
+    List<KafkaPartition> all = Stream.concat(taken.stream(), ofGroups.stream()).toList();
+    var writers = writers(view.liveBrokers(), all);
+    var formats = oldFormats.among(all, view);
     var sizes = sizes(view.liveBrokers());
     return CompletableFuture.allOf(transactions, writers, commits, sizes, formats)
         .thenApply(
@@ -115,16 +117,15 @@ public final class KafkaSurvey implements AutoCloseable {
                   Stream.of(transactions.join(), writers.join(), groups.join(), sizes.join())
                       .flatMap(it -> it.firstMissing().stream());
 
+              var transactional = transactional(transactions.join(), writers.join(), wallClockMs);
               return new Outcome(
                   List.of(
                       check(
                           "brokers",
                           silent,
                           "all " + view.liveBrokers().size() + " that are up answer"),
-                      check(
-                          "transactions",
-                          transactional(transactions.join(), writers.join()),
-                          "no transactional producer writes to these partitions"),
+                      transactional.toTopics(),
+                      transactional.toGroups(),
                       ofGroups(groups.join(), commits.join(), ofGroups.size()),
                       formats(formats.join()),
                       Check.of(
@@ -184,19 +185,15 @@ public final class KafkaSurvey implements AutoCloseable {
         .map(it -> it.name() + " would wait, as Kafka is reassigning it or lacks a replica");
   }
 
-  private static Stream<String> transactional(
-      Answers<Map<Long, String>> transactions, Answers<List<Writer>> writers) {
+  private static TransactionalWriters transactional(
+      Answers<Map<Long, String>> transactions, Answers<List<Writer>> writers, long wallClockMs) {
     var ids = new HashMap<Long, String>();
     transactions.given().values().forEach(ids::putAll);
-    return writers.given().values().stream()
+    var found = new TransactionalWriters(ids, wallClockMs);
+    writers.given().values().stream()
         .flatMap(List::stream)
-        .filter(it -> it.inTransaction() || ids.containsKey(it.producerId()))
-        .map(
-            it ->
-                "the transactional producer '%s' writes to %s, and would hang after the cut"
-                    .formatted(
-                        ids.getOrDefault(it.producerId(), "" + it.producerId()),
-                        it.partition().topic()));
+        .forEach(it -> found.add(it.topic(), it.producer()));
+    return found;
   }
 
   private static CompletableFuture<Answers<Map<String, String>>> configsOf(
@@ -277,13 +274,9 @@ public final class KafkaSurvey implements AutoCloseable {
           for (var topic : ((DescribeProducersResponseData) response.data()).topics()) {
             for (var partition : topic.partitions()) {
               Errors.forCode(partition.errorCode()).maybeThrow();
-              var name = new TopicPartition(topic.name(), partition.partitionIndex());
               partition
                   .activeProducers()
-                  .forEach(
-                      it ->
-                          writers.add(
-                              new Writer(name, it.producerId(), it.currentTxnStartOffset() >= 0)));
+                  .forEach(it -> writers.add(new Writer(topic.name(), new KafkaWriter(it))));
             }
           }
           return writers;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.adopt.BothSides;
 import dev.baton.adopt.importer.KafkaSource.Role;
 import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.adopt.link.KafkaWriter;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
@@ -239,6 +242,25 @@ class GroupCutTest implements GroupCut.Target {
 
     assertThat(settle()).isEmpty();
     assertThat(kafka.isr).contains(100);
+  }
+
+  @Test
+  void aProducerBetweenTwoTransactionsKeepsThemThereAndIsTheNamedCause() {
+    var commit = new EndTransactionMarker(ControlRecordType.COMMIT, 0);
+    kafka.log.addAll(
+        KafkaBatches.of(
+            MemoryRecords.withEndTransactionMarker(
+                1, scheduler.wallClockMs(), 0, 7, (short) 0, commit)));
+    kafka.commit();
+    cut.stop();
+    cut = start();
+
+    scheduler.runFor(6_000);
+    assertThat(cut.isReady()).isFalse();
+    assertThat(cut.obstacle().orElseThrow()).contains("transactional producer");
+
+    scheduler.runFor(KafkaWriter.CUT_IDLE_MS);
+    assertThat(cut.isReady()).isTrue();
   }
 
   @Test

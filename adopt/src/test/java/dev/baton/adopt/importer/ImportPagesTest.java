@@ -20,13 +20,14 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.LegacyOffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.LegacyOffsetCommitValue;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.coordinator.group.generated.ShareGroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ShareGroupMetadataValue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** From the records of {@code __consumer_offsets} to what the shards are sent. */
 class ImportPagesTest {
@@ -49,10 +50,10 @@ class ImportPagesTest {
     addInTransaction(2, commit("aborted", 2));
     add(commit("overtaken", 5), record(key("deleted"), null));
     end(2, ControlRecordType.ABORT);
-    assertThat(log.hasOpenTransaction()).isTrue();
+    assertThat(log.hasTransactionSince(1)).isTrue();
     end(1, ControlRecordType.COMMIT);
 
-    assertThat(log.hasOpenTransaction()).isFalse();
+    assertThat(log.hasTransactionSince(1)).isFalse();
     assertThat(offsets()).containsExactlyInAnyOrder("committed=1", "overtaken=5");
   }
 
@@ -95,27 +96,29 @@ class ImportPagesTest {
   }
 
   @Test
-  void aGroupThatIsTooLargeForACallKeepsItsOffsets() {
+  void aGroupThatIsTooLargeForACallComesInParts() {
     add(commit("g", 4));
     for (int member = 0; member < 150; member++) {
       add(member("m" + member, "x".repeat(30_000)));
     }
 
-    assertThat(pages()).allMatch(it -> it.size() == 1 && it.getFirst().getSerializedSize() < 100);
     assertThat(offsets()).containsExactly("g=4");
-  }
-
-  @Test
-  @ExpectedToFail(value = "a group's members are one entry", withExceptions = AssertionError.class)
-  void aGroupThatIsTooLargeForACallKeepsItsMembers() {
-    for (int member = 0; member < 150; member++) {
-      add(member("m" + member, "x".repeat(30_000)));
-    }
-
     assertThat(pages().get(PartitionId.shardOf("g").index()))
+        .allMatch(it -> it.getSerializedSize() <= 4 << 20)
         .flatMap(ImportPage::getGroupsList)
         .flatMap(ImportedGroup::getRecordsList)
         .hasSize(150);
+  }
+
+  @Test
+  void aGroupThatCannotBeSplitIsNamedAndNotDropped() {
+    var member = new GroupMetadataValue.MemberMetadata().setSubscription(new byte[5 << 20]);
+    add(
+        record(
+            new GroupMetadataKey().setGroup("huge"),
+            new GroupMetadataValue().setMembers(List.of(member))));
+
+    assertThatThrownBy(this::pages).hasMessageContainingAll("'huge'", "over 4 MiB");
   }
 
   private static SimpleRecord member(String id, String clientId) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.adopt.importer.KafkaSource.Role;
+import dev.baton.adopt.link.KafkaWriter;
 import dev.baton.adopt.standby.Standbys;
 import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Inspection.Verdict;
@@ -58,6 +59,7 @@ class ImporterTest implements LocalLogs {
   private int repliesToLose;
   private Compared comparison = Compared.EQUAL;
   private long leaseEndMs;
+  private long plannedAtMs;
 
   @BeforeEach
   void shadow() {
@@ -432,6 +434,33 @@ class ImporterTest implements LocalLogs {
   }
 
   @Test
+  void aTransactionalProducerHoldsTheCutOnlyUntilAPlanHasFoundItIdle() {
+    kafka.producers.add(KafkaProducer.newBuilder().setId(8).build());
+    kafka.transactionalIds.put(8L, "payments");
+    kafka.lastMarkerMs = scheduler.wallClockMs();
+    kafka.append(
+        KafkaBatch.newBuilder().setTransactional(true).setPayload(ByteString.copyFromUtf8("t")));
+    kafka.commit();
+    scheduler.runFor(2 * KafkaWriter.IDLE_MS);
+    assertThat(state.route().getUpstream().getCaughtUp()).isFalse();
+
+    plannedAtMs = scheduler.wallClockMs();
+    scheduler.runFor(6_000);
+    adopt();
+  }
+
+  @Test
+  void aLogThatEndsInAnEmptyBatchKeepsItsEnd() {
+    kafka.append("cleaned");
+    kafka.empty(1);
+    kafka.commit();
+    settle();
+    adopt();
+
+    assertThat(state.data().endOffset()).isEqualTo(2);
+  }
+
+  @Test
   void aDeletionJustBeforeTheCutHolds() {
     join();
     kafka.logStart = 1;
@@ -482,6 +511,11 @@ class ImporterTest implements LocalLogs {
   @Override
   public long startOffset(PartitionId id) {
     return state.data().startOffset();
+  }
+
+  @Override
+  public long plannedAtMs(PartitionId id) {
+    return plannedAtMs;
   }
 
   @Override

@@ -41,6 +41,7 @@ final class ModelKafka implements KafkaSource {
   long logStart;
   long highWatermark;
   long followedTo;
+  long lastMarkerMs;
 
   /** The leader epoch that the broker has heard of. */
   int heardEpoch;
@@ -122,9 +123,12 @@ final class ModelKafka implements KafkaSource {
   }
 
   @Override
-  public void transactionalIds(Set<Long> producers, Consumer<Optional<List<String>>> done) {
+  public void transactionalIds(
+      KafkaPartition partition, long sinceMs, Consumer<Optional<List<String>>> done) {
     List<String> ids =
         producers.stream()
+            .map(KafkaProducer::getId)
+            .filter(_ -> lastMarkerMs >= sinceMs)
             .filter(transactionalIds::containsKey)
             .map(transactionalIds::get)
             .toList();

@@ -72,12 +72,28 @@ record KafkaPreflight(
   }
 
   /** The survey knows neither the move's terms nor what the operator has accepted. */
-  private Check weigh(Check check, Findings found) {
-    boolean movesCommits = KafkaWatch.takesGroups(move) && !found.commitBytes().isEmpty();
-    if (check.name().equals("coordinators") && check.result() != Result.OK && movesCommits) {
-      return Preflight.risk(accepted, Risk.CLIENTS, check.detail());
+  private List<Check> weigh(Findings found) {
+    boolean takesGroups = KafkaWatch.takesGroups(move);
+    var checks = new ArrayList<Check>();
+    var risks = new ArrayList<String>();
+    for (Check check : found.checks()) {
+      String warned = check.result() == Result.WARNING ? check.name() : "";
+      if (warned.equals("transactions")
+          || (warned.equals("coordinators") && takesGroups && !found.commitBytes().isEmpty())) {
+        risks.add(check.inOneLine().detail());
+      }
+      if (warned.equals("pipelines") && takesGroups) {
+        checks.add(new Check(check.name(), Result.BLOCKED, check.detail()));
+      } else {
+        checks.add(
+            check.name().equals("replication") ? unlessAccepted(Risk.REPLICATION, check) : check);
+      }
     }
-    return check.name().equals("replication") ? unlessAccepted(Risk.REPLICATION, check) : check;
+    // One word accepts them all, so one refusal must name them all.
+    if (!risks.isEmpty()) {
+      checks.add(Preflight.risk(accepted, Risk.CLIENTS, String.join("; and ", risks)));
+    }
+    return checks;
   }
 
   private Check unlessAccepted(Risk risk, Check check) {
@@ -167,7 +183,7 @@ record KafkaPreflight(
         conflict
             .map(work -> new Check("other work", Result.BLOCKED, work))
             .orElse(new Check("other work", Result.OK, "none is in the way")));
-    found.checks().stream().map(it -> weigh(it, found)).forEach(checks::add);
+    checks.addAll(weigh(found));
     if (new KafkaMove(move).isToBaton()) {
       checks.add(
           new Check(

@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 final class Moves {
   private static final int MAX_TOPIC_PATTERNS = 1_000;
   private static final long COUNT_PATIENCE_MS = 1_000;
+  private static final Reply CANCELLED = Replies.refused("the move was cancelled; start a new one");
   private static final Reply SPLIT_TOPICS =
       Replies.refused("Kafka's topics are released only whole; first start a move with no --share");
   private static final Reply NO_WAIT_LIMIT =
@@ -77,7 +78,7 @@ final class Moves {
         done,
         current -> {
           if (current.getWithKafka() && new KafkaMove(current).splitsTopics()) {
-            done.accept(SPLIT_TOPICS);
+            done.accept(current.getState() == Move.State.CANCELLED ? CANCELLED : SPLIT_TOPICS);
             return;
           }
           if (!current.getHold()) {
@@ -164,7 +165,7 @@ final class Moves {
           if (current.getState() == state) {
             reaffirm(current, done);
           } else if (current.getState() == Move.State.CANCELLED) {
-            done.accept(Replies.refused("the move was cancelled; start a new one"));
+            done.accept(CANCELLED);
           } else {
             write(current, current.toBuilder().setState(state).setId(current.getId() + 1), done);
           }

@@ -15,17 +15,14 @@ import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 
 /** Adds an adopted Kafka's groups to a running coordinator, with their members and generations. */
 public record ImportedMembers(KafkaShard kafka) {
-  /** A group's records are one entry of the log, so a group that exists has come whole before. */
+  /** Takes a group or a part of one. Each key has one record, so a repeat changes nothing. */
   public void add(ImportedGroup group) {
-    if (kafka.group(group.getName()) != null) {
-      return;
-    }
-    if (group.getRecordsCount() == 0) {
-      kafka.addGroupWithOnlyOffsets(group.getName());
-    } else {
+    if (group.getRecordsCount() > 0) {
       List<CoordinatorRecord> records =
           group.getRecordsList().stream().map(ImportedMembers::decode).toList();
       kafka.commit(new CoordinatorResult<>(records), KeyedWrite.newBuilder());
+    } else if (kafka.group(group.getName()) == null) {
+      kafka.addGroupWithOnlyOffsets(group.getName());
     }
   }
 

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Losses;
+import dev.baton.core.api.MovePlan.Check;
+import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.Risk;
@@ -255,6 +257,7 @@ class AdoptionStoriesTest extends Stories {
     Incarnation via = leader().process();
     this.<Reply>await(via, via.operator()::cancelMove);
     scenario.runFor(2_000);
+    assertThat(release().getReason()).contains("was cancelled");
 
     startHeldMove(100);
     adopt();
@@ -262,6 +265,20 @@ class AdoptionStoriesTest extends Stories {
 
     Optional<MoveStatus> status = await(via, via.operator()::moveStatus);
     assertThat(status.orElseThrow().wayBack().partitions()).isZero();
+  }
+
+  @Test
+  void anIdleTransactionalProducerNeedsTheOperatorsWordAndOneThatCommitsOffsetsBarsTheRelease() {
+    var kafka = new ScriptedKafka();
+    kafka.checks =
+        List.of(
+            new Check("transactions", Result.WARNING, "billing"),
+            new Check("pipelines", Result.WARNING, "relay"));
+
+    assertThat(startHeldMove(kafka, 100).getReason()).contains("billing", "--accept clients");
+    assertThat(startHeldMove(kafka, 100, Risk.CLIENTS).getStatus()).isEqualTo(Status.OK);
+    adopt();
+    assertThat(release(Risk.CLIENTS).getReason()).contains("relay");
   }
 
   @Test
@@ -432,15 +449,20 @@ class AdoptionStoriesTest extends Stories {
   }
 
   private void startHeldMove(int percent) {
+    Reply started = startHeldMove(new ScriptedKafka(), percent);
+    assertThat(started.getStatus()).as(started.getReason()).isEqualTo(Status.OK);
+  }
+
+  private Reply startHeldMove(ScriptedKafka kafka, int percent, Risk... accepted) {
     Incarnation via = leader().process();
-    via.operator().adopter().attach(new ScriptedKafka());
+    via.operator().adopter().attach(kafka);
     String to = route().getLeg().getCluster();
     var request =
         new Operator.MoveRequest(
-            "kafka", to, List.of(), List.of(), 0, 0, percent, false, true, List.of());
+            "kafka", to, List.of(), List.of(), 0, 0, percent, false, true, List.of(accepted));
     Reply started = await(via, done -> via.operator().startMove(request, done));
-    assertThat(started.getStatus()).as(started.getReason()).isEqualTo(Status.OK);
     scenario.runFor(1_000);
+    return started;
   }
 
   private Reply release(Risk... accepted) {

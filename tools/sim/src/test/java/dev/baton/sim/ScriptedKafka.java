@@ -3,6 +3,7 @@ package dev.baton.sim;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Adopter.KafkaSide.Compared;
 import dev.baton.core.api.Adopter.KafkaSide.Findings;
+import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.KafkaAnswer;
 import dev.baton.core.proto.KafkaQuestion;
@@ -17,6 +18,7 @@ import java.util.function.Function;
 final class ScriptedKafka implements Adopter.KafkaSide {
   Optional<KafkaAnswer> answer = Optional.of(KafkaAnswer.getDefaultInstance());
   boolean isCopied = true;
+  List<Check> checks = List.of();
 
   @Override
   public void ask(KafkaQuestion question, Consumer<Optional<KafkaAnswer>> done) {
@@ -46,7 +48,7 @@ final class ScriptedKafka implements Adopter.KafkaSide {
 
   @Override
   public void survey(List<PartitionId> taken, Consumer<Findings> done) {
-    done.accept(new Findings(List.of(), Map.of(), Map.of()));
+    done.accept(new Findings(checks, Map.of(), Map.of()));
   }
 
   @Override
