@@ -44,8 +44,10 @@ kafka-go's deliveries waited 46 s in the cuts, which was not traced.
 Seeds 1 to 30 passed, of which two found damage. In one run of `transactions-move` the pipeline had no error, but the bench failed: a Java consumer
 rejected every fetch for a minute. That build lacked "Give no Java consumer a rack in a leader hint", which fits. The run was not repeated.
 
-**The new limits of `scripts/faults waits` have not been seen to hold.** Its one run ended before any window was judged: after the freeze, a write of `FreshWriter` got no answer in 5 s.
-That write has no producer id, so the new leader probably holds it while the former one is silent. This was not traced. If so, the probe needs a producer id.
+The first run of `scripts/faults waits` under its new limits ended at the freeze, as a write of `FreshWriter` got no answer in 5 s. That write had no producer id, so the new leader held it for the 10 s in which
+the silent one may still have its producer's earlier batches. No node can know that a producer is new, as a cut-off leader may have met it unseen. So the probe was wrong.
+It now demands an idempotent write within 3 s, and a plain one within 13 s. After the freeze they took 0.9 and 10.8 s, and after the unplugging 0.8 and 10.6 s.
+In that run, with eight nodes on three cores, one window of 18 failed: a delivery waited 3.5 s in the move with no fault, while a build ran on the same cores.
 
 ## Kept, though these runs do not bear it out
 

@@ -69,8 +69,8 @@ node, beside ten well-behaved ones, on a heavily loaded machine:
 | Metadata with as many names as fit | 2.9 s, and peers took the node for dead | 64 ms | A string weighs 11 fields, of 250,000 |
 | Millions of empty compressed records | 2.8 s | 298 ms | A record weighs at least 128 bytes |
 
-Records that expand to the limit still hold their client loop for about 0.3 s there. Moving such requests to another
-thread would end that. It is not built.
+Records that expand to the limit still held their client loop for about 0.3 s there. Such requests
+[now go to another thread](bugs/expanding-records-hold-loop.md).
 
 A hundred clients that each asked for 32 MiB and read nothing were closed, and no other client failed. But others'
 writes waited up to 1.5 s and their fetches 2.8 s, in one run with ten times more runnable threads than cores. A fetch

@@ -16,6 +16,10 @@ however the process ends. After a reset the peer is silent, as behind a firewall
 **A proxy's orderly close** still looked like a crash. Now a close shows nothing while another member of the partition reaches that node, or while no other node of its cluster is in reach, as when a proxy
 between two clusters goes. So if a whole cluster is killed just after a handoff, a new connection's first batch without idempotence waits up to 10 s, as after a loss of power.
 
-**What remains.** A proxy that closes all the connections of one node, and of no other. Every other node then sees just what it sees at a crash.
+**A proxy that closes all the connections of one node**, and of no other, leaves the others with just what they see at a crash. So after a close they now ask for `/healthz` at its admin address (`LivenessProbe`).
+If it answers, it counts as silent. With real nodes behind such proxies, one of two cuts of 4 s called a forwarded batch unknown before that, and neither did after it.
+Each crash now costs every peer one refused connection.
 
-**Tests.** `PeerTransportTest.aConnectionThatIsResetDoesNot`, and in `PlainBatchesTest`, `andAcrossACutAtAProxyThatClosesItsConnectionsInOrder` and `aCloseIsNoCrashWhileAnotherMemberReachesTheLeader`.
+**What remains.** The same cut, if that address gives no answer within 500 ms, or is another machine's loopback. Nothing then tells it from a crash.
+
+**Tests.** `PeerTransportTest.aConnectionThatIsResetDoesNot`, and in `PlainBatchesTest`, `andAcrossACutAtAProxyThatClosesItsConnectionsInOrder`, `aCloseIsNoCrashWhileAnotherMemberReachesTheLeader` and `norIsACloseOfAllItsConnectionsIfItIsSeenToRun`. `LivenessProbeTest` has the question.

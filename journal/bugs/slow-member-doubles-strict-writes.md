@@ -5,8 +5,17 @@
 **How it showed.** With a minimum of 3 and one disk that synced in 400 ms, producers without idempotence stored 19 to 51 records twice in each round.
 0.7.0 does so too.
 
-**Cause.** By reading, `InSyncReplicas.holdsSeal` gives up 1 s after the oldest waiting write, which then gets `NOT_ENOUGH_REPLICAS_AFTER_APPEND`.
+**Cause.** Only the term that had stored a batch counted its copies. A seal waits 1 s for that, and then ends the term, so the batch got `NOT_ENOUGH_REPLICAS_AFTER_APPEND`.
+Stories showed the same after a short pause of the leader, or of a member.
 
-**Fix.** None yet.
+**Fix.** The node retries in its producer's place (`UnconfirmedBatch`). For up to 10 s it asks whoever leads to count the copies of all that has committed, as a leader does for an idempotent retry.
 
-**Test.** None.
+**Rejected.** A longer wait at the seal. It would stall the partition's other writes, and help no deposed leader.
+
+**Cost.** If a member stays away, such a batch gets its error after 10 to 15 s, and the producer's later answers wait behind it. As for an idempotent retry, a new member counts while it still copies
+the history that has the batch. A leader of an earlier release counts for no other node.
+
+**What remains.** After that wait the batch is stored and short of copies. Only that error is true then, and the producer repeats the batch.
+
+**Tests.** `MinInSyncStoriesTest.aSlowMemberFailsNoPlainBatchThatIsStored`, `norDoesAShortStall` and `aPlainBatchThatAMemberNeverGetsIsNotAcknowledged`.
+The tester's three rounds doubled 27, 19 and 36 records before the fix, and none after it (one run each).

@@ -20,6 +20,7 @@ Twenty new producers a second each sent six messages, while one node of three wa
 
 Four more runs, three of them of the last build, lost nothing, but no node was found slow in them.
 
-**What remains.** A handshake that ends in the instant of the close is still reset.
+A handshake that was under way at the close was still reset. So the port is no longer closed, but bound to an interface that does not exist (`SO_BINDTOIFINDEX`). The kernel then refuses new connections, and completes
+those that have begun. That needs no privilege from Linux 5.7. On an older one the port stays open, and the starved node drops its clients one by one. The runs above were not repeated.
 
-**Test.** `ConnectionTest.andTheFirstBatchThatKafkajsSendsThere` and `PortTest.aPauseTakesTheConnectionsThatTheKernelHasAccepted`.
+**Test.** `ConnectionTest.andTheFirstBatchThatKafkajsSendsThere`, `PortTest.aPauseTakesTheConnectionsThatTheKernelHasAccepted` and `andThoseWhoseHandshakeIsUnderWayThoughItRefusesNewOnes`.

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.kafka.memory.Limits;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -168,6 +169,26 @@ class MisbehaviourTest extends OnFakeRealm {
     assertThat(only(offender.receive(ProduceResponseData.class)).errorCode()).isZero();
     assertThat(realm.nowMs() - sentAtMs)
         .isGreaterThan(Limits.DECOMPRESSED_BYTES / Limits.EXPANDED_BYTES_PER_REST_MS * 9 / 10);
+  }
+
+  @Test
+  void theyAreExpandedOffTheLoopAndKeepTheirPlace() throws Exception {
+    var zeros = new SimpleRecord[64];
+    Arrays.fill(zeros, new SimpleRecord(new byte[1 << 20]));
+    long beforeNanos = decompressionNanos();
+    client.send(produce(0, MemoryRecords.withRecords(Compression.zstd().build(), zeros)), BY_NAME);
+    client.send(produce(0, batch(1)), BY_NAME);
+
+    assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isZero();
+    assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isEqualTo(64);
+    assertThat(decompressionNanos()).isGreaterThan(beforeNanos);
+  }
+
+  private static long decompressionNanos() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("decompression"))
+        .mapToLong(it -> ManagementFactory.getThreadMXBean().getThreadCpuTime(it.threadId()))
+        .sum();
   }
 
   private static FetchRequestData fetchAll() {

@@ -55,6 +55,11 @@ final class BatchChecker {
     }
   }
 
+  /** The check was given up, and says nothing of the batch. */
+  static final class TooMuchWork extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private static final FastThreadLocal<BatchChecker> OF_LOOP =
       new FastThreadLocal<>() {
         @Override
@@ -79,6 +84,7 @@ final class BatchChecker {
   private short transactionalEpoch;
 
   private long decompressedBytes;
+  private long workLeftBytes;
   private CompressionType lastCodec = CompressionType.NONE;
 
   private BatchChecker() {}
@@ -90,10 +96,16 @@ final class BatchChecker {
     checker.version = version;
     checker.acks = acks;
     checker.decompressedBytes = 0;
+    checker.workLeftBytes = Long.MAX_VALUE;
     checker.transactionalId = transactionalId;
     checker.transactionalProducerId = RecordBatch.NO_PRODUCER_ID;
     checker.splitter.startRequest(wallClockMs);
     return checker;
+  }
+
+  /** Has {@link #check} throw {@link TooMuchWork} before it expands more of this request. */
+  void limitWork(long bytes) {
+    workLeftBytes = bytes;
   }
 
   long decompressedBytes() {
@@ -118,7 +130,7 @@ final class BatchChecker {
       ByteBuffer bytes = ByteBuffer.wrap(sent.array(), 0, sent.size());
       Records checked = check(bytes);
       return request.setWrite(entry.setRecords(checked).build()).build();
-    } catch (ApiException e) {
+    } catch (ApiException | TooMuchWork e) {
       throw e;
     } catch (IOException | RuntimeException | SnappyError e) {
       // Each codec has its own way to say that it was given nonsense.
@@ -274,6 +286,10 @@ final class BatchChecker {
       for (int i = 0; i < count; i++) {
         int bodyBytes = readSize(in, count);
         countExpanded(bodyBytes, RECORD_BYTES);
+        workLeftBytes -= Math.max(bodyBytes, MIN_RECORD_BYTES);
+        if (workLeftBytes < 0) {
+          throw new TooMuchWork();
+        }
         if (bodyBytes > record.capacity()) {
           record =
               ByteBuffer.allocate(

@@ -10,7 +10,6 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
-import dev.baton.kafka.clients.ClientLibrary;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
@@ -28,10 +27,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.InvalidRequiredAcksException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.requests.ApiError;
 import org.jspecify.annotations.Nullable;
 
@@ -71,42 +68,9 @@ public final class ProduceApi {
 
   /** Checks the batches, and gives the step that writes them. */
   public Runnable prepare(Exchange exchange, ProduceMessage message) {
-    // Sarama is offered less than zstd needs.
-    boolean heldBack =
-        exchange.version() == ClientLibrary.PRODUCE_OFFERED_TO_SARAMA
-            && exchange.client().profile().software().equals("sarama");
-    short version = (short) (exchange.version() + (heldBack ? 1 : 0));
-    BatchChecker checker =
-        BatchChecker.forRequest(version, message.acks, message.transactionalId(), wallClockMs);
-    boolean mayGrow = false;
-    for (int i = 0; i < message.writes.size(); i++) {
-      PartitionWrite write = message.writes.get(i);
-      try {
-        checkOptions(message);
-        write.request = checker.check(write.sent);
-        checker.describeLast(write);
-        mayGrow |= write.codec != CompressionType.NONE && isToBeRecompressed(write);
-      } catch (ApiException e) {
-        write.request = checker.asPossibleRetry(write.sent, e);
-        if (write.request == null) {
-          write.fail(Errors.forException(e), e.getMessage());
-        } else {
-          write.overLimit = e;
-        }
-      }
-    }
-    exchange.addBytes(checker.splitBytes());
-    if (mayGrow) {
-      exchange.addBytes((int) Math.min(checker.decompressedBytes(), Recompression.GROWTH_BYTES));
-    }
-    exchange.setExpandedBytes(checker.decompressedBytes());
-    return new Production(exchange, message);
-  }
-
-  private static void checkOptions(ProduceMessage request) {
-    if (request.acks < -1 || request.acks > 1) {
-      throw new InvalidRequiredAcksException("acks must be 0, 1 or -1, not " + request.acks);
-    }
+    var check = new RequestCheck(exchange, message, wallClockMs, this::isToBeRecompressed);
+    check.tryOnLoop();
+    return new Production(exchange, message, check);
   }
 
   private boolean isToBeRecompressed(PartitionWrite write) {
@@ -149,6 +113,7 @@ public final class ProduceApi {
   private final class Production implements Api.TopicStep {
     final Exchange exchange;
     final ProduceMessage message;
+    final RequestCheck check;
     final SequenceGaps gaps;
 
     /** The writes that await their outcome, and one more until all have started. */
@@ -163,7 +128,8 @@ public final class ProduceApi {
     /** Null unless a transaction's batch has been sent on. */
     @Nullable Vouching vouching;
 
-    Production(Exchange exchange, ProduceMessage message) {
+    Production(Exchange exchange, ProduceMessage message, RequestCheck check) {
+      this.check = check;
       this.exchange = exchange;
       this.message = message;
       gaps = new SequenceGaps(mirror, redirects, exchange);
@@ -172,7 +138,9 @@ public final class ProduceApi {
     @Override
     public void run() {
       List<PartitionWrite> writes = message.writes;
-      if (awaitTransactionGate() || (ruled ? awaitCatalogToRefuse() : awaitRules())) {
+      if (check.await(mirror)
+          || awaitTransactionGate()
+          || (ruled ? awaitCatalogToRefuse() : awaitRules())) {
         return;
       }
       traffic.received(exchange.client());

@@ -437,6 +437,10 @@ public final class Client {
     return connection.isAwaited(exchange);
   }
 
+  void grew(Exchange exchange, int madeBytes, long expandedBytes) {
+    connection.grew(exchange, madeBytes, expandedBytes);
+  }
+
   long maxAgeMs(Exchange exchange) {
     return connection.maxAgeMs(exchange);
   }

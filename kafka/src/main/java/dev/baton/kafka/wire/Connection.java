@@ -85,7 +85,7 @@ final class Connection implements ClientStream.Owner {
 
   private String clientId = "";
   private long requestsStarted;
-  private boolean resting;
+  private int rests;
   private boolean hasSpoken;
 
   /** A write has waited for its quota, so the socket may have outlasted its client. */
@@ -232,6 +232,11 @@ final class Connection implements ClientStream.Owner {
     return socket.isEstablished() && !arrivals.hasStalledSince(exchange.arrivedAfterMs);
   }
 
+  void grew(Exchange exchange, int madeBytes, long expandedBytes) {
+    budget.overdraw(madeBytes);
+    rest(budget.restMsAfter(exchange.wireBytes, 0, expandedBytes));
+  }
+
   long maxAgeMs(Exchange exchange) {
     return arrivals.nowMs() - exchange.arrivedAfterMs;
   }
@@ -331,7 +336,7 @@ final class Connection implements ClientStream.Owner {
       int size = bytes.getInt(bytes.position());
       short apiKey = bytes.getShort(bytes.position() + RequestCodec.PREFIX_BYTES);
       ConnectionPhase phase = client.phase();
-      if (resting || (phase != ConnectionPhase.OPEN && !answers.isEmpty())) {
+      if (rests > 0 || (phase != ConnectionPhase.OPEN && !answers.isEmpty())) {
         wantsBytes = false;
         break;
       } else if (size <= 0 || size > phase.requestBytes(apiKey)) {
@@ -464,10 +469,10 @@ final class Connection implements ClientStream.Owner {
   }
 
   private void rest(int restMs) {
-    resting = true;
+    rests++;
     Runnable endRest =
         () -> {
-          resting = false;
+          rests--;
           startRequests();
         };
     var _ = loop.events().schedule(endRest, restMs, MILLISECONDS);

@@ -97,6 +97,12 @@ public final class Exchange implements Sender {
     expandedBytes = bytes;
   }
 
+  /** Counts both for a request whose records were expanded only after it had started. */
+  public void grew(int madeBytes, long expandedBytes) {
+    requestBytes += madeBytes;
+    client.grew(this, madeBytes, expandedBytes);
+  }
+
   /**
    * The records that its client's quota lets a fetch have, but for a first batch. Zero for none.
    */
