@@ -9,6 +9,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.service.BoundLookups;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -42,6 +43,7 @@ final class FakeRealm {
 
   private final Map<PartitionId, FakePartition> partitions = new HashMap<>();
   private final Map<PartitionId, FakeShard> shards = new HashMap<>();
+  private final Map<PartitionId, BoundLookups> lookups = new HashMap<>();
   private int nextTopic = PartitionId.FIRST_USER_TOPIC;
 
   private final int featureLevel;
@@ -94,7 +96,10 @@ final class FakeRealm {
       return Replies.refused("full");
     }
     if (request.hasBarrier() && !partitionsDown && partition.index() != downIndex) {
-      return Reply.newBuilder().setStartOffset(startOffset).setOffset(endOffset).build();
+      var bounds = Reply.newBuilder().setStartOffset(startOffset).setOffset(endOffset).build();
+      return lookups
+          .computeIfAbsent(partition, _ -> new BoundLookups(0))
+          .onAnswer(request.getBarrier(), bounds, clock.nowMs());
     }
     return partitionsDown || partition.index() == downIndex
         ? Replies.of(Status.NO_LEADER)

@@ -3,7 +3,9 @@ package dev.baton.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.model.ConsumerStarts;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.ConsumerStart.Step;
 import dev.baton.core.proto.Request;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.proto.GroupCall;
@@ -13,6 +15,8 @@ import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member that may have to rejoin began with no commit when the partitions were empty, at 5. */
@@ -65,17 +69,115 @@ final class StartingPointTest extends RealmFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no request says whether it starts at the earliest offset or at the latest",
-      withExceptions = AssertionError.class)
   void oneThatBeganAtTheEndOfOlderRecordsGoesOnFromThere() {
-    beginAtTheEndOfOlderRecords();
+    beToldOfNoCommit();
+    realm.endOffset = 10;
+    start(1, 10);
+    realm.endOffset = 20;
+    realm.clock.advance(1_000);
+    shard.handOff(realm.two);
 
-    assertThat(rejoin(realm.one).committed(1)).isEqualTo(9);
+    assertThat(rejoin(realm.two).committed(1)).isEqualTo(10);
   }
 
   @Test
-  void itDoesIfItHasShownThatItStartsAtTheEnd() {
+  @ExpectedToFail(
+      value = "it has sent what one that starts at the earliest offset sends",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatWasPausedBeforeItsFirstFetch() {
+    beToldOfNoCommit();
+    lookUp(1);
+
+    assertThat(positionAfterRejoin()).isEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNamesakeAtTheEndDoesNotVouchForOneWithABacklog(boolean fetches) {
+    beToldOfNoCommit();
+    start(2, 9);
+    lookUp(1);
+    if (fetches) {
+      show(Step.FETCHED, 1, 5);
+    }
+
+    assertThat(positionAfterRejoin()).isEqualTo(NONE);
+  }
+
+  @Test
+  void norDoesAnotherGroupsMemberForOneThatHasYetToStart() {
+    beToldOfNoCommit();
+    show(Step.TOLD, 77, 0);
+    start(2, 9);
+
+    assertThat(positionAfterRejoin()).isEqualTo(NONE);
+  }
+
+  @Test
+  void whatAConsumerOfNoGroupHasShownIsTakenBackWhenTheMemberStarts() {
+    beToldOfNoCommit();
+    start(2, 9);
+    realm.clock.advance(5_000);
+    start(1, 5);
+
+    assertThat(positionAfterRejoin()).isEqualTo(NONE);
+  }
+
+  @Test
+  void anotherGroupThatStartsLaterChangesNothing() {
+    beToldOfNoCommit();
+    start(1, 9);
+    show(Step.TOLD, 77, 0);
+    start(2, 5);
+
+    assertThat(positionAfterRejoin()).isEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 7})
+  void aResetDoesNotLetItReadALongLogAgain(long offset) {
+    client.leave(member);
+    assertThat(client.commit(Member.NONE, offset).code()).isZero();
+    realm.startOffset = 9;
+    member = client.join();
+    client.committed(1);
+    realm.endOffset = 1_000;
+
+    Connection again = rejoin(realm.one);
+    again.committed(0);
+
+    assertThat(again.committed(1)).isEqualTo(NONE);
+  }
+
+  @Test
+  void aCommitOfAnEarlierGenerationShowsThatItHasNotReadALongLog() {
+    client.commit(member, 9);
+    client.leave(member);
+    member = client.join();
+    client.committed(0);
+    client.committed(1);
+    start(1, 9);
+    realm.clock.advance(1_000);
+    realm.endOffset = 1_000;
+    shard.handOff(realm.two);
+
+    assertThat(rejoin(realm.two).committed(1)).isEqualTo(9);
+  }
+
+  @Test
+  void aSeekToTheEndDoesNotHideThatTheGroupCommits() {
+    beToldOfNoCommit();
+    tellStartAtEnd(member.id());
+    client.await(client.sendCommit(Connection.commitRequest(member, 1, 9)));
+    assertThat(client.commit(member, -1).code()).isZero();
+    client.committed(0);
+    realm.endOffset = 1_000;
+
+    assertThat(rejoin(realm.one).committed(0)).isEqualTo(9);
+  }
+
+  @Test
+  void soDoesOneWhoseOwnConnectionHasShownThatItStartsAtTheEnd() {
     beginAtTheEndOfOlderRecords();
     tellStartAtEnd(member.id());
     shard.handOff(realm.two);
@@ -192,10 +294,37 @@ final class StartingPointTest extends RealmFixture {
   }
 
   private void beginAtTheEndOfOlderRecords() {
+    beToldOfNoCommit();
+    realm.endOffset = 20;
+  }
+
+  private void beToldOfNoCommit() {
     client.leave(member);
     member = client.join();
-    client.committed(1);
+    assertThat(client.committed(1)).isEqualTo(NONE);
+  }
+
+  private long positionAfterRejoin() {
     realm.endOffset = 20;
+    realm.clock.advance(5_000);
+    return rejoin(realm.one).committed(1);
+  }
+
+  /** As kafka-go and Sarama do, on partition 1. */
+  private void start(long connection, long offset) {
+    lookUp(connection);
+    show(Step.FETCHED, connection, offset);
+  }
+
+  private void lookUp(long connection) {
+    show(Step.ASKED_FOR_END, connection, 0);
+    show(Step.ASKED_FOR_START, connection, 0);
+  }
+
+  private void show(Step step, long sender, long offset) {
+    realm.apply(
+        new PartitionId(orders.getNumber(), 1),
+        ConsumerStarts.barrier(ConsumerStarts.step(step, "app", sender).setOffset(offset)));
   }
 
   private void tellStartAtEnd(String id) {

@@ -8,7 +8,11 @@ import static dev.baton.kafka.Samples.listOffsets;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.ConsumerStarts;
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.StaleReads;
+import dev.baton.core.proto.ConsumerStart.Step;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.proto.StartAtEnd;
@@ -301,36 +305,51 @@ class RejoinTest extends OnFakeRealm {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,false,true", "true,true,false", "false,true,false", "false,false,false"})
-  void itHearsSoTooIfAnotherNodeWasAskedForNothingButTheEnd(
-      boolean forEnd, boolean forStart, boolean hears) throws Exception {
-    joinWith("RoundRobinAssigner");
-    beTold(-1);
-    try (var other = new RawClient(realm.fresh, "app")) {
-      if (forStart) {
-        other.call(
-            listOffsets(0, ListOffsetsRequest.EARLIEST_TIMESTAMP),
-            3,
-            ListOffsetsResponseData.class);
-      }
-      if (forEnd) {
-        other.call(
-            listOffsets(0, ListOffsetsRequest.LATEST_TIMESTAMP).setIsolationLevel((byte) 1),
-            3,
-            ListOffsetsResponseData.class);
-      }
+  @CsvSource({
+    "kafkajs,true,false,,1",
+    "kafkajs,true,true,,-1",
+    "kafkajs,false,true,,-1",
+    "kafkajs,false,false,,-1",
+    "kafka-go,true,true,1,1",
+    "kafka-go,true,true,0,-1",
+    "sarama,true,true,1,1",
+    "sarama,true,true,,-1",
+    "sarama,true,false,,-1"
+  })
+  void theLeaderHearsWhereAMemberStarts(
+      String library, boolean forEnd, boolean forStart, Long fetchesFrom, long startedAt)
+      throws Exception {
+    boolean isKafkajs = library.equals("kafkajs");
+    askLeader(Step.TOLD, isKafkajs);
+    greetAs(library);
+    if (forStart) {
+      consumer.call(
+          listOffsets(0, ListOffsetsRequest.EARLIEST_TIMESTAMP), 3, ListOffsetsResponseData.class);
     }
+    if (forEnd) {
+      consumer.call(
+          listOffsets(0, ListOffsetsRequest.LATEST_TIMESTAMP), 3, ListOffsetsResponseData.class);
+    }
+    if (fetchesFrom != null) {
+      consumer.call(fetch(fetchesFrom).setMaxWaitMs(0), 10, FetchResponseData.class);
+      consumer.call(fetch(1).setMaxWaitMs(0), 10, FetchResponseData.class);
+    }
+    // This is answered after the calls that the fetches have caused.
+    consumer.call(
+        listOffsets(1, ListOffsetsRequest.LATEST_TIMESTAMP), 3, ListOffsetsResponseData.class);
 
-    // The second has the leader asked, and the others are answered after all that follows from it.
-    for (int n = 0; n < 5; n++) {
-      heartbeat();
-    }
+    assertThat(askLeader(Step.REVIEW, isKafkajs).getStartedAt()).isEqualTo(startedAt);
+  }
 
-    var topics = new ArrayList<String>();
-    for (var call : realm.get(() -> List.copyOf(realm.old.groupCalls))) {
-      topics.addAll(GroupCall.parseFrom(call).getStartAtEnd().getTopicsList());
-    }
-    assertThat(topics).isEqualTo(hears ? List.of(TOPIC) : List.of());
+  private Reply askLeader(Step step, boolean isKafkajs) {
+    var barrier =
+        ConsumerStarts.barrier(ConsumerStarts.step(step, "app", 7).setAsksForOneBound(isKafkajs));
+    return realm.get(
+        () ->
+            realm
+                .log(TOPIC, 0)
+                .lookups
+                .onAnswer(barrier.getBarrier(), Replies.OK, realm.old.scheduler().nowMs()));
   }
 
   private void joinWith(String assignor) throws IOException {

@@ -63,9 +63,6 @@ public final class FeatureLevel {
   /** No node shows its zone to a Java consumer. */
   public static final int STEADY_RACKS = 10;
 
-  /** Every node tells a partition's leader which of its ends kafkajs asks for. */
-  public static final int KNOWN_LOOKUPS = 10;
-
   /** A timeline keeps the first of many restarts in a row. */
   public static final int OLDER_RESTARTS = 10;
 

@@ -134,8 +134,7 @@ public final class OffsetReader {
     starts.find(
         pending,
         read.asked.groupId(),
-        read.entry,
-        read.uncommitted().map(GroupRead.Slot::partition).toList(),
+        read.summary(),
         positions -> {
           read.resumeAt(positions);
           answer.run();
@@ -227,6 +226,7 @@ public final class OffsetReader {
     private final Set<PartitionId> wanted = new HashSet<>();
 
     private final Set<PartitionId> unstable = new HashSet<>();
+    private final Set<Integer> consumedTopics = new HashSet<>();
     private Errors error = Errors.NONE;
     private boolean fenced;
 
@@ -289,7 +289,17 @@ public final class OffsetReader {
       }
     }
 
-    Stream<Slot> uncommitted() {
+    StartingPoints.Found summary() {
+      return new StartingPoints.Found(
+          slots.stream()
+              .filter(it -> it.result().committedOffset() >= 0)
+              .map(Slot::partition)
+              .toList(),
+          uncommitted().map(Slot::partition).toList(),
+          consumedTopics);
+    }
+
+    private Stream<Slot> uncommitted() {
       return Stream.concat(slots.stream(), unread.stream())
           .filter(
               slot -> slot.result().committedOffset() < 0 && !unstable.contains(slot.partition()));
@@ -383,6 +393,9 @@ public final class OffsetReader {
         error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
       } else if (commit.hasOffset() && commit.getGroupCreation() == entry.getCreation()) {
         found.add(slot.result());
+        if (commit.getOffset() >= 0 && (commit.getGeneration() > 0 || commit.getDecided())) {
+          consumedTopics.add(slot.partition().topic());
+        }
         fetch.bytes += commit.getMetadataBytes().size();
         slot.result()
             .setCommittedOffset(commit.getOffset())

@@ -22,9 +22,9 @@ public final class UncommittedPartitions {
 
   private boolean tooMany;
   private boolean wasTold;
-  private final KafkajsLookups lookups = new KafkajsLookups();
+  private final StartLookups lookups = new StartLookups();
 
-  public KafkajsLookups lookups() {
+  public StartLookups lookups() {
     return lookups;
   }
 

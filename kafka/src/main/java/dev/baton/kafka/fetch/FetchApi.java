@@ -1,7 +1,9 @@
 package dev.baton.kafka.fetch;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.rejoin.MemberStarts;
 import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
@@ -92,6 +94,9 @@ public final class FetchApi {
       return;
     }
     leaders.followCatalog();
+    if (MemberStarts.awaitsFetch(client)) {
+      reportStarts(exchange, request);
+    }
     if (client.resident() instanceof Fetcher known) {
       // This fetch has just acknowledged the last answer, so the kernel's figure is fresh.
       if (congestion.wantsSample()) {
@@ -104,6 +109,18 @@ public final class FetchApi {
     client.setResident(fetcher);
     waiting.add(client, fetcher.polls);
     fetcher.fetch(exchange, request, refused);
+  }
+
+  private void reportStarts(Exchange exchange, FetchMessage request) {
+    for (FetchMessage.Position position : request.positions) {
+      Cursor.Key key = position.key();
+      PartitionId partition =
+          MetadataCache.partition(
+              metadataCache.topic(key.topic().name(), key.topic().id()), key.index());
+      if (partition != null) {
+        MemberStarts.onFetch(mirror, exchange, partition, position.offset());
+      }
+    }
   }
 
   /** What it takes to name those of the request's partitions that do not exist. */

@@ -92,7 +92,7 @@ public final class ListOffsetsApi {
           var lookup = new Lookup(exchange, partition, asked.timestamp(), answer, gather);
           mirror.call(
               partition,
-              MemberStarts.barrierFor(asked.timestamp(), exchange.version(), readCommitted),
+              MemberStarts.barrierFor(exchange, partition, asked.timestamp(), readCommitted),
               reply -> lookup.afterBarrier(reply, readCommitted));
         }
       }

@@ -14,7 +14,6 @@ import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.clients.ClientUsage;
 import dev.baton.kafka.clients.OffsetFetchErrors;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.rejoin.MemberStarts;
 import dev.baton.kafka.rejoin.Rejoins;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.shedding.FragileCommits;
@@ -111,9 +110,6 @@ public final class GroupHandler {
       profile.uncommitted().lookups().onJoin(join);
     }
     noteMembership(profile.usage(), request, nowMs);
-    if (request instanceof HeartbeatRequestData) {
-      MemberStarts.onHeartbeat(mirror, profile);
-    }
     Route elsewhere = routeElsewhere(request);
     boolean isStranded = elsewhere != null && detours.keeps(client, elsewhere);
     long sparedMs = isStranded ? Asker.FOR_GOOD : sparedMs(client, request, nowMs);
@@ -290,7 +286,6 @@ public final class GroupHandler {
       ClientProfile profile = exchange.client().profile();
       if (profile.has(Trait.REJOINS_TO_FOLLOW)) {
         profile.uncommitted().onTold(commits);
-        profile.uncommitted().lookups().onTold(commits, scheduler.nowMs());
       }
       exchange.answer(OffsetFetchErrors.adapt(profile, request, commits));
     } else if (request instanceof HeartbeatRequestData beat && isSentAway(response)) {

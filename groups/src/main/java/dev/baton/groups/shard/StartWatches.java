@@ -1,0 +1,154 @@
+package dev.baton.groups.shard;
+
+import static dev.baton.core.model.ConsumerStarts.IN_DOUBT;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.ConsumerStarts;
+import dev.baton.core.model.Gather;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.ConsumerStart.Step;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.groups.proto.TopicEnds;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Finds out whether members with no commit start at the end. It announces each to its partition's
+ * leader, which sees the look-ups that follow, and then asks that leader a few times.
+ */
+final class StartWatches {
+  private static final long FIRST_REVIEW_MS = 500;
+
+  /** The waits double, so the last is after half a minute. An application may start late. */
+  private static final int REVIEWS = 6;
+
+  /** kafkajs makes its look-up at once. */
+  private static final int REVIEWS_OF_KAFKAJS = 4;
+
+  /** Past this, a member's start stays unknown. */
+  private static final int MAX_WATCHES = 4_096;
+
+  /** The members of one client id, on one topic. */
+  record Members(LoggedEnds.Key key, String clientId, boolean isKafkajs) {
+    private Request barrier(Step step) {
+      var hash = Hashing.xxh3_64().hashStream().putString(key.group()).putLong(key.generation());
+      return ConsumerStarts.barrier(
+          ConsumerStarts.step(step, clientId, hash.getAsLong()).setAsksForOneBound(isKafkajs));
+    }
+  }
+
+  private final Broker broker;
+  private final LoggedEnds ends;
+
+  /** Those that still take partitions, as Sarama asks for one commit at a time. */
+  private final Map<Members, Watch> unreviewed = new HashMap<>();
+
+  private int watches;
+
+  StartWatches(Broker broker, LoggedEnds ends) {
+    this.broker = broker;
+    this.ends = ends;
+  }
+
+  /** For a member that has a position, so that its look-up is not taken for another's. */
+  void announce(Members members, PartitionId partition) {
+    if (!members.isKafkajs()) {
+      broker.call(partition, members.barrier(Step.TOLD), _ -> {});
+    }
+  }
+
+  /** The member must not be told that it has no commit before the gather is done. */
+  void watch(Members members, PartitionId partition, Gather gather) {
+    broker.call(
+        partition,
+        members.barrier(Step.TOLD),
+        gather.part(
+            bounds -> {
+              if (Replies.isOk(bounds) && bounds.getOffset() > bounds.getStartOffset()) {
+                add(members, partition.index());
+              }
+            }));
+  }
+
+  private void add(Members members, int index) {
+    Watch watch = unreviewed.get(members);
+    if (watch == null && watches < MAX_WATCHES) {
+      watches++;
+      watch = new Watch(members);
+      unreviewed.put(members, watch);
+      watch.schedule();
+    }
+    if (watch != null) {
+      watch.partitions.set(index);
+    }
+  }
+
+  private final class Watch {
+    private final Members members;
+    private final BitSet partitions = new BitSet();
+
+    /** Those whose start this watch has logged, and may yet take back. */
+    private final BitSet marked = new BitSet();
+
+    private int reviews;
+
+    Watch(Members members) {
+      this.members = members;
+    }
+
+    void schedule() {
+      if (reviews < (members.isKafkajs() ? REVIEWS_OF_KAFKAJS : REVIEWS)) {
+        broker.scheduler().after(FIRST_REVIEW_MS << reviews++, this::review);
+      } else {
+        watches--;
+      }
+    }
+
+    private void review() {
+      unreviewed.remove(members, this);
+      LoggedEnds.Key key = members.key();
+      if (!ends.isCurrent(key)) {
+        watches--;
+        return;
+      }
+      Request question = members.barrier(Step.REVIEW);
+      var verdicts = new HashMap<Integer, Reply>();
+      var gather = new Gather();
+      for (int index : partitions.stream().toArray()) {
+        broker.call(
+            new PartitionId(key.topic(), index),
+            question,
+            gather.part(reply -> verdicts.put(index, reply)));
+      }
+      gather.then(
+          () -> {
+            ends.update(key, entry -> enter(verdicts, entry));
+            schedule();
+          });
+    }
+
+    /** A leader that has not heard of the member says nothing, and the last verdict stands. */
+    private void enter(Map<Integer, Reply> verdicts, TopicEnds.Builder entry) {
+      TopicEnds known = entry.build();
+      verdicts.forEach(
+          (index, verdict) -> {
+            long end = LoggedEnds.endOf(known, index);
+            if (end < 0 || !verdict.hasStartedAt()) {
+              return;
+            }
+            if (verdict.getStartedAt() == IN_DOUBT && marked.get(index)) {
+              marked.clear(index);
+              LoggedEnds.setStart(entry, index, false);
+            } else if (verdict.getStartedAt() >= end && !LoggedEnds.isStart(known, index)) {
+              marked.set(index);
+              LoggedEnds.setStart(entry, index, true);
+              LoggedEnds.setEnd(entry, index, verdict.getStartedAt());
+            }
+          });
+    }
+  }
+}
