@@ -133,7 +133,11 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   void listenOn(InetSocketAddress bound) {
     address = bound;
-    self = self.toBuilder().setKafkaAddress(bootstrap()).build();
+    advertise(bootstrap());
+  }
+
+  void advertise(String hostAndPort) {
+    self = self.toBuilder().setKafkaAddress(hostAndPort).build();
   }
 
   String bootstrap() {

@@ -89,12 +89,28 @@ class ZoneReadsTest extends OnFakeRealm {
         .allMatch(node -> node.rack() == null);
   }
 
+  @Test
+  void aJavaConsumerIsNotSentByItsIdAloneToANodeWithANewAddress() throws IOException {
+    var request = from("east", 10, 0);
+    atLeader.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    realm.run(() -> realm.fresh.advertise("127.0.0.1:1"));
+    realm.move(TOPIC, 1);
+    realm.skipMs(1_000);
+
+    var answers = partitions(atLeader.call(request, VERSION, FetchResponseData.class));
+
+    assertThat(answers)
+        .anyMatch(it -> it.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code())
+        .allMatch(it -> it.currentLeader().leaderId() == -1 && it.preferredReadReplica() == -1);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "apache-kafka-java,app,true,false",
     "apache-kafka-java,app-consumer,false,false",
     "apache-kafka-java,app,false,true",
     "apache-kafka-java,producer-1,true,true",
+    "apache-kafka-java,app-StreamThread-1-producer,true,true",
     "librdkafka,consumer,true,true"
   })
   void onlyWhatMayBeAJavaConsumerIsToldNoRacks(

@@ -105,6 +105,7 @@ public final class FetchApi {
       known.fetch(exchange, request, refused);
       return;
     }
+    metadataCache.noteAddresses();
     var fetcher = new Fetcher();
     client.setResident(fetcher);
     waiting.add(client, fetcher.polls);

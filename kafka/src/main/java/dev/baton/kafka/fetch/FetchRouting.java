@@ -169,9 +169,17 @@ final class FetchRouting {
         && !mirror.lostLeads().contains(tail.partition);
   }
 
-  /** A hint's endpoint would replace the rack that Metadata has given the node, or left out. */
-  boolean omitsEndpoints() {
-    return ShownRacks.mayBeLeftOut(exchange.client().profile(), mirror.catalog());
+  /**
+   * A hint's endpoint would replace the rack that Metadata has given the node, or left out. A bare
+   * id may lead to an old address, and a consumer that gets no hint at all refreshes its metadata.
+   */
+  void addHint(FetchAnswer.Share share, Redirect redirect) {
+    share.omitsEndpoint = ShownRacks.mayBeLeftOut(exchange.client().profile(), mirror.catalog());
+    boolean misleads =
+        share.omitsEndpoint && context.metadataCache().isReaddressed(redirect.leader().id());
+    share.redirect = misleads ? null : redirect;
+    Tail tail = share.cursor.tail;
+    redirects.sent(exchange.client(), tail == null ? null : tail.route(), redirect);
   }
 
   /** An answer now would have to refuse a partition that can be served in a moment. */

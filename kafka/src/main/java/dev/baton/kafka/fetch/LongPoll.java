@@ -346,12 +346,9 @@ final class LongPoll {
       share.error = error;
       cursor.endOffset = -1;
       cursor.stableOffset = -1;
-      share.redirect = redirect;
+      share.redirect = null;
       if (redirect != null) {
-        share.omitsEndpoint = routing.omitsEndpoints();
-        context
-            .redirects()
-            .sent(exchange.client(), cursor.tail == null ? null : cursor.tail.route(), redirect);
+        routing.addHint(share, redirect);
       }
     }
     share.complete = true;

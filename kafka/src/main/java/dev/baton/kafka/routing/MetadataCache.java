@@ -31,6 +31,7 @@ public final class MetadataCache {
   private List<NodeInfo> servingNodes = List.of();
   private Map<Integer, NodeInfo> serving = Map.of();
   private final Map<ListenerInfo, Endpoints> endpoints = new HashMap<>();
+  private final AddressChanges addressChanges = new AddressChanges();
   private List<NodeInfo> shedding = List.of();
   private @Nullable NodeInfo successor;
   private long nextLookMs = Long.MIN_VALUE;
@@ -102,6 +103,17 @@ public final class MetadataCache {
     return serving;
   }
 
+  /** For a new consumer. Only a change since a look is known as one. */
+  public void noteAddresses() {
+    lookAtNodesIfDue();
+  }
+
+  /** Whether a client that is told only this node's id may dial an address that it has left. */
+  public boolean isReaddressed(int node) {
+    lookAtNodesIfDue();
+    return node != mirror.self().getId() && addressChanges.isRecent(node, mirror.scheduler().nowMs());
+  }
+
   /** Rises whenever {@link #serving} has given something new. */
   public long servingVersion() {
     return servingVersion;
@@ -143,6 +155,7 @@ public final class MetadataCache {
       servingNodes = List.copyOf(nodes);
       serving = Collections.unmodifiableMap(byId);
       endpoints.clear();
+      addressChanges.onServing(nodes, nowMs);
       servingVersion++;
     }
     shedding = mirror.sheddingBrokers();

@@ -27,7 +27,7 @@ public final class ShownRacks {
         && asksForTopics
         && client.produceVersion() < 0
         && (client.clientId().contains("consumer")
-            || (request.allowAutoTopicCreation() && !client.clientId().startsWith("producer-")));
+            || (request.allowAutoTopicCreation() && !client.clientId().contains("producer")));
   }
 
   /** Whether they are for some clients of this one's library. */
