@@ -107,6 +107,9 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   Consumer<Consumer<Reply>> confirmation = done -> done.accept(Replies.OK);
 
+  /** Runs an admin's call once its partition has a leader. */
+  Consumer<Runnable> changeTurn = Runnable::run;
+
   private Consumer<String> rejoinListener = _ -> {};
   boolean clusterConfirmsRevocations;
 
@@ -324,6 +327,19 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public void onRejoinNotice(Consumer<String> listener) {
     rejoinListener = listener;
+  }
+
+  @Override
+  public void call(PartitionId partition, Request request, Sender sender, Consumer<Reply> done) {
+    Runnable send =
+        () -> {
+          if (sender.isWaiting()) {
+            call(partition, request, done);
+          } else {
+            done.accept(Replies.of(Status.NO_LEADER));
+          }
+        };
+    changeTurn.accept(send);
   }
 
   @Override

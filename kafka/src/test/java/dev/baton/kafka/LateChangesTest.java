@@ -133,6 +133,19 @@ class LateChangesTest extends OnFakeRealm {
   }
 
   @Test
+  void norIfItHangsUpWhileThePartitionHasNoLeader() throws Exception {
+    List<Runnable> held = new ArrayList<>();
+    realm.run(() -> realm.old.changeTurn = held::add);
+    client.send(deleteRecords(), 2);
+    realm.await(() -> !held.isEmpty());
+    hangUp();
+
+    realm.run(held.getFirst());
+
+    assertThat(realm.get(() -> realm.old.lastRequest.getWrite().hasTrim())).isFalse();
+  }
+
+  @Test
   void aWaitingClientDeletesRecordsThroughAnyNode() throws IOException {
     realm.move(TOPIC, 0);
 

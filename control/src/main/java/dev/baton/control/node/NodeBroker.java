@@ -318,6 +318,11 @@ record NodeBroker(
   }
 
   @Override
+  public void call(PartitionId partition, Request request, Sender sender, Consumer<Reply> done) {
+    calls.call(partition, request, sender, done);
+  }
+
+  @Override
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     if (UnsequencedWrites.isUnsequenced(request)) {
       unsequenced.call(partition, request, done);

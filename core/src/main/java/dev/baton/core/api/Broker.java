@@ -241,6 +241,11 @@ public interface Broker extends RealmView {
    */
   void call(PartitionId partition, Request request, Consumer<Reply> done);
 
+  /** The same for an admin's change, which is sent, or sent again, only while its sender waits. */
+  default void call(PartitionId partition, Request request, Sender sender, Consumer<Reply> done) {
+    call(partition, request, done);
+  }
+
   /** The next calls are to the first so many of these packed partitions. It is only a hint. */
   default void prefetch(long[] partitions, int count) {}
 

@@ -85,26 +85,18 @@ public final class DeleteRecordsApi {
     outcomes.answerWhenDone();
   }
 
-  /** If the client has given up by now, the end may lie past what it has written since. */
-  private void trimAll(Sender sender, PartitionId partition, long endOffset, Consumer<Reply> done) {
-    if (sender.isWaiting()) {
-      trim(sender, partition, endOffset, done);
-    } else {
-      done.accept(Replies.of(Status.NO_LEADER));
-    }
-  }
-
-  private void trim(Sender sender, PartitionId partition, long beforeOffset, Consumer<Reply> done) {
+  /** Once the client has given up, an offset may lie past what it has written or changed since. */
+  private void trim(Exchange sender, PartitionId partition, long beforeOffset, Consumer<Reply> done) {
     if (beforeOffset == DeleteRecordsRequest.HIGH_WATERMARK) {
       mirror.call(
           partition,
           Requests.BARRIER,
-          Replies.then(reply -> trimAll(sender, partition, reply.getOffset(), done), done));
+          Replies.then(reply -> trim(sender, partition, reply.getOffset(), done), done));
     } else if (beforeOffset < 0) {
       throw Errors.OFFSET_OUT_OF_RANGE.exception();
     } else {
-      var trim = Trim.newBuilder().setBeforeOffset(beforeOffset);
-      mirror.call(partition, Requests.write(Entry.newBuilder().setTrim(trim)), done);
+      var trim = Entry.newBuilder().setTrim(Trim.newBuilder().setBeforeOffset(beforeOffset));
+      sender.ask(mirror, (broker, back) -> broker.call(partition, Requests.write(trim), sender, back), done);
     }
   }
 }
