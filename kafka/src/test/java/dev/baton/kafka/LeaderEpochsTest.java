@@ -59,15 +59,14 @@ class LeaderEpochsTest extends OnFakeRealm {
 
   @ParameterizedTest
   @CsvSource({
-    "false, 0, 9, true",
-    "false, 23, 9, true",
-    "false, 24, 9, false",
-    "false, 26, -1, false",
-    "true, 23, 9, true",
-    "true, 26, -1, false"
+    "false, 0, 9",
+    "false, 23, 9",
+    "false, 24, 9",
+    "false, 26, -1",
+    "true, 23, 9",
+    "true, 26, -1"
   })
-  void java4MustValidateForADayAfterABreak(
-      boolean recreated, int hoursAgo, int shown, boolean isRefused) throws IOException {
+  void java4MustValidateAfterABreak(boolean recreated, int hoursAgo, int shown) throws IOException {
     write(client, 0, batch(1));
     long atMs = realm.wallClockMs() - HOURS.toMillis(hoursAgo);
     if (recreated) {
@@ -82,9 +81,8 @@ class LeaderEpochsTest extends OnFakeRealm {
 
       assertThat(topic(consumer, 13).partitions().getFirst().leaderEpoch()).isEqualTo(shown);
       var answer = read(consumer, -1);
-      assertThat(Errors.forCode(answer.errorCode()))
-          .isEqualTo(isRefused ? Errors.FENCED_LEADER_EPOCH : Errors.NONE);
-      assertThat(answer.currentLeader().leaderEpoch()).isEqualTo(isRefused ? EPOCH : -1);
+      assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.FENCED_LEADER_EPOCH);
+      assertThat(answer.currentLeader().leaderEpoch()).isEqualTo(EPOCH);
       assertThat(read(consumer, EPOCH).records().sizeInBytes()).isPositive();
     }
   }
@@ -156,17 +154,22 @@ class LeaderEpochsTest extends OnFakeRealm {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "its fetch does not show how old its position is",
-      withExceptions = AssertionError.class)
-  void java4ValidatesAPositionThatIsOlderThanADay() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 5"})
+  void afterADayItIsPromptedAgainOnlyIfItHasBegunToValidate(boolean validates, int prompts)
+      throws IOException {
     write(client, 0, batch(1));
     restart(realm.wallClockMs() - HOURS.toMillis(26));
 
     try (var consumer = new RawClient(realm.old)) {
       consumer.call(hello(JAVA), 3, ApiVersionsResponseData.class);
-      assertThat(read(consumer, -1).errorCode()).isEqualTo(Errors.FENCED_LEADER_EPOCH.code());
+      for (int n = 0; n < prompts; n++) {
+        assertThat(read(consumer, -1).errorCode()).isEqualTo(Errors.FENCED_LEADER_EPOCH.code());
+        if (validates) {
+          endOf(consumer, EPOCH - 1);
+        }
+      }
+      assertThat(read(consumer, -1).records().sizeInBytes()).isPositive();
     }
   }
 

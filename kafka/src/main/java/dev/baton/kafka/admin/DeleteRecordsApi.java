@@ -1,13 +1,11 @@
 package dev.baton.kafka.admin;
 
-import dev.baton.core.api.Sender;
 import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Trim;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
@@ -86,7 +84,8 @@ public final class DeleteRecordsApi {
   }
 
   /** Once the client has given up, an offset may lie past what it has written or changed since. */
-  private void trim(Exchange sender, PartitionId partition, long beforeOffset, Consumer<Reply> done) {
+  private void trim(
+      Exchange sender, PartitionId partition, long beforeOffset, Consumer<Reply> done) {
     if (beforeOffset == DeleteRecordsRequest.HIGH_WATERMARK) {
       mirror.call(
           partition,
@@ -96,7 +95,10 @@ public final class DeleteRecordsApi {
       throw Errors.OFFSET_OUT_OF_RANGE.exception();
     } else {
       var trim = Entry.newBuilder().setTrim(Trim.newBuilder().setBeforeOffset(beforeOffset));
-      sender.ask(mirror, (broker, back) -> broker.call(partition, Requests.write(trim), sender, back), done);
+      sender.ask(
+          mirror,
+          (broker, back) -> broker.call(partition, Requests.write(trim), sender, back),
+          done);
     }
   }
 }

@@ -81,6 +81,7 @@ public final class EpochEndApi {
       int epoch,
       EpochEndOffset answer,
       Gather gather) {
+    FetchApi.onValidation(exchange.client(), partition);
     gather.partStarted();
     mirror.call(
         partition,

@@ -7,11 +7,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 
-/** The leader epochs that one connection of librdkafka has been told, or is yet to be told. */
+/** The leader epochs that one connection has been told, or is yet to be told. */
 final class EpochHints {
   /** Of each kind. A refresh follows any hint, and nearly always does the others' work. */
   private static final int MAX_PARTITIONS = 1_024;
 
+  /** A consumer whose validations are all cancelled must still be served. */
+  private static final int MAX_PROMPTS = 5;
+
+  private record Prompts(int count, boolean mayFollow) {}
+
+  private final Map<PartitionId, Prompts> prompted = new HashMap<>(0);
   private final SequencedSet<PartitionId> erased = new LinkedHashSet<>(0);
   private final Map<PartitionId, Integer> unheeded = new HashMap<>(0);
 
@@ -26,6 +32,26 @@ final class EpochHints {
     if (erased.size() > MAX_PARTITIONS) {
       erased.removeFirst();
     }
+  }
+
+  /**
+   * Whether a Java consumer whose Metadata has no epochs is to be given one, so that it validates
+   * its position. A refresh erases that epoch, and cancels the validation. So one that has begun to
+   * validate is prompted until its fetch names an epoch.
+   */
+  boolean takePrompt(PartitionId partition, int named) {
+    Prompts last = prompted.get(partition);
+    if (last == null ? prompted.size() >= MAX_PARTITIONS : !last.mayFollow()) {
+      return false;
+    }
+    int count = last == null ? 1 : last.count() + 1;
+    prompted.put(partition, new Prompts(named < 0 ? count : MAX_PROMPTS, false));
+    return named < 0;
+  }
+
+  void onValidation(PartitionId partition) {
+    prompted.computeIfPresent(
+        partition, (_, it) -> new Prompts(it.count(), it.count() < MAX_PROMPTS));
   }
 
   /** Whether the second hint is owed. It is owed only once. */

@@ -79,6 +79,12 @@ public final class FetchApi {
     return new Step(exchange, request);
   }
 
+  static void onValidation(Client client, PartitionId partition) {
+    if (client.resident() instanceof Fetcher fetcher) {
+      fetcher.epochHints.onValidation(partition);
+    }
+  }
+
   /** See {@link FetchSpacing}. */
   public int spacingMs() {
     return context.spacing().spacingMs(mirror.scheduler().nowMs());

@@ -87,6 +87,10 @@ final class FetchRouting {
     if (refuseUnvalidated(cursor, partition, route)) {
       return false;
     }
+    if (mayHaveSleptThroughBreak(cursor, partition, route)) {
+      poll.refuse(cursor, Errors.FENCED_LEADER_EPOCH, leaderOf(route));
+      return false;
+    }
     if (epochHints.takeErased(partition)) {
       poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, leaderOf(route));
       return false;
@@ -132,6 +136,19 @@ final class FetchRouting {
           || cursor.stableOffset < tail.stableOffset();
     }
     return false;
+  }
+
+  /** A fetch does not show how old its position is, and only a new connection's can be so old. */
+  private boolean mayHaveSleptThroughBreak(Cursor cursor, PartitionId partition, Route route) {
+    if (cursor.endOffset >= 0
+        || !redirects.isLedHere(route)
+        || !PositionChecks.isJava4(exchange.client().profile(), exchange.version())) {
+      return false;
+    }
+    Topic topic = mirror.catalog().topic(partition.topic());
+    return topic != null
+        && PositionChecks.hasBreak(topic, route)
+        && epochHints.takePrompt(partition, cursor.leaderEpoch);
   }
 
   /** Any later refresh would tell it, and the likeliest cause of one is the leader's death. */

@@ -92,7 +92,7 @@ final class ReadReplicas {
     }
     int follower = followerIn(zone, partition, route);
     if (follower == NONE
- || metadataCache.isReaddressed(follower)
+        || metadataCache.isReaddressed(follower)
         || metadataCache.endpoints(client.usedListener()).lacking().contains(follower)) {
       return NONE;
     }

@@ -111,7 +111,8 @@ public final class MetadataCache {
   /** Whether a client that is told only this node's id may dial an address that it has left. */
   public boolean isReaddressed(int node) {
     lookAtNodesIfDue();
-    return node != mirror.self().getId() && addressChanges.isRecent(node, mirror.scheduler().nowMs());
+    return node != mirror.self().getId()
+        && addressChanges.isRecent(node, mirror.scheduler().nowMs());
   }
 
   /** Rises whenever {@link #serving} has given something new. */

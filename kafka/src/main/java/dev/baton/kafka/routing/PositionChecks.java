@@ -18,7 +18,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>So Metadata gives Java 4 leader epochs only for a day after a break. Otherwise it leaves them
  * out, as the protocol allows. Batches and leader hints always have them: a hint comes only for a
- * partition of which the consumer holds no records. See journal/leader-epochs.md.
+ * partition of which the consumer holds no records. After that day, such a hint makes each new
+ * connection validate, as its consumer may have slept through it. See journal/leader-epochs.md.
  */
 public final class PositionChecks {
   /** Longer than any member's session, after which it starts again from its group's commits. */
@@ -53,13 +54,15 @@ public final class PositionChecks {
   public static boolean isDue(
       ClientProfile client, short fetchVersion, int epoch, Topic topic, Route route, long nowMs) {
     if (epoch < 0) {
-      return fetchVersion >= FETCH_OF_JAVA_4
-          && client.has(Trait.RACES_WITH_VALIDATION)
-          && nowMs < lastBreakMs(topic, route) + DEMANDED_MS;
+      return isJava4(client, fetchVersion) && nowMs < lastBreakMs(topic, route) + DEMANDED_MS;
     }
     // kafka-python names the epoch of its last commit, and would be refused for good.
     return epoch < topic.getFirstEpoch()
         || (epoch < route.getRestart().getLeaderEpoch() && client.has(Trait.VALIDATES_POSITIONS));
+  }
+
+  public static boolean isJava4(ClientProfile client, short fetchVersion) {
+    return fetchVersion >= FETCH_OF_JAVA_4 && client.has(Trait.RACES_WITH_VALIDATION);
   }
 
   /** Whether the partition has ever had a break. */
