@@ -254,6 +254,25 @@ final class MemberEpochTest extends RealmFixture {
     assertThat(count(new Connection(realm.two).subscribe("b", TOPIC))).isEqualTo(2);
   }
 
+  /** franz-go sends both by one connection, which may be older than the term. */
+  @Test
+  void aRefusedHeartbeatAndARefusedCommitBothPassAtTheirRetries() {
+    var first = new Connection(realm.one);
+    var joined = first.subscribe("a", TOPIC);
+    var member = new Member("a", joined.memberEpoch());
+    first.commit(member, 1);
+    var early = new Connection(realm.two);
+    realm.clock.advance(10);
+    shard.handOff(realm.two);
+    var full =
+        staying(joined).setRebalanceTimeoutMs(60_000).setSubscribedTopicNames(List.of(TOPIC));
+    assertThat(early.beat(full).errorCode()).isNotZero();
+    assertThat(early.commit(member, 2)).isNotEqualTo(Errors.NONE);
+
+    assertThat(early.beat(full).errorCode()).isZero();
+    assertThat(early.commit(member, 2)).isEqualTo(Errors.NONE);
+  }
+
   private void commitAndLeave(String id, long offset) {
     var connection = Connection.ofJava(realm.one);
     var joined = connection.subscribe(id, TOPIC);

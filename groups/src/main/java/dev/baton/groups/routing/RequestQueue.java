@@ -68,15 +68,13 @@ public final class RequestQueue implements PendingRequest.Caller {
     }
   }
 
-  /** A request that was refused as late, with the token to give its retry, if any. */
-  private record Refusal(ApiKeys key, long atMs, @Nullable Token token) {}
-
   private final Broker broker;
   private final CoordinatorLocator locator;
   private final PartitionId shard;
   private final boolean pipelines;
   private final Queue<Job> waiting = new ArrayDeque<>(0);
   private final SeekCheck seeks = new SeekCheck();
+  private final AwaitedRetries retries = new AwaitedRetries();
 
   /** What each request takes with it as it arrives. */
   private Origin origin;
@@ -87,7 +85,6 @@ public final class RequestQueue implements PendingRequest.Caller {
   private boolean merged;
   private boolean shed;
   private boolean mustReconnect;
-  private @Nullable Refusal refusal;
   private long giveUpMs;
   private long transactionalRequests;
 
@@ -131,9 +128,7 @@ public final class RequestQueue implements PendingRequest.Caller {
       shed = false;
       seeks.onSearch();
     }
-    if (refusal != null && refusal.key() == header.apiKey() && asker.sender().isWaiting()) {
-      takeForRetry(refusal);
-    }
+    origin = retries.take(header.apiKey(), asker.sender(), origin);
     if (request instanceof SyncGroupRequestData && unsyncedJoins > 0) {
       takeForSync();
     }
@@ -365,22 +360,13 @@ public final class RequestQueue implements PendingRequest.Caller {
           (!origin.getJava() && !member)
               || ClientCall.isTransactional(refused.request())
               || CoordinatorLocator.isNamedByKafka(broker);
-      refusal = new Refusal(refused.key(), broker.scheduler().nowMs(), stays ? token : null);
+      retries.await(refused.key(), broker.scheduler().nowMs(), stays ? token : null);
     }
   }
 
   private boolean openedInLocalTerm() {
     PendingRequest.Handler coordinator = locator.localCoordinator(shard);
     return coordinator != null && coordinator.term().openedAtMs() <= origin.getOpenedAtMs();
-  }
-
-  private void takeForRetry(Refusal last) {
-    var next = origin.toBuilder().setAliveAtMs(last.atMs());
-    if (last.token() != null) {
-      next.setAfterEpoch(last.token().getShardEpoch()).setAfterCounter(last.token().getCounter());
-    }
-    origin = next.build();
-    refusal = null;
   }
 
   /**
