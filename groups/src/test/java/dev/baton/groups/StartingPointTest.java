@@ -81,6 +81,17 @@ final class StartingPointTest extends RealmFixture {
   }
 
   @Test
+  void soDoesOneWhoseCoordinatorChangedJustAfterItsSync() {
+    client.leave(member);
+    member = client.join();
+    shard.handOff(realm.two);
+    assertThat(connect(realm.two).committed(1)).isEqualTo(NONE);
+    start(1, 9);
+
+    assertThat(positionAfterRejoin()).isEqualTo(9);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "it has sent what one that starts at the earliest offset sends",
       withExceptions = AssertionError.class)

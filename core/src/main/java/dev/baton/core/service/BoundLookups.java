@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BoundLookups {
   private static final long KEPT_MS = 60_000;
+  private static final long SWEEP_MS = 1_000;
   private static final int MAX_EVENTS = 64;
 
   /** A member was told, or a connection looked bounds up and then perhaps fetched. */
@@ -49,11 +50,17 @@ public final class BoundLookups {
   /** The oldest is first. */
   private final ArrayList<Event> events = new ArrayList<>(0);
 
-  public BoundLookups(long unused) {}
+  private long sweptAtMs;
+
+  public BoundLookups(long termSinceMs) {
+    sweptAtMs = termSinceMs;
+  }
 
   /** Notes a barrier's step, and adds to its answer what it asks of earlier ones. */
   public Reply onAnswer(Request.Barrier barrier, Reply answer, long nowMs) {
-    if (!events.isEmpty() && events.removeIf(it -> nowMs - it.atMs > KEPT_MS)) {
+    if (nowMs - sweptAtMs >= SWEEP_MS) {
+      sweptAtMs = nowMs;
+      events.removeIf(it -> nowMs - it.atMs > KEPT_MS);
       events.trimToSize();
     }
     ConsumerStart step = barrier.getConsumerStart();

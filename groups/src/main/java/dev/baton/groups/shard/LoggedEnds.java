@@ -27,7 +27,7 @@ final class LoggedEnds {
   static final long UNKNOWN = -1;
   static final long SOUGHT = -2;
 
-  record Key(int topic, String group, long generation) {
+  record EndsKey(int topic, String group, long generation) {
     private ByteString encode() {
       return ShardLog.ENDS_PREFIX.concat(ByteString.copyFromUtf8(topic + " " + group));
     }
@@ -39,9 +39,9 @@ final class LoggedEnds {
   private final KafkaShard kafka;
 
   /** Who waits for the partitions of a topic to give their ends. */
-  private final Map<Key, List<Runnable>> waiting = new HashMap<>();
+  private final Map<EndsKey, List<Runnable>> waiting = new HashMap<>();
 
-  private final Map<Key, TopicEnds> unlogged = new HashMap<>();
+  private final Map<EndsKey, TopicEnds> unlogged = new HashMap<>();
 
   LoggedEnds(GroupShard shard, ShardLog log, KafkaShard kafka) {
     this.shard = shard;
@@ -86,11 +86,11 @@ final class LoggedEnds {
 
   /** For any generation. It costs no step for each member. */
   boolean hasAny(int topic, String group) {
-    return shard.state().containsKey(new Key(topic, group, 0).encode())
+    return shard.state().containsKey(new EndsKey(topic, group, 0).encode())
         || unlogged.keySet().stream().anyMatch(it -> it.topic() == topic);
   }
 
-  TopicEnds of(Key key) {
+  TopicEnds of(EndsKey key) {
     TopicEnds ends = unlogged.get(key);
     if (ends == null) {
       ByteString logged = shard.state().getOrDefault(key.encode(), ByteString.EMPTY);
@@ -101,12 +101,12 @@ final class LoggedEnds {
         : TopicEnds.newBuilder().setGeneration(key.generation()).build();
   }
 
-  boolean isCurrent(Key key) {
+  boolean isCurrent(EndsKey key) {
     return !log.isEnded() && key.generation() != 0 && key.generation() == generationOf(key.group());
   }
 
   /** Does nothing once the generation is over, nor makes an entry that has no ends or no room. */
-  void update(Key key, Consumer<TopicEnds.Builder> change) {
+  void update(EndsKey key, Consumer<TopicEnds.Builder> change) {
     if (!isCurrent(key)) {
       return;
     }
@@ -124,7 +124,7 @@ final class LoggedEnds {
   }
 
   /** Takes the whole topic at once, so that a generation costs one write for it. */
-  void learn(Key key, Runnable done) {
+  void learn(EndsKey key, Runnable done) {
     Topic topic = broker.catalog().topic(key.topic());
     if (waiting.containsKey(key)) {
       waiting.get(key).add(done);
@@ -161,7 +161,7 @@ final class LoggedEnds {
         ShardLog.ENDS_PREFIX,
         (text, _) -> {
           String[] parts = text.split(" ", 2);
-          var key = new Key(Integer.parseInt(parts[0]), parts[1], generationOf(parts[1]));
+          var key = new EndsKey(Integer.parseInt(parts[0]), parts[1], generationOf(parts[1]));
           if (of(key).getOffsetsCount() == 0 || broker.catalog().topic(key.topic()) == null) {
             write.addPairsBuilder().setKey(key.encode());
           }

@@ -33,7 +33,7 @@ final class StartWatches {
   private static final int MAX_WATCHES = 4_096;
 
   /** The members of one client id, on one topic. */
-  record Members(LoggedEnds.Key key, String clientId, boolean isKafkajs) {
+  record Members(LoggedEnds.EndsKey key, String clientId, boolean isKafkajs) {
     private Request barrier(Step step) {
       var hash = Hashing.xxh3_64().hashStream().putString(key.group()).putLong(key.generation());
       return ConsumerStarts.barrier(
@@ -110,7 +110,7 @@ final class StartWatches {
 
     private void review() {
       unreviewed.remove(members, this);
-      LoggedEnds.Key key = members.key();
+      LoggedEnds.EndsKey key = members.key();
       if (!ends.isCurrent(key)) {
         watches--;
         return;

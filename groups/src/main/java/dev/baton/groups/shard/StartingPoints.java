@@ -18,7 +18,7 @@ import dev.baton.groups.proto.Origin;
 import dev.baton.groups.proto.StartAtEnd;
 import dev.baton.groups.proto.TopicEnds;
 import dev.baton.groups.request.PendingRequest;
-import dev.baton.groups.shard.LoggedEnds.Key;
+import dev.baton.groups.shard.LoggedEnds.EndsKey;
 import dev.baton.groups.shard.StartWatches.Members;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -124,7 +124,7 @@ public final class StartingPoints {
   /** For a member's first position on a partition. A reset does not show that a group commits. */
   public void onFirstCommit(String group, int topic) {
     if (ends.hasAny(topic, group)) {
-      ends.update(new Key(topic, group, ends.generationOf(group)), it -> it.setCommitted(true));
+      ends.update(new EndsKey(topic, group, ends.generationOf(group)), it -> it.setCommitted(true));
     }
   }
 
@@ -143,7 +143,7 @@ public final class StartingPoints {
       List<TopicPartition> partitions = assigned.remove(name);
       if (topic != null && partitions != null) {
         ends.update(
-            new Key(topic.getNumber(), start.getGroup(), generation),
+            new EndsKey(topic.getNumber(), start.getGroup(), generation),
             entry ->
                 partitions.stream()
                     .mapToInt(TopicPartition::partition)
@@ -161,7 +161,7 @@ public final class StartingPoints {
         .forEach(
             (topic, sought) ->
                 ends.update(
-                    new Key(topic, group, generation),
+                    new EndsKey(topic, group, generation),
                     entry -> sought.forEach(it -> LoggedEnds.setEnd(entry, it.index(), SOUGHT))));
   }
 
@@ -202,7 +202,7 @@ public final class StartingPoints {
       if (!isOutsider) {
         found.consumedTopics().forEach(topic -> note(consumedAtMs, nameOf(group, topic)));
       }
-      var known = new HashMap<Key, TopicEnds>();
+      var known = new HashMap<EndsKey, TopicEnds>();
       var gather = new Gather();
       for (PartitionId partition : found.uncommitted()) {
         TopicEnds entry = known.computeIfAbsent(keyOf(partition), ends::of);
@@ -236,17 +236,14 @@ public final class StartingPoints {
 
     private void announce(Runnable done) {
       boolean isKafkajs = !log.isEnded() && isKafkajs();
-      // The look-ups of a kafkajs admin client can pass for a member's.
-      if (log.isEnded()
-          || !hasSynced
-          || (isKafkajs && !isRecent(connectionsSyncedAtMs, origin.getConnection()))) {
+      if (log.isEnded() || !isMemberStarting(isKafkajs)) {
         done.run();
         return;
       }
       Function<PartitionId, Members> members =
           it -> new Members(keyOf(it), origin.getClientId(), isKafkajs);
       found.committed().forEach(it -> watches.announce(members.apply(it), it));
-      var known = new HashMap<Key, TopicEnds>();
+      var known = new HashMap<EndsKey, TopicEnds>();
       var gather = new Gather();
       for (PartitionId partition : found.uncommitted()) {
         TopicEnds entry = known.computeIfAbsent(keyOf(partition), this::withCommits);
@@ -263,11 +260,26 @@ public final class StartingPoints {
     }
 
     /** The member that has read the topic's commits may have asked before there was an entry. */
-    private TopicEnds withCommits(Key key) {
+    private TopicEnds withCommits(EndsKey key) {
       if (isRecent(consumedAtMs, nameOf(group, key.topic()))) {
         onFirstCommit(group, key.topic());
       }
       return ends.of(key);
+    }
+
+    /**
+     * The look-ups of a kafkajs admin client can pass for a member's. Sarama may have synced by
+     * another connection, and with the last coordinator.
+     */
+    private boolean isMemberStarting(boolean isKafkajs) {
+      if (isKafkajs) {
+        return isRecent(connectionsSyncedAtMs, origin.getConnection());
+      }
+      return hasSynced
+          || (isRecent(termSinceMs)
+              && kafka.group(group) instanceof ClassicGroup classic
+              && classic.allMembers().stream()
+                  .anyMatch(it -> it.clientId().equals(origin.getClientId())));
     }
 
     private boolean isKafkajs() {
@@ -277,8 +289,8 @@ public final class StartingPoints {
                   .allMatch(it -> it.supportedProtocols().find(KAFKAJS_ASSIGNOR) != null));
     }
 
-    private Key keyOf(PartitionId partition) {
-      return new Key(partition.topic(), group, generation);
+    private EndsKey keyOf(PartitionId partition) {
+      return new EndsKey(partition.topic(), group, generation);
     }
   }
 
