@@ -18,7 +18,7 @@ client id. [Sarama dropped the offsets that it kept elsewhere](bugs/sarama-own-o
 | Give the logged start in OffsetFetch | **Chosen, where no record lies before it.** Elsewhere a paused member that starts at the earliest offset would skip its whole backlog |
 | The same for a group that has never committed | It may have read everything, and would do so again at every upgrade. So only up to 100 records, which covers a first record that comes during the rejoin |
 | Store that start as a commit | A group that never commits would go back to it at every restart |
-| Infer the reset policy from fetches or first commits | Each rule that we tried on paper takes a paused member with a namesake for one that starts at the end |
+| Infer the reset policy from fetches or first commits | Each rule that we tried on paper takes a paused member with a namesake for one that starts at the end. [Counting look-ups against members](bugs/go-start-at-end-skips.md) does not, and was **chosen later** |
 | Take it from a ListOffsets on the member's own connection | **Chosen later**, [for kafkajs](bugs/kafkajs-start-at-end-skips.md) |
 | Hold writes to those partitions during the rejoin | Sound, and the only way left to close the gap. Not built: a drain changes those leaders at that very time, and one consumer would stall all producers of a partition |
 
@@ -44,7 +44,7 @@ kafkajs skipped 1 and 4, and kafka-go 1. In an upgrade from level 5, whose nodes
 **Wrong guess.** We took the third row for harm done by ending the polls. But kafkajs sends a heartbeat for each partition of a fetch's answer, and goes on doing so after the first is refused.
 Each refusal waited 200 ms for the pause, so a rejoin took 12 s. The last release had that wait too.
 
-**Tests.** `RejoinTest` and `StartingPointTest`. `oneThatBeganAtTheEndOfOlderRecordsGoesOnFromThere` is expected to fail.
+**Tests.** `RejoinTest` and `StartingPointTest`. `soDoesOneThatWasPausedBeforeItsFirstFetch` is expected to fail.
 
 ## The design as built
 
@@ -58,3 +58,4 @@ They then forget their positions, and go on from their commits. So the old node 
 
 A rejoin within 2 minutes of a change, or of being sent on, is no rebalance: the generation and the assignments stay, unless the topics' partitions have changed.
 From just before it, consumers of that address, user and client id get no records for 1 s, or up to 4 s if several rejoin.
+A fetch names no group, so that cannot be narrowed. Their answers still give the true end, and nothing is skipped.

@@ -7,6 +7,14 @@ runs, and in none of 3 on 0.7.0.
 
 **Cause.** [Their hints have no endpoints](hinted-rack-stalls-java-consumer.md), so they dial the address that they know.
 
-**Fix.** None yet. Left to try: give no hint for a node whose address has changed lately.
+**Fix.** For 10 minutes after a node has seen another change its address, it gives Java consumers no hint for that one, so they refresh their metadata (`AddressChanges`).
+It refers no consumer to it as a follower either. In one run the longest wait was then 0.5 s.
 
-**Test.** None.
+**Not built.** An endpoint with no rack would give a consumer that still has racks, as just after the level is raised, [one node in two forms](hinted-rack-stalls-java-consumer.md).
+With no hints at all, every change of leader would need a refresh, which may go to a frozen node.
+
+**What remains.** A node that has started since the change does not know of it. Its consumers have nearly always refreshed to find it.
+
+**Cost.** One refresh for each such change of leader.
+
+**Test.** `ZoneReadsTest.aJavaConsumerIsNotSentByItsIdAloneToANodeWithANewAddress`.

@@ -20,15 +20,8 @@ Of 16 paused groups on one partition, a stop 12 s after their start made 4 skip 
 **What the fix broke.** A model tester of writes reset a group to the end, which then committed nothing. The reset counted as a commit, so it read all 500 records again at each stop. Only a member's commit
 in the generation now lifts the limit of 100. A member with `readUncommitted` was sent back to an open transaction's start, so its look-up no longer counts.
 
-**What remains.**
-
-- Where a partition was empty as the generation began, any stored offset on the topic still lifts that limit, as before this fix. So a group that was reset and never commits can read it all again.
-- A kafkajs member with `readUncommitted` can still skip.
-- A kafkajs member that lacks the default assignor, by which it is known. Or one whose coordinator led none of its partitions, if either node changed or the leader was asked for the start in its first 10 s.
-- kafka-go and Sarama ask for both ends. Only a first fetch shows their choice, and [no rule on fetches is sound](../forced-rejoins.md#options).
-- A group that has not committed on the topic in this generation, if over 100 records of the partition have come.
+**Since then,** [a count of look-ups](go-start-at-end-skips.md) has replaced the timed rule. That entry says what remains.
 
 **Cost.** One more barrier and one more write to the shard for each member and topic. A kafkajs group that never commits can now get up to 100 records of a partition twice at a rejoin where that had older records too.
 
-**Tests.** `StartingPointTest.itDoesIfItHasShownThatItStartsAtTheEnd` with the two after it, and `RejoinTest.itsCoordinatorHearsThatKafkajsStartsAtTheEnd` with the next.
-`oneThatBeganAtTheEndOfOlderRecordsGoesOnFromThere` shows what remains.
+**Tests.** `StartingPointTest.soDoesOneWhoseOwnConnectionHasShownThatItStartsAtTheEnd` with the two after it, and `RejoinTest.itsCoordinatorHearsThatKafkajsStartsAtTheEnd`.

@@ -12,7 +12,12 @@ so a Java consumer gets hints without endpoints. The group then did not rebalanc
 
 Leaving racks out only for members that have joined with one was not built. Their first Metadata comes before the join, and the change would itself be a rebalance.
 
-**What remains.** A consumer that forbids automatic topics asks as an admin client does, so it is known only by `consumer` in its client id, as in the default ones of Java, Streams and Connect.
+Nor was a rule that shows true racks. Java compares each partition's set of racks, so a move to zones of other names must change it at least once. One change for a whole move would need false lists of replicas, and is still a rebalance.
+Showing racks only while every partition is in every zone would help no assignor, as all consumers are then equally near.
+
+**What remains.** A producer without `producer` in its client id is told no racks on a connection that has carried no batch, as its request is a consumer's.
+With `partitioner.rack.aware`, one sent about 30 of 950 records to other zones.
+A consumer that forbids automatic topics asks as an admin client does, so it is known only by `consumer` in its client id, as in the default ones of Java, Streams and Connect.
 Racks are still shown below level 10 and in an adoption, as earlier releases and Kafka show them. A group with `client.rack` rebalances when that ends, and once if it starts at a retired Kafka's brokers.
 
 **Cost.** Java's classic assignors and Kafka Streams cannot assign by rack, so more reads cross zones where a partition is not in all of them. One that is sent to an unknown node first refreshes its metadata.
