@@ -91,7 +91,10 @@ final class RealmClock {
         : Optional.of(ClockStep.newBuilder().setFromMs(fromMs).setToMs(toMs).build());
   }
 
-  /** Takes over from the last run, and leaves the lead for the next. */
+  /**
+   * Takes over from the last run, and leaves the lead for the next. That must find any step again
+   * which the catalog has yet to record.
+   */
   private void passOn() {
     int nodes = catalog.content().nodes().size();
     if (leadMs == UNKNOWN
@@ -103,7 +106,8 @@ final class RealmClock {
     inheritedLeadMs = UNKNOWN;
     var mark = new DataFolder.ClockMark(boot.id(), leadMs - boot.originMs());
     DataFolder.ClockMark saved = folder.clockMark();
-    if (mark.boot() != saved.boot() || Math.abs(mark.leadMs() - saved.leadMs()) >= LEAST_STEP_MS) {
+    boolean hasMoved = Math.abs(mark.leadMs() - saved.leadMs()) >= LEAST_STEP_MS;
+    if (mark.boot() != saved.boot() || (hasMoved && unrecorded().all().isEmpty())) {
       folder.saveClockMark(mark);
     }
   }

@@ -2,10 +2,12 @@ package dev.baton.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Entry;
 import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -207,6 +209,29 @@ class ClockStoriesTest extends Stories {
 
     scenario.runFor(20_000);
     assertThat(scenario.readAll(partition)).isEmpty();
+  }
+
+  @Test
+  void aJumpThatTheCatalogCouldNotRecordOutlastsARestart() {
+    start(3, 0);
+    limitRetention(TopicSetting.RETENTION_MS, 6 * DAY_MS);
+    scenario.write(partition, 5);
+    scenario.runFor(1_000);
+    realm.machines().forEach(Machine::kill);
+    setInTurn(realm.machines(), 8);
+
+    Wires.Mend noQuorum =
+        wires.alter(
+            (_, _, it) -> it.hasAppend() && it.getPartition() == PartitionId.CATALOG.packed(),
+            it -> it.toBuilder().clearKind().build());
+    realm.machines().forEach(Machine::start);
+    scenario.runFor(5_000);
+    realm.machines().forEach(Machine::kill);
+    noQuorum.mend();
+    realm.machines().forEach(Machine::start);
+    scenario.runFor(20_000);
+
+    assertThat(scenario.readAll(partition)).hasSize(5);
   }
 
   @Test
