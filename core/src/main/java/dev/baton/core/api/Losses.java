@@ -7,7 +7,7 @@ import java.util.Objects;
  * What is left to give up, in order to do without a cluster.
  *
  * @param abandoned true once nothing is, and the realm has retired the cluster
- * @param raisesFeatureLevel whether the gaps that it leaves need a higher level than the realm has
+ * @param raisesFeatureLevel whether it may need a higher level, for gaps or to save records
  * @param mustBeStopped the cluster's nodes
  */
 public record Losses(

@@ -7,7 +7,7 @@ import java.util.Objects;
  * The partitions whose members have lost too many disks, and how each goes on.
  *
  * @param done true once there are none, and every node serves
- * @param raisesFeatureLevel whether the realm must first leave the level that older builds support
+ * @param raisesFeatureLevel whether it may need a higher level, for gaps or to save records
  * @param mustBeStopped the former processes of nodes that have come back at other addresses
  */
 public record RecoveryPlan(

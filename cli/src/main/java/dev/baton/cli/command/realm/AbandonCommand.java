@@ -69,7 +69,9 @@ public final class AbandonCommand extends RealmCommand {
       losses = admin.obtain(client -> client.abandon(request));
       var news = losses.partitions().stream().filter(shown::add).toList();
       if (!news.isEmpty()) {
-        output.commentary().println(text(new Losses(cluster, false, false, news, unheard)));
+        output
+            .commentary()
+            .println(text(new Losses(cluster, false, losses.raisesFeatureLevel(), news, unheard)));
       }
     }
     output.commentary().println("Cluster " + cluster + " is abandoned. Never start it again.");
@@ -102,7 +104,7 @@ public final class AbandonCommand extends RealmCommand {
     }
     String level =
         losses.raisesFeatureLevel()
-            ? "\nThis raises the feature level, so older builds no longer start."
+            ? "\nThis may raise the feature level, after which older builds no longer start."
             : "";
     return losses.partitions().isEmpty() ? "Nothing is left to lose." : table + level;
   }

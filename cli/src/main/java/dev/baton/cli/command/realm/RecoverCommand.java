@@ -70,6 +70,7 @@ public final class RecoverCommand extends RealmCommand {
                 ? "some nodes do not serve yet; see baton status"
                 : plan.partitions().size() + " partitions are left; run the command again");
         plan = admin.obtain(client -> client.recover(stopped));
+        raisesLevel |= plan.raisesFeatureLevel();
       }
     } finally {
       var result =
@@ -95,7 +96,7 @@ public final class RecoverCommand extends RealmCommand {
     }
     String level =
         plan.raisesFeatureLevel()
-            ? "\nThis raises the feature level, so older builds no longer start."
+            ? "\nThis may raise the feature level, after which older builds no longer start."
             : "";
     return plan.partitions().isEmpty() ? "No partition needs to be recovered." : table + level;
   }
