@@ -52,11 +52,15 @@ public final class NodeStorage implements AutoCloseable {
     random = host.random();
     workers = new Workers(host);
     this.format = format;
-    restored = Origin.isRestored(disk) && !takeNewId();
+    boolean isBackup = Origin.isRestored(disk);
+    restored = isBackup && !takeNewId();
     if (!restored) {
       Origin.settle(disk);
     }
     stores = openStores();
+    if (isBackup) {
+      stores.current().checkWhatIsReplayed();
+    }
     journal = openJournal();
   }
 

@@ -18,11 +18,12 @@ final class Restore {
   private Restore() {}
 
   /** If it is cut short, the folder is whole under one of the two ids. */
-  static Identity giveNewId(Disk disk, Identity old, long diskId, StorageSettings settings)
+  static Identity giveNewId(Disk disk, Identity found, long diskId, StorageSettings settings)
       throws IOException {
+    Identity old = undoBlankStart(disk, found);
     Identity next = old.withDiskId(diskId);
     Disk store = disk.folder(old.format());
-    SegmentFiles.forgetSizes(store);
+    SegmentFiles.restore(store, settings);
     deleteFolder(disk, DRAFT);
     JournalCopy.write(
         disk.folder(old.journalFolder()),
@@ -45,6 +46,30 @@ final class Restore {
     }
     deleteFolder(disk, old.journalFolder());
     return next;
+  }
+
+  /**
+   * A node that has found no realm since it lost its journal goes back to the store that it set
+   * aside. That store's checkpoint may be all that is left of the catalog.
+   */
+  private static Identity undoBlankStart(Disk disk, Identity blank) throws IOException {
+    Disk store = disk.folder(blank.format());
+    Optional<String> aside = Stores.lastSetAside(disk, blank.format());
+    if (aside.isEmpty()
+        || Stores.hasRecords(store)
+        || StoreOwner.load(store).filter(it -> it.realmId() != 0).isPresent()) {
+      return blank;
+    }
+    Optional<StoreOwner> owner = StoreOwner.load(disk.folder(aside.get()));
+    if (owner.isEmpty()) {
+      return blank;
+    }
+    Identity former = blank.withDiskId(owner.get().diskId());
+    former.save(disk);
+    deleteFolder(disk, blank.format());
+    disk.rename(aside.get(), blank.format());
+    disk.syncNames();
+    return former;
   }
 
   private static void deleteFolder(Disk disk, String name) throws IOException {

@@ -15,10 +15,12 @@ import dev.baton.storage.segments.SegmentFiles;
 import dev.baton.storage.store.BufferedStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,6 +93,17 @@ final class Stores implements DataFolder {
             .map(fields -> new ClockMark(fields.getLong(), fields.getLong()))
             .orElse(ClockMark.NONE);
     turnBackMark = TurnBackFile.load(disk);
+  }
+
+  static Optional<String> lastSetAside(Disk disk, String format) throws IOException {
+    return disk.list().stream()
+        .filter(name -> name.startsWith(format + ASIDE))
+        .max(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+  }
+
+  static boolean hasRecords(Disk store) throws IOException {
+    return !List.of(StoreOwner.FILE, CheckpointFile.NAME, CheckpointFile.DRAFT)
+        .containsAll(store.list());
   }
 
   BufferedStore current() {
@@ -219,9 +232,9 @@ final class Stores implements DataFolder {
   private void openSetAside(String name) throws IOException {
     Disk aside = disk.folder(name);
     BufferedStore store = open(aside, true);
-    aside.delete(CheckpointFile.NAME);
     aside.delete(CheckpointFile.DRAFT);
-    if (List.of(StoreOwner.FILE).containsAll(aside.list())) {
+    if (!hasRecords(aside)) {
+      aside.delete(CheckpointFile.NAME);
       aside.delete(StoreOwner.FILE);
       disk.delete(name);
     } else if (!store.partitions().isEmpty()) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -126,6 +127,53 @@ class LiveBackupTest {
     assertThatAllCanBeRead();
   }
 
+  @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+  void aBadBlockDoesNotHideTheJournalsCopyOfItsRecords(
+      @ForAll long seed, @ForAll StoreFormat format) throws IOException {
+    begin(seed, format);
+    write(40);
+    node.store().flush(() -> {});
+    node.settle();
+    copy(journal, () -> {});
+    copy(format.label(), () -> {});
+
+    assertThat(restored.disk.flipBit(LiveBackupTest::holdsRecords)).isPresent();
+
+    assertThat(replay()).isEqualTo(written);
+    assertThatAllCanBeRead();
+  }
+
+  @Property(tries = 200, shrinking = ShrinkingMode.OFF)
+  void norDoesItTakeTheBlocksBehindIt(
+      @ForAll long seed, @ForAll StoreFormat format, @ForAll boolean indexIsCopiedLater)
+      throws IOException {
+    begin(seed, format);
+    for (int i = 0; i < 10; i++) {
+      write(1);
+      checkpoint();
+    }
+    copy(format.label(), () -> {});
+    assertThat(restored.disk.flipBit(LiveBackupTest::holdsRecords)).isPresent();
+    write(2);
+    checkpoint();
+    Disk store = restored.disk.folder(format.label());
+    for (String index : store.list().stream().filter(it -> it.endsWith(".index")).toList()) {
+      if (indexIsCopiedLater) {
+        copyFile(node.disk.folder(format.label()), store, index, () -> {});
+      }
+    }
+
+    for (int start = 0; start < 2; start++) {
+      replay();
+      restored.store().digest(ORDERS, 0, 10, _ -> {});
+      restored.settle();
+
+      // A merged pack's block has three batches.
+      assertThat(LongStream.range(0, 10).filter(it -> restored.store().firstHeld(ORDERS, it) > it))
+          .hasSizeLessThanOrEqualTo(format == StoreFormat.PACKS ? 3 : 1);
+    }
+  }
+
   @Property
   void aStoreHasEitherAScheduledMessageOrItsDelivery(@ForAll StoreFormat format)
       throws IOException {
@@ -181,16 +229,18 @@ class LiveBackupTest {
 
   /** Gives the end of the restored log. */
   private long replay() throws IOException {
-    long end = -1;
-    for (JournalRecord record : restored.start()) {
-      if (record.hasCheckpoint()) {
-        end = record.getCheckpoint().getSnapshot().getIndex();
-      } else {
-        assertThat(record.getEntries().getFirstIndex()).as("a log has no gaps").isEqualTo(end);
-        restored.store().add(ORDERS, batch(end++));
-      }
-    }
-    return end;
+    var end = new AtomicLong(-1);
+    restored.open();
+    restored.storage.replay(
+        record -> {
+          if (record.hasCheckpoint()) {
+            end.set(record.getCheckpoint().getSnapshot().getIndex());
+          } else {
+            assertThat(end).as("a log has no gaps").hasValue(record.getEntries().getFirstIndex());
+            restored.store().add(ORDERS, batch(end.getAndIncrement()));
+          }
+        });
+    return end.get();
   }
 
   private void assertThatAllCanBeRead() {
@@ -220,6 +270,10 @@ class LiveBackupTest {
         betweenReads.run();
       }
     }
+  }
+
+  private static boolean holdsRecords(String path) {
+    return path.endsWith(".segment") || path.endsWith(".pack");
   }
 
   private static Batch batch(long offset) {

@@ -65,19 +65,36 @@ class RestoreTest {
     SimulatedNode node = written(1, StoreFormat.PACKS);
     long id = node.storage.diskId();
     node.disk.openOrCreate("restored").close();
-    Disk journal = node.disk.folder(Identity.load(node.disk).orElseThrow().journalFolder());
-    for (String name : journal.list()) {
-      journal.delete(name);
-    }
 
-    assertThatThrownBy(node::start).isInstanceOf(DamagedJournalException.class);
-    node.storage.resetJournal();
-    node.storage.replay(_ -> {});
+    startWithoutItsJournal(node);
     long newId = node.storage.diskId();
     node.start();
 
     assertThat(node.storage.diskId()).isEqualTo(newId).isNotEqualTo(id);
     assertThat(node.storage.folder().setAside()).hasSize(1);
+  }
+
+  @Property(tries = 200, shrinking = ShrinkingMode.OFF)
+  void aBlankOneThatNoRealmHasTakenInGoesBackToTheStoreThatItSetAside(
+      @ForAll long seed, @ForAll StoreFormat format) throws IOException {
+    SimulatedNode node = written(seed, format);
+    var state = JournalRecord.newBuilder().setPartition(ORDERS.packed());
+    state.getCheckpointBuilder().getSnapshotBuilder().setIndex(1);
+    long position = node.journal().position();
+    node.journal().appendCheckpoint(() -> node.journal().append(state.build()));
+    node.store().flush(() -> node.journal().discardBefore(position, () -> {}));
+    node.settle();
+    long id = node.storage.diskId();
+    startWithoutItsJournal(node);
+    long blankId = node.storage.diskId();
+
+    node.disk.openOrCreate("restored").close();
+    node.disk.syncNames();
+    crashInAStart(node, node.random.nextInt(80));
+
+    assertThat(node.start()).containsExactly(state.build());
+    assertThat(node.store().firstMissing(ORDERS, 0)).isOne();
+    assertThat(node.storage.diskId()).isNotIn(id, blankId);
   }
 
   @Property(tries = 100, shrinking = ShrinkingMode.OFF)
@@ -109,6 +126,16 @@ class RestoreTest {
     node.store().flush(() -> {});
     node.settle();
     return node;
+  }
+
+  private static void startWithoutItsJournal(SimulatedNode node) throws IOException {
+    Disk journal = node.disk.folder(Identity.load(node.disk).orElseThrow().journalFolder());
+    for (String name : journal.list()) {
+      journal.delete(name);
+    }
+    assertThatThrownBy(node::start).isInstanceOf(DamagedJournalException.class);
+    node.storage.resetJournal();
+    node.storage.replay(_ -> {});
   }
 
   private static void crashInAStart(SimulatedNode node, int changes) {

@@ -40,8 +40,9 @@ record HoldingsPoll(
   static Reply noCatalog(int node) {
     return Replies.of(
         Status.NOT_YET,
-        "node %d has no copy of the catalog: ask one that kept its disk and runs this build"
-            .formatted(node));
+        "node %d has no copy of the catalog: ask one that kept its disk and runs this build."
+                .formatted(node)
+            + " If every node has lost its journal, restart each after 'touch DATA/restored'");
   }
 
   /** A leap goes by the time, so it could fall short of one that no disk remembers. */

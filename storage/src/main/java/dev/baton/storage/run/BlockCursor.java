@@ -18,6 +18,10 @@ final class BlockCursor {
     at = start;
   }
 
+  Mark mark() {
+    return at;
+  }
+
   /** The first offset of the next block. */
   long offset() {
     return at.offset();

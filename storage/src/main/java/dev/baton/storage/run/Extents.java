@@ -94,7 +94,7 @@ public final class Extents {
     return use == null ? 0 : Math.max(use.bytes, 1);
   }
 
-  private List<Range<Run>> within(PartitionId partition, long from, long to) {
+  synchronized List<Range<Run>> within(PartitionId partition, long from, long to) {
     RangeMap<Run> extents = partitions.get(partition);
     return extents == null ? List.of() : extents.within(from, to);
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record Mark(long offset, long position, long maxTimestampBefore) {
   public static final int BYTES = 28;
 
-  static @Nullable Mark decode(ByteBuffer in, long salt) {
+  public static @Nullable Mark decode(ByteBuffer in, long salt) {
     return Checksums.isSealed(in, BYTES, salt)
         ? new Mark(in.getLong(), in.getLong(), in.getLong())
         : null;

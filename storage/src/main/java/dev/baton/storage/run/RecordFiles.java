@@ -9,6 +9,7 @@ import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.RangeMap.Range;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -182,6 +183,25 @@ public abstract class RecordFiles {
         }
       }
     }
+  }
+
+  /** Reads all that is held of a partition from an offset on. */
+  public final List<DamagedRecordsException> findDamage(PartitionId partition, long from)
+      throws IOException {
+    var found = new ArrayList<DamagedRecordsException>();
+    for (Range<Run> extent : extents.within(partition, from, Long.MAX_VALUE)) {
+      long offset = extent.from();
+      while (offset < extent.to()) {
+        try {
+          readBlocks(partition, offset, extent.to(), _ -> true);
+          break;
+        } catch (DamagedRecordsException damage) {
+          found.add(damage);
+          offset = damage.to();
+        }
+      }
+    }
+    return found;
   }
 
   /** Skips over older records by the indexes alone, so it may stop about a block early. */

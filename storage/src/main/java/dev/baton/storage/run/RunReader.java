@@ -43,11 +43,17 @@ public final class RunReader {
         long blockOffset = blocks.offset();
         Block block = blocks.next();
         if (block == null) {
-          // The chain is broken, so nothing can be found before the next entry of the index.
           long lost = Math.max(blockOffset, offset);
-          throw damage(blockOffset, search(mark -> mark.offset() <= lost).after().offset());
-        }
-        if (blocks.offset() > offset) {
+          Mark known = search(mark -> mark.offset() <= lost).after();
+          Mark next =
+              RunSearch.behind(file, run.partition(), blocks.mark(), known.position())
+                  .filter(it -> it.offset() < known.offset())
+                  .orElse(known);
+          if (next.offset() > offset) {
+            throw damage(blockOffset, next.offset());
+          }
+          blocks = new BlockCursor(file, run.partition(), next, run.end().position());
+        } else if (blocks.offset() > offset) {
           if (!block.isIntact()) {
             throw damage(blockOffset, blocks.offset());
           }

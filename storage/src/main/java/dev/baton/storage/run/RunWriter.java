@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Extends a run with blocks, and gathers an index entry for about each block's worth of bytes. */
 public final class RunWriter {
@@ -80,6 +81,31 @@ public final class RunWriter {
     for (Block block = blocks.next(); block != null && block.isIntact(); block = blocks.next()) {
       advanceOver(block.header());
     }
+  }
+
+  /** Takes in the bad blocks that come next, if a whole one follows them. */
+  public boolean adoptDamage(List<Mark> index) throws IOException {
+    Mark at = end;
+    while (at != null) {
+      Block block = new BlockCursor(file, start.partition(), at, file.size()).next();
+      if (block == null) {
+        long position = at.position();
+        Optional<Mark> known = index.stream().filter(it -> it.position() > position).findFirst();
+        at =
+            RunSearch.behind(
+                    file, start.partition(), at, known.map(Mark::position).orElse(file.size()))
+                .or(() -> known)
+                .orElse(null);
+      } else if (block.isIntact()) {
+        end = at;
+        endOffset = at.offset();
+        newEntries.add(at);
+        return true;
+      } else {
+        at = at.after(block.header());
+      }
+    }
+    return false;
   }
 
   /** Writes the last block, and gives the position after it. */

@@ -14,6 +14,8 @@ import dev.baton.storage.run.RunFile;
 import dev.baton.storage.run.RunWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
@@ -133,6 +135,28 @@ final class Segment {
     }
   }
 
+  /**
+   * Declares a backup's segment durable up to its last whole block. A start would take an earlier
+   * bad one for a torn tail, and here no journal need have the rest.
+   */
+  void keepAllWholeBlocks(boolean hasIndex) throws IOException {
+    try (DiskFile file = folder.open(run.file().name())) {
+      FileKind.SEGMENT.readHeader(file, run.file().name());
+      List<Mark> laterEntries = hasIndex ? readIndex(file.size()) : List.of();
+      var writer = new RunWriter(file, run, settings.blockBytes(), CompressionPolicy.never());
+      writer.adoptWrittenBlocks();
+      while (writer.adoptDamage(laterEntries)) {
+        mayHoldDamage = true;
+        writer.adoptWrittenBlocks();
+      }
+      if (mayHoldDamage) {
+        file.sync();
+        finish(writer);
+        recordAsDurable(run);
+      }
+    }
+  }
+
   /** After a failed write, ext4 may refuse to read the file but through the page cache. */
   private void writeAnew() throws IOException {
     String draft = run.file().name() + DRAFT_SUFFIX;
@@ -217,17 +241,7 @@ final class Segment {
 
   private void recoverIndex(long segmentBytes) throws IOException {
     try (DiskFile index = folder.open(run.file().indexName())) {
-      ByteBuffer fields =
-          FileKind.SEGMENT_INDEX.readHeader(index, run.file().indexName()).orElse(null);
-      long trustedBytes = 0;
-      if (fields != null && fields.getLong() == run.file().number()) {
-        var end = new Mark(fields.getLong(), fields.getLong(), fields.getLong());
-        if (end.position() <= segmentBytes) {
-          run = run.with(end, INDEX_HEADER_BYTES, (int) fields.getLong());
-          recordedAsDurable = run;
-          trustedBytes = run.indexEndPosition();
-        }
-      }
+      long trustedBytes = takeDurableEnd(index, segmentBytes);
       if (index.size() > trustedBytes) {
         // Later entries may point at blocks that were lost. They must not come back after another
         // crash, when other blocks have been written there.
@@ -235,5 +249,34 @@ final class Segment {
         index.sync();
       }
     }
+  }
+
+  /** Gives the entries beyond the durable end. */
+  private List<Mark> readIndex(long segmentBytes) throws IOException {
+    try (DiskFile index = folder.open(run.file().indexName())) {
+      var entries = new ArrayList<Mark>();
+      long from = Math.max(INDEX_HEADER_BYTES, takeDurableEnd(index, segmentBytes));
+      for (long at = from; at < index.size(); at += Mark.BYTES) {
+        Optional.ofNullable(Mark.decode(index.read(at, Mark.BYTES), run.file().number()))
+            .ifPresent(entries::add);
+      }
+      return entries;
+    }
+  }
+
+  /** Gives how much of the index its header vouches for. */
+  private long takeDurableEnd(DiskFile index, long segmentBytes) throws IOException {
+    ByteBuffer fields =
+        FileKind.SEGMENT_INDEX.readHeader(index, run.file().indexName()).orElse(null);
+    if (fields == null || fields.getLong() != run.file().number()) {
+      return 0;
+    }
+    var end = new Mark(fields.getLong(), fields.getLong(), fields.getLong());
+    if (end.position() > segmentBytes) {
+      return 0;
+    }
+    run = run.with(end, INDEX_HEADER_BYTES, (int) fields.getLong());
+    recordedAsDurable = run;
+    return run.indexEndPosition();
   }
 }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -64,12 +65,18 @@ public final class SegmentFiles extends Segments {
     return files;
   }
 
-  /**
-   * Makes the next start look at each segment. In a backup, one that is listed as full may have
-   * been copied while it was shorter, and would hide the journal's copy of the rest.
-   */
-  public static void forgetSizes(Disk folder) throws IOException {
+  /** Makes a backup fit to be opened. */
+  public static void restore(Disk folder, StorageSettings settings) throws IOException {
+    // One that is listed as full may have been copied while it was shorter, and would hide the
+    // journal's copy of the rest.
     FullSegments.save(folder, List.of());
+    var names = new TreeSet<>(folder.list());
+    for (String name : names) {
+      Segment segment = Segment.named(folder, settings, name).orElse(null);
+      if (segment != null && segment.run().file().name().equals(name)) {
+        segment.keepAllWholeBlocks(names.contains(segment.run().file().indexName()));
+      }
+    }
   }
 
   @Override

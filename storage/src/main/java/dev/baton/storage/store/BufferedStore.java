@@ -20,9 +20,12 @@ import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.run.Run;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -48,6 +51,9 @@ public final class BufferedStore implements RecordStore {
   private Consumer<PartitionId> damageListener = _ -> {};
   private boolean started;
 
+  /** Their files are read before the replay takes a batch of theirs for held. */
+  private final Set<PartitionId> unchecked = new HashSet<>();
+
   // Where the batch that is being added goes.
   private ByteBuffer room = ByteBuffer.allocate(0);
   private int roomPosition;
@@ -62,6 +68,11 @@ public final class BufferedStore implements RecordStore {
     for (Range<Run> extent : files.held()) {
       stateOf(extent.value().partition()).held().put(extent.from(), extent.to(), true);
     }
+  }
+
+  /** A backup may be the last copy, so no bad block may hide the journal's copy of its records. */
+  public void checkWhatIsReplayed() {
+    unchecked.addAll(partitions());
   }
 
   /** Bounds memory before {@link #start}, by writing on the calling thread. */
@@ -82,6 +93,7 @@ public final class BufferedStore implements RecordStore {
    */
   public void start(Runnable onRoom) {
     started = true;
+    unchecked.clear();
     writeBehind.start(onRoom);
   }
 
@@ -450,6 +462,9 @@ public final class BufferedStore implements RecordStore {
   }
 
   private boolean isNew(BufferedPartition state, long from, long to) {
+    if (!started && unchecked.remove(state.id)) {
+      dropDamagedFrom(state.id, from);
+    }
     Range<Boolean> next = state.held().atOrAfter(from);
     if (next == null || next.from() >= to) {
       return true;
@@ -516,6 +531,19 @@ public final class BufferedStore implements RecordStore {
                 (state.removals == removals ? ifCurrent : startAgain).run();
               });
         });
+  }
+
+  private void dropDamagedFrom(PartitionId partition, long offset) {
+    try {
+      for (DamagedRecordsException damage : files.findDamage(partition, offset)) {
+        LOG.warn("Dropping records of the backup: {}", damage.getMessage());
+        // The partition is not forgotten even if that leaves it empty, as a batch is being added.
+        stateOf(partition).remove(damage.from(), damage.to());
+        writeBehind.removed(partition, damage.from(), damage.to());
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private void dropDamaged(DamagedRecordsException damage) {
