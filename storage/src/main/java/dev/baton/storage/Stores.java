@@ -50,6 +50,9 @@ final class Stores implements DataFolder {
   /** The folders of the stores that are set aside and name no realm. */
   private final Map<RecordStore, Disk> nameless = new HashMap<>();
 
+  /** Until the node has found its realm again, one of these may have the catalog's last copy. */
+  private final List<Disk> withCheckpoints = new ArrayList<>();
+
   private final Set<RecordStore> proved = new LinkedHashSet<>();
   private final ScrubMark scrubMark;
   private final TurnBackMark turnBackMark;
@@ -130,6 +133,10 @@ final class Stores implements DataFolder {
       owner = new StoreOwner(owner.diskId(), realmId);
       workers.inBackground(this::writeOwner);
       proved.forEach(this::proved);
+    }
+    while (realmId != 0 && !withCheckpoints.isEmpty()) {
+      Disk aside = withCheckpoints.removeLast();
+      workers.inBackground(() -> aside.delete(CheckpointFile.NAME));
     }
   }
 
@@ -240,6 +247,7 @@ final class Stores implements DataFolder {
     } else if (!store.partitions().isEmpty()) {
       LOG.warn("{} holds records of an earlier journal, which count only once proved", aside);
       all.add(store);
+      withCheckpoints.add(aside);
       long realmId = StoreOwner.load(aside).map(StoreOwner::realmId).orElse(0L);
       setAside.add(new SetAside(store, realmId));
       if (realmId == 0) {
