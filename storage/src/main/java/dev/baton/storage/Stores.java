@@ -134,10 +134,7 @@ final class Stores implements DataFolder {
       workers.inBackground(this::writeOwner);
       proved.forEach(this::proved);
     }
-    while (realmId != 0 && !withCheckpoints.isEmpty()) {
-      Disk aside = withCheckpoints.removeLast();
-      workers.inBackground(() -> aside.delete(CheckpointFile.NAME));
-    }
+    deleteFormerCheckpoints();
   }
 
   @Override
@@ -149,6 +146,7 @@ final class Stores implements DataFolder {
 
   @Override
   public void proved(RecordStore store) {
+    deleteFormerCheckpoints();
     if (owner.realmId() == 0) {
       proved.add(store);
       return;
@@ -200,6 +198,11 @@ final class Stores implements DataFolder {
   public void saveClockMark(ClockMark mark) {
     clockMark = mark;
     workers.inBackground(this::writeClockMark);
+  }
+
+  private void deleteFormerCheckpoints() {
+    withCheckpoints.forEach(it -> workers.inBackground(() -> it.delete(CheckpointFile.NAME)));
+    withCheckpoints.clear();
   }
 
   private synchronized void writeClockMark() throws IOException {
