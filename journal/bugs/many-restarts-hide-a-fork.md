@@ -8,8 +8,13 @@
 
 **Fix.** From level 10 it keeps 16 older ones too, and prefers those that followed a long quiet.
 
-**Cost.** Up to about 220 more bytes in a route of control or the catalog, and for each in a lineage.
+That still missed a fork among 70 restarts at a steady pace. And if the lost past had 20 restarts, **the side that went on was superseded**: its own restarts
+looked like forks, and it had forgotten the time of the true one.
 
-**What is left.** No bounded list keeps every restart. One that comes amid dozens at a steady pace can still be dropped.
+**Second fix.** Each node joins the timelines that it sees, and keeps the last 500 restarts in its lineage (`Timelines.merged`). No fold changes, and earlier releases judge by the longer list too.
 
-**Tests.** `RevivalStoriesTest.aSourceThatHasRestartedTwentyTimesOnItsSnapshotsIsStillFoundOut` and `TimelinesTest.aForkStillShowsBehindManyRestartsInARow`.
+**Cost.** About 14 bytes in a lineage for each restart of most of a log's members, up to 7 kB.
+
+**What is left.** Both faults return after 500 such restarts. A lineage of any bounded size has fewer values than there are pasts, so two of those must look alike.
+
+**Tests.** `RevivalStoriesTest.aSourceOnSnapshotsIsFoundOutAmidManyRestarts`, and `TimelinesTest`.

@@ -15,6 +15,7 @@ import dev.baton.core.state.CatalogContent;
 import dev.baton.core.state.PartitionState;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -116,13 +117,12 @@ public final class OwnLineage {
 
   private boolean note(Lineage.Log log, boolean overrules) {
     Lineage.Log known = logs.get(log.getPartition());
-    boolean isNews =
-        known == null
-            || (Timelines.agree(known, log) ? log.getReached() > known.getReached() : overrules);
-    if (isNews) {
+    if (known != null && Timelines.agree(known, log)) {
+      logs.put(log.getPartition(), Timelines.merged(known, log));
+    } else if (known == null || overrules) {
       logs.put(log.getPartition(), log);
     }
-    return isNews;
+    return !Objects.equals(known, logs.get(log.getPartition()));
   }
 
   private Lineage.Roster roster() {

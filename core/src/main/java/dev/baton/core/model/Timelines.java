@@ -4,6 +4,8 @@ import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Lineage;
 import dev.baton.core.proto.Timeline;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +20,9 @@ import java.util.stream.Stream;
 public final class Timelines {
   /** So many of the latest are kept, and as many of the older ones. */
   static final int MAX_RESTARTS = 16;
+
+  /** A node itself remembers so many, and sends them with its lineage. */
+  static final int MAX_REMEMBERED = 500;
 
   /** The same snapshot can be started twice. Only then does a clock decide, for the first start. */
   private static final Comparator<Timeline.Restart> FURTHEST_BACK_FIRST =
@@ -57,6 +62,36 @@ public final class Timelines {
     }
   }
 
+  /** Of two that {@link #agree}: the further one, with the restarts that only the other lists. */
+  public static Lineage.Log merged(Lineage.Log known, Lineage.Log heard) {
+    boolean isNews = heard.getReached() > known.getReached();
+    Lineage.Log further = isNews ? heard : known;
+    Lineage.Log earlier = isNews ? known : heard;
+    long forgottenThrough = further.getTimeline().getForgottenThrough();
+    if (earlier.getTimeline().getForgottenThrough() >= forgottenThrough
+        || earlier.getReached() < forgottenThrough
+        || further.getTimeline().getRestartsCount() >= MAX_REMEMBERED) {
+      return further;
+    }
+    List<Timeline.Restart> all =
+        Stream.concat(
+                earlier.getTimeline().getRestartsList().stream()
+                    .filter(it -> it.getIndex() <= forgottenThrough),
+                further.getTimeline().getRestartsList().stream())
+            .toList();
+    int dropped = Math.max(0, all.size() - MAX_REMEMBERED);
+    long through =
+        dropped == 0
+            ? earlier.getTimeline().getForgottenThrough()
+            : all.get(dropped - 1).getIndex();
+    Timeline.Builder timeline =
+        further.getTimeline().toBuilder()
+            .setForgottenThrough(through)
+            .clearRestarts()
+            .addAllRestarts(all.subList(dropped, all.size()));
+    return further.toBuilder().setTimeline(timeline).build();
+  }
+
   /** Whether the one that has come further is all that there is to know of both. */
   public static boolean agree(Lineage.Log one, Lineage.Log other) {
     return areOfOneEra(one, other) && forkOf(one, other).isEmpty() && forkOf(other, one).isEmpty();
@@ -76,6 +111,7 @@ public final class Timelines {
 
   private static Optional<Timeline.Restart> forkOf(Lineage.Log branch, Lineage.Log other) {
     Timeline others = other.getTimeline();
+    var listed = new HashSet<>(others.getRestartsList());
     return Stream.concat(
             branch.getTimeline().getOlderList().stream(),
             branch.getTimeline().getRestartsList().stream())
@@ -84,7 +120,7 @@ public final class Timelines {
                 areOfOneEra(branch, other)
                     && others.getForgottenThrough() < restart.getIndex()
                     && restart.getIndex() <= other.getReached()
-                    && !others.getRestartsList().contains(restart))
+                    && !listed.contains(restart))
         .findFirst();
   }
 }

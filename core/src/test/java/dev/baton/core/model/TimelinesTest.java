@@ -54,6 +54,21 @@ class TimelinesTest {
   }
 
   @Test
+  void aNodeRemembersMoreRestartsThanItsLogListsButOnlyWithoutAGap() {
+    Lineage.Log known = log(0);
+    for (int count = 10; count <= Timelines.MAX_REMEMBERED + 50; count += 10) {
+      known = Timelines.merged(known, log(count, LongStream.rangeClosed(1, count).toArray()));
+    }
+    Lineage.Log afterAGap = log(900, LongStream.rangeClosed(1, 900).toArray());
+
+    assertThat(known.getTimeline().getForgottenThrough()).isEqualTo(50);
+    assertThat(known.getTimeline().getRestartsCount()).isEqualTo(Timelines.MAX_REMEMBERED);
+    assertThat(Timelines.merged(known, log(60, LongStream.rangeClosed(1, 60).toArray())))
+        .isEqualTo(known);
+    assertThat(Timelines.merged(known, afterAGap)).isEqualTo(afterAGap);
+  }
+
+  @Test
   void norDoesOneOfAnotherEra() {
     Lineage.Log.Builder recovered = log(900).toBuilder();
     recovered.getTimelineBuilder().setEra(7);

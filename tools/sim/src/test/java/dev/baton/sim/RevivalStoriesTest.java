@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -198,27 +199,35 @@ class RevivalStoriesTest extends Stories {
     revival().play(Parting.RELEASED, AHEAD);
   }
 
-  @Test
-  void aSourceThatHasRestartedTwentyTimesOnItsSnapshotsIsStillFoundOut() {
+  @ParameterizedTest
+  @CsvSource({"0, 0, 20", "3, 0, 70", "0, 20, 1"})
+  void aSourceOnSnapshotsIsFoundOutAmidManyRestarts(
+      int beforeSnapshots, int lost, int onSnapshots) {
     start(3, 3);
     List<Machine> source = realm.cluster(OLD);
+    restartTogether(source, beforeSnapshots, 5_000);
     Map<Machine, MemoryDisk> snapshots = new LinkedHashMap<>();
     source.forEach(it -> snapshots.put(it, it.drive().backup()));
     scenario.createTopic("later", 1);
+    restartTogether(source, lost, 5_000);
     scenario.runFor(2_000);
     scenario.checks().witnesses().forEach(realm::removeWitness);
     realm.cluster(NEW).forEach(Machine::kill);
     snapshots.forEach(Machine::restore);
-    for (int i = 0; i < 20; i++) {
-      source.forEach(Machine::kill);
-      source.forEach(Machine::start);
-      scenario.runFor(5_000);
-    }
+    restartTogether(source, onSnapshots, beforeSnapshots == 0 ? 5_000 : 8_000);
 
     realm.cluster(NEW).forEach(Machine::start);
     scenario.runFor(10_000);
 
     assertThat(realm.serving()).map(Incarnation::machine).isEqualTo(realm.cluster(NEW));
+  }
+
+  private void restartTogether(List<Machine> machines, int times, long everyMs) {
+    for (int i = 0; i < times; i++) {
+      machines.forEach(Machine::kill);
+      machines.forEach(Machine::start);
+      scenario.runFor(everyMs);
+    }
   }
 
   @Test
