@@ -24,8 +24,12 @@ records, and the usual rules store it once. The real producer then goes on as af
 reads their names from the store, once a term, when a batch may be such a retry (`UnnotedRests`). A search by the batch's time was rejected: kafkajs stamps a retry
 anew. So was a search for each batch: every new producer's first one would read the whole range.
 
+**In a lent epoch.** kafkajs's retry was thought to miss its rest, as a name has the epoch. By the code it does not: each try begins at epoch 0. But a story showed that
+any of its other batches was doubled. The store says epoch 0, so the recovery took them for stale and did not note them. It now notes them in the log's epoch
+(`RecoveredState.noteSequences`). An epoch that was lent only in the lost part of the log is still unknown.
+
 **What is left.** A retry still doubles a rest that a release before level 5 built, or one behind about 100,000 others or 256 MiB. So it does under a leader of an
-earlier release, and by reading in an epoch that a node has lent to kafkajs. These were tried on paper:
+earlier release. These were tried on paper:
 
 | Idea | Fault |
 |---|---|
@@ -34,4 +38,4 @@ earlier release, and by reading in an epoch that a node has lent to kafkajs. The
 | Leave the epoch out of the name | A new batch with the same records, at the same sequence of a later epoch, would lose its rest |
 
 **Tests.** `RecoveryStoriesTest.aRetryAddsOnlyWhatTheStoreLacksOfABatchWithScheduledMessages`, and `ScheduledTest` for the name.
-`andBehindMoreThanARecoveryNotes` covers the search. `aRestThatAnEarlierReleaseBuiltIsNotStoredAgain` is expected to fail.
+`andBehindMoreThanARecoveryNotes` covers the search, and `aRetryInALentEpochIsKnownThoughOnlyTheStoreHasItsBatch` the epoch. `aRestThatAnEarlierReleaseBuiltIsNotStoredAgain` is expected to fail.

@@ -14,14 +14,18 @@ import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.ScheduleLane;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Upstream;
+import dev.baton.core.state.DataContent;
 import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.RouteFold;
+import java.util.HashMap;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 
@@ -102,8 +106,8 @@ public final class RecoveredState {
   static Snapshot keeping(
       PartitionState logged, StoreSurvey.Beyond stored, UnaryOperator<Snapshot> leap) {
     PartitionState folded = stored.transactions().map(PartitionState::new).orElse(logged);
-    stored.sequences().forEach((offset, sent) -> folded.data().noteStored(sent, offset));
     if (!stored.chunks().isEmpty()) {
+      noteSequences(stored.sequences(), folded.data());
       stored.deliveries().applyTo(folded.data());
     }
     Snapshot.Builder kept = folded.snapshot().toBuilder();
@@ -119,6 +123,23 @@ public final class RecoveredState {
           .setUnnotedTo(stored.notedFrom());
     }
     return next.build();
+  }
+
+  /**
+   * No batch is stored in an earlier epoch than the log has for its producer. One that says so was
+   * lent that epoch by a node, which leaves its bytes as they were.
+   */
+  private static void noteSequences(SortedMap<Long, Records> stored, DataContent data) {
+    var epochs = new HashMap<Long, Integer>();
+    data.producers().positions().forEach(it -> epochs.put(it.id(), it.epoch()));
+    stored.forEach(
+        (offset, sent) -> {
+          int epoch =
+              sent.getProducerEpoch() == 0
+                  ? epochs.getOrDefault(sent.getProducerId(), 0)
+                  : sent.getProducerEpoch();
+          data.noteStored(sent.toBuilder().setProducerEpoch(epoch).build(), offset);
+        });
   }
 
   /** The state of a data partition or a group shard before its first entry. */

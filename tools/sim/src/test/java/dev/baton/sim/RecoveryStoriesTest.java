@@ -52,6 +52,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -298,6 +299,28 @@ class RecoveryStoriesTest extends Stories {
     insistOn(whole, Replies::isOk);
 
     assertThat(clients.readFrom(partition, 0)).hasSize(1);
+  }
+
+  /** A node lends kafkajs an epoch in the entry alone, so the stored batch still says zero. */
+  @Test
+  void aRetryInALentEpochIsKnownThoughOnlyTheStoreHasItsBatch() {
+    begin(3, 0);
+    IntFunction<Reply> send =
+        sequence -> {
+          ByteString payload = header(7, sequence);
+          var records =
+              Records.newBuilder().setProducerId(7).setProducerEpoch(1).setFirstSequence(sequence);
+          records.setCount(1).setPayload(payload).setChecksum(Digests.checksum(payload));
+          return insistOn(Entry.newBuilder().setRecords(records), Replies::isOk);
+        };
+    assertThat(send.apply(0).getOffset()).isZero();
+    scenario.runFor(1_000);
+    Machine survivor = follower(0);
+    isolate(survivor);
+    long offset = send.apply(1).getOffset();
+    loseAllBut(survivor, clients.readFrom(partition, offset));
+
+    assertThat(send.apply(1).getOffset()).isEqualTo(offset);
   }
 
   @Test
