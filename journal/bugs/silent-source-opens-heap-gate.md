@@ -12,6 +12,9 @@ count for as long as that is up, and asks again for 10 s if no source has answer
 
 **Cost.** An old count includes what has moved since, so the gate can close early until that node answers.
 
-**What remains.** If no member of a partition has ever answered, it is not weighed. Waiting for them would stop moves from earlier releases, and across broken links.
+**Second fix.** If no member of a partition had ever answered, it still moved unweighed. It now stays while a member is in reach whose build counts (`TargetHeap.awaitsCount`).
+`move status` does not name that wait.
 
-**Tests.** `SmallTargetStoriesTest.aLeaderThatGivesNoCountDoesNotHideItsPartition` and `aClosedGateStaysClosedWhenTheSourceStopsCounting`.
+**What remains.** A partition is not weighed if the controller reaches none of its members, nor for a target that has never answered.
+
+**Tests.** `SmallTargetStoriesTest.aLeaderThatGivesNoCountDoesNotHideItsPartition` and the two after it.

@@ -334,6 +334,9 @@ public final class Mover {
     if (move.getKeepsReplicas() && placer.isTooSmallFor(item)) {
       return false;
     }
+    if (TargetHeap.awaitsCount(host.directory(), move, counts, item.route())) {
+      return false;
+    }
     List<Integer> nodes = reservations.take(item, placer);
     if (nodes.isEmpty()) {
       return false;

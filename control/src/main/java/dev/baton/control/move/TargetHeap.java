@@ -2,12 +2,15 @@ package dev.baton.control.move;
 
 import dev.baton.control.placement.HealthGate.Closure;
 import dev.baton.core.model.BatchLimit;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Routes;
 import dev.baton.core.model.Sizes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.HeapCount;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,6 +51,18 @@ public final class TargetHeap {
   /** False if either cluster is silent, or runs a build that does not count its heap. */
   public boolean isKnown() {
     return !sources.isEmpty() && targets.stream().anyMatch(this::hasCounted);
+  }
+
+  /** Whether no member has weighed the partition yet, though one is in reach whose build does. */
+  static boolean awaitsCount(
+      NodeDirectory directory, Move move, Map<Integer, NodeCount> counts, Route route) {
+    List<Integer> members = Routes.nodes(route.getLeg());
+    return route.getLeg().getCluster().equals(move.getFrom())
+        && members.stream().noneMatch(counts::containsKey)
+        && members.stream()
+            .filter(directory::isUp)
+            .map(directory::info)
+            .anyMatch(it -> it != null && it.getMaxFeatureLevel() >= FeatureLevel.ADOPTION);
   }
 
   public Optional<Closure> shortage() {

@@ -131,6 +131,22 @@ class SmallTargetStoriesTest extends OperatorStories {
   }
 
   @Test
+  void aPartitionStaysWhileNoneOfItsMembersHasEverGivenACount() {
+    start(Layout.roomy(3, 3), 1);
+    shrinkTarget(MIB);
+    realm.cluster(NEW).forEach(Machine::kill);
+    assertThat(start(moveOf())).matches(Replies::isOk);
+    scenario.clients().padBatches(1);
+    scenario.schedule(partition, Collections.nCopies(20_000, 86_400_000L));
+    realm.cluster(OLD).forEach(this::withholdCounts);
+
+    realm.cluster(NEW).forEach(Machine::start);
+    scenario.runFor(40_000);
+
+    assertThat(isOn(OLD)).isTrue();
+  }
+
+  @Test
   void aMoveIsRefusedIfAStoredScheduledMessageIsTooLargeForTheTarget() {
     start(Layout.roomy(3, 3), 1);
     shrinkTarget(64 * MIB);
