@@ -1,5 +1,6 @@
 package dev.baton.core.compaction;
 
+import dev.baton.core.leg.FullDisks;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Adoptions;
@@ -7,6 +8,7 @@ import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.ClockSteps;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.RetentionLimits;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Chunk;
@@ -82,6 +84,9 @@ public final class Compaction {
   /** When it last had nothing to do, or made progress. */
   private long contentAtMs;
 
+  /** Whether the last swap went without a member. */
+  private boolean leavesMemberOut;
+
   Compaction(
       Resources resources,
       Compactions all,
@@ -144,7 +149,21 @@ public final class Compaction {
         Entry.newBuilder().setFeatureLevel(FeatureLevel.COMPACTION).setCompact(step), done);
   }
 
-  void onSwapped() {
+  int minInSyncReplicas() {
+    return TopicSetting.minInSyncReplicas(topic);
+  }
+
+  /**
+   * A member that gets no new records for its full disk must not fill the others'. It is first
+   * given some time, as only a pass that it takes part in can free that disk.
+   */
+  boolean mayLeaveOut(int member) {
+    return (leavesMemberOut || pause() != null)
+        && FullDisks.isBypassed(resources.host.directory(), replica.route().getLeg(), member);
+  }
+
+  void onSwapped(boolean byAll) {
+    leavesMemberOut = !byAll;
     resources.host.observer().on(Observer.Event.COMPACTED, replica.id());
     noteContent();
   }

@@ -86,6 +86,7 @@ public final class Offers {
 
     private boolean holdsOffer;
     private @Nullable String failure;
+    private boolean lacksRoom;
 
     Part(Replica replica, CleaningPass pass) {
       this.replica = replica;
@@ -109,7 +110,11 @@ public final class Offers {
       if (pass.getFirstSlot() != firstSlot) {
         firstSlot = pass.getFirstSlot();
         holdsOffer = false;
-        copy(pass);
+        if (sweeper.isLeftBehind(replica)) {
+          failForRoom();
+        } else {
+          copy(pass);
+        }
       }
       // Again, as the link may have been reset.
       report();
@@ -151,12 +156,10 @@ public final class Offers {
     }
 
     private void store(CleaningPass pass, PackedBatches batches, long from, long to) {
-      String cause =
-          batches.isEmpty()
-              ? "node " + host.node() + " could not copy the cleaned records"
-              : resources.takeRoom(batches.payloadBytes());
-      if (cause != null) {
-        fail(cause);
+      if (batches.isEmpty()) {
+        fail("node " + host.node() + " could not copy the cleaned records");
+      } else if (resources.takeRoom(batches.payloadBytes()) != null) {
+        failForRoom();
       } else {
         host.store().addCopied(key, batches, from, to);
         host.store().whenRoom(whileOffered(pass, () -> copy(pass)));
@@ -205,6 +208,11 @@ public final class Offers {
       report();
     }
 
+    private void failForRoom() {
+      lacksRoom = true;
+      fail(resources.noRoom());
+    }
+
     /** It stands for the rest of the pass. */
     private void fail(String cause) {
       failure = cause;
@@ -218,7 +226,7 @@ public final class Offers {
       OfferReport.Builder report = OfferReport.newBuilder().setFirstSlot(firstSlot);
       Member leader = host.directory().incarnation(replica.route().getLeader());
       if (failure != null) {
-        report.setFailure(failure);
+        report.setFailure(failure).setKeepsInputs(lacksRoom && sweeper.keepsInputs(replica));
       } else if (!holdsOffer) {
         return;
       }

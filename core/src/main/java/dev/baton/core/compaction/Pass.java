@@ -37,6 +37,11 @@ final class Pass {
   private final Set<Integer> reported = new HashSet<>();
   private final Set<Integer> failed = new HashSet<>();
 
+  /** Members with full disks, which count as having reported. */
+  private final Set<Integer> excused = new HashSet<>();
+
+  private int checker;
+
   /** As it was when the window was chosen. */
   private CleanupPolicy policy;
 
@@ -94,7 +99,7 @@ final class Pass {
     if (!Holders.awaited(route, reported::contains).contains(from.getNode())) {
       return;
     }
-    if (!report.hasFailure()) {
+    if (!report.hasFailure() || (report.getKeepsInputs() && excuse(from.getNode()))) {
       reported.add(from.getNode());
       if (Holders.awaited(route, reported::contains).isEmpty()) {
         owner.whenConfigIsConfirmed(() -> swap(offered));
@@ -118,6 +123,17 @@ final class Pass {
       }
       owner.onPassEnded(cause);
     }
+  }
+
+  /** The others must be enough to take new records. */
+  private boolean excuse(int member) {
+    int members = replica.route().getLeg().getMembersCount();
+    int others = members - excused.size() - 1;
+    return owner.mayLeaveOut(member)
+        && member != checker
+        && others > members / 2
+        && others >= owner.minInSyncReplicas()
+        && excused.add(member);
   }
 
   private void awaitRetention() {
@@ -158,14 +174,17 @@ final class Pass {
   private void clean(long end, long tombstonesBefore) {
     isInLog = true;
     var clean = Compact.Clean.newBuilder().setEndOffset(end).setTombstonesBefore(tombstonesBefore);
-    propose(Compact.newBuilder().setClean(clean.setChecker(chooseChecker())), this::rewrite);
+    checker = chooseChecker();
+    propose(Compact.newBuilder().setClean(clean.setChecker(checker)), this::rewrite);
   }
 
   /** A lone member checks itself, with a second map. */
   private int chooseChecker() {
     int self = resources.host.node();
     List<Integer> others =
-        Routes.nodes(replica.route().getLeg()).stream().filter(it -> it != self).toList();
+        Routes.nodes(replica.route().getLeg()).stream()
+            .filter(it -> it != self && !owner.mayLeaveOut(it))
+            .toList();
     return others.isEmpty() ? self : others.get(resources.host.random().nextInt(others.size()));
   }
 
@@ -193,6 +212,7 @@ final class Pass {
     offeredAtMs = resources.host.scheduler().nowMs();
     reported.clear();
     failed.clear();
+    excused.clear();
     propose(Compact.newBuilder().setOffer(made), () -> {});
   }
 
@@ -207,7 +227,7 @@ final class Pass {
             .setSwap(Compact.Swap.newBuilder().setFirstSlot(offered.getFirstSlot())),
         () -> {
           offer = null;
-          owner.onSwapped();
+          owner.onSwapped(/* byAll= */ excused.isEmpty());
           rewrite();
         });
   }

@@ -47,9 +47,13 @@ public final class Resources {
    */
   public @Nullable String takeRoom(long bytes) {
     if (space.freeBytes() - bytes < space.reserveBytes() / 2) {
-      return "node " + host.node() + " has no room on its disk for the cleaned records";
+      return noRoom();
     }
     space = new DiskSpace(space.freeBytes() - bytes, space.totalBytes());
     return null;
+  }
+
+  String noRoom() {
+    return "node " + host.node() + " has no room on its disk for the cleaned records";
   }
 }

@@ -7,11 +7,13 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.state.CleanedChunks;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
+import dev.baton.core.state.Slots;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,6 +59,7 @@ final class Sweeper {
       return;
     }
     if (Holes.inRecords(store, data) && !needsRoomToCopy(replica)) {
+      removeTrimmed(replica);
       if (waiting.add(replica)) {
         host.scheduler()
             .after(
@@ -80,8 +83,44 @@ final class Sweeper {
     swept.remove(partition);
   }
 
+  /**
+   * Whether a swap may go without this node. Below that level, no recovery could use its inputs.
+   */
+  boolean keepsInputs(Replica replica) {
+    NodeState own = host.directory().nodeState();
+    return own.getDiskFull()
+        && own.getFeatureLevel() >= FeatureLevel.REBUILT_CHUNKS
+        && Routes.nodes(replica.route().getLeg()).contains(host.node());
+  }
+
+  /** Whether one may have. It then takes no more offers, as it could free nothing for them. */
+  boolean isLeftBehind(Replica replica) {
+    return keepsInputs(replica)
+        && Holes.in(store, requireNonNull(replica.state().data().cleaned().stored()));
+  }
+
+  /** Retention frees a disk that is left behind too. */
+  private void removeTrimmed(Replica replica) {
+    Listed held = swept.get(replica.id());
+    if (held == null) {
+      return;
+    }
+    long startOffset = replica.state().data().startOffset();
+    List<Range> trimmed =
+        held.cleaned().chunks().stream()
+            .takeWhile(it -> it.getEndOffset() <= startOffset)
+            .map(Slots::asStored)
+            .map(it -> new Range(replica.id().cleaned(), it.getFirstOffset(), it.getEndOffset()))
+            .filter(this::isHeld)
+            .toList();
+    if (!trimmed.isEmpty()) {
+      remove(replica, trimmed);
+    }
+  }
+
   private boolean needsRoomToCopy(Replica replica) {
     return host.directory().nodeState().getDiskLow()
+        && !isLeftBehind(replica)
         && (keepsUpWithPass(replica.state().data().cleaned()) || isLeaderWhole(replica));
   }
 

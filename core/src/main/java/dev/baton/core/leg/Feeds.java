@@ -454,15 +454,18 @@ final class Feeds {
       addEntries(append, feed.sentIndex);
       if (append.previousIndex < append.commitIndex
           && FullDisks.isFull(replica.host().directory(), feed.node)) {
-        noteUnstored(feed, Math.min(feed.sentIndex, append.commitIndex));
+        noteUnstored(feed, append.previousIndex, Math.min(feed.sentIndex, append.commitIndex));
       }
       send(feed, append);
     }
   }
 
-  private void noteUnstored(Feed feed, long index) {
+  private void noteUnstored(Feed feed, long after, long index) {
     feed.unstoredIndex = index;
-    if (feed.toMember && !hasLeftAHole && replica.id().isData()) {
+    if (feed.toMember
+        && !hasLeftAHole
+        && replica.id().isData()
+        && log.parse(after, index).stream().anyMatch(FullDisks::leavesAHole)) {
       hasLeftAHole = true;
       requireNonNull(replica.leadership()).reconsiderHandoff();
       replica.flushSoon();

@@ -1,6 +1,7 @@
 package dev.baton.core.leg;
 
 import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.NodeState;
 
@@ -30,10 +31,19 @@ public final class FullDisks {
   }
 
   /** Whether the member is to be sent only what has committed. */
-  static boolean isBypassed(NodeDirectory directory, Leg leg, int member) {
+  public static boolean isBypassed(NodeDirectory directory, Leg leg, int member) {
     return directory.memberWithFullDisk(leg) != 0
         && isFull(directory, member)
         && hasQuorumWithRoom(directory, leg);
+  }
+
+  /** Whether a member that folds the entry and stores nothing then lacks records. */
+  static boolean leavesAHole(Entry entry) {
+    return switch (entry.getBodyCase()) {
+      case RECORDS, DELIVER, MARKER, UPSTREAM -> true;
+      case COMPACT -> entry.getCompact().hasSwap() || entry.getCompact().hasRebuild();
+      default -> false;
+    };
   }
 
   /** Zero for a disk with room, one if it is low, and two if it is full. */

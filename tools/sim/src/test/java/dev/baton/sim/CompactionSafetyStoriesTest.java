@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A story for each of the rules of compaction in docs/architecture.md. */
 class CompactionSafetyStoriesTest extends CompactionStories {
@@ -302,18 +301,58 @@ class CompactionSafetyStoriesTest extends CompactionStories {
   }
 
   @Test
-  @ExpectedToFail("a swap needs every member to hold its outputs")
   void oneFullDiskDoesNotStopCompactionOnTheOthers() {
     begin(3, 0);
     follower(0).drive().shrink(10 << 20, 1);
     scenario.runFor(3_000);
-    scenario.clients().padBatches(300_000);
-    write(IntStream.range(0, 20).mapToObj(it -> "k" + it % 10).toArray(String[]::new));
+    scenario.clients().padBatches(60_000);
+    write(IntStream.range(0, 100).mapToObj(it -> "k" + it % 50).toArray(String[]::new));
 
     compact();
     scenario.runFor(60_000);
 
+    assertThat(records()).hasSize(50);
+  }
+
+  @Test
+  void theFullMemberKeepsWhatItHadUntilItHasRoomForTheRest() {
+    Machine full = fillAMemberOfALargeTable();
+    compact();
+    scenario.runFor(90_000);
     assertThat(records()).hasSize(10);
+
+    full.kill();
+    full.start();
+    scenario.runFor(20_000);
+    assertThat(full).matches(this::holdsInputs);
+
+    scenario.recover();
+    scenario.runUntil("it frees the inputs", () -> !holdsInputs(full));
+    demandThatAllVerifies();
+  }
+
+  @Test
+  void noPassLeavesOutAMemberThatMinInSyncReplicasNeeds() {
+    fillAMemberOfALargeTable();
+    configure("min.insync.replicas", 3);
+
+    compact();
+    scenario.runFor(90_000);
+
+    assertThat(steps.values()).anyMatch(Compact::hasOffer);
+    assertThat(swaps()).isZero();
+    assertThat(count(Event.RENEWED)).as("it has missed no record").isZero();
+  }
+
+  private Machine fillAMemberOfALargeTable() {
+    begin(3, 0);
+    scenario.clients().padBatches(300_000);
+    write(IntStream.range(0, 20).mapToObj(it -> "k" + it % 10).toArray(String[]::new));
+    scenario.runFor(10_000);
+    Machine full = follower(0);
+    full.drive().shrink(10 << 20, -(1 << 19));
+    scenario.runFor(3_000);
+    return full;
   }
 
   /** Its holes hold up the release, and it copies nothing until compaction has made room. */

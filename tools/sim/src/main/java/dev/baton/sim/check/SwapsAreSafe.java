@@ -10,7 +10,9 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Compact;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.state.Slots;
 import dev.baton.sim.world.Garbling;
 import dev.baton.sim.world.KeyedPayload;
@@ -33,7 +35,7 @@ import java.util.function.Supplier;
  *
  * <ul>
  *   <li>An address never holds two values.
- *   <li>Every member has flushed the new chunks.
+ *   <li>Every member has flushed the new chunks, but for a minority that has said it has no room.
  *   <li>A record goes only once it is as old as {@code min.compaction.lag.ms}.
  *   <li>A key's latest record goes only if it is a tombstone, no older value is left, and it was
  *       first cleaned {@code delete.retention.ms} ago. It takes two wrong clocks to excuse less.
@@ -58,6 +60,10 @@ public final class SwapsAreSafe implements Witness {
   private final Map<PartitionId, Chain> chains = new HashMap<>();
   private final Set<Copy> unflushed = new HashSet<>();
   private final Set<Copy> flushed = new HashSet<>();
+
+  /** By the offer's first slot. */
+  private final Set<Copy> declined = new HashSet<>();
+
   private final LatestSurvives tables;
   private final RetentionIsKept ages;
   private final WrongClocks clocks;
@@ -107,6 +113,19 @@ public final class SwapsAreSafe implements Witness {
   }
 
   @Override
+  public void sent(Envelope envelope) {
+    for (PeerMessage message : envelope.getMessagesList()) {
+      if (message.getOfferReport().getKeepsInputs()) {
+        declined.add(
+            new Copy(
+                envelope.getFrom().getNode(),
+                PartitionId.unpack(message.getPartition()),
+                message.getOfferReport().getFirstSlot()));
+      }
+    }
+  }
+
+  @Override
   public Runnable flushing(Member by, Predicate<PartitionId> keys) {
     List<Copy> covered =
         unflushed.stream().filter(it -> it.node == by.getNode() && keys.test(it.key)).toList();
@@ -141,6 +160,15 @@ public final class SwapsAreSafe implements Witness {
   }
 
   private Set<Long> offeredOffsets(PartitionId partition, Chain chain) {
+    List<Integer> holders =
+        chain.members.stream()
+            .filter(
+                node -> !declined.contains(new Copy(node, partition, chain.offer.getFirstSlot())))
+            .toList();
+    demand(
+        holders.equals(chain.members) || holders.size() > chain.members.size() / 2,
+        partition,
+        () -> "swaps with only nodes " + holders);
     var offsets = new HashSet<Long>();
     for (Chunk chunk : chain.offer.getChunksList()) {
       long from = chunk.getAddress();
@@ -148,7 +176,7 @@ public final class SwapsAreSafe implements Witness {
       for (Batch batch :
           chain.byAddress.subMap(from, Slots.asStored(chunk).getEndOffset()).values()) {
         KeyedPayload.of(batch).items().forEach(item -> offsets.add(item.offset()));
-        for (int node : chain.members) {
+        for (int node : holders) {
           demand(
               from < Slots.start(chain.offer.getFirstSlot())
                   || flushed.contains(new Copy(node, partition.cleaned(), batch.getBaseOffset())),
