@@ -86,7 +86,7 @@ excused each of those alone, and now counts the nodes in service by zone. The se
 | Rule | Otherwise |
 |---|---|
 | A slot is written once, after its reservation commits | A deposed leader serves other bytes from it |
-| A swap waits until every member, and in a hold most standbys, have flushed and verified the offer | All delete the inputs, and one disk has the only copy |
+| A swap waits until every member, and in a hold most standbys, have flushed and verified the offer. A full member may [keep the inputs instead](bugs/one-full-disk-stops-compaction.md) | All delete the inputs, and one disk has the only copy |
 | No pass runs while there are planned or former members. `Open`, `Plan`, `Seal`, `WriteOff` and a `Trim` of its inputs end it | `abandon` finds chunks that are no longer listed, or new members lack the offer |
 | A node frees inputs only once its own journal has the swap, and no slot that its state has yet to finish with (`Sweeper`) | A crash or `recover` finds neither inputs nor offer |
 | Before it frees any, its store has a snapshot that lists the rest (`Manifests`) | `recover` with no journal revives deleted keys, misses losses and doubles retries |

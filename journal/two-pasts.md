@@ -73,7 +73,7 @@ Each patch `revival-*` in `tools/sim/mutants` removes one. Of the 15 stories in 
   only the revived source, which had restarted three more times. After the source was superseded, that node still counted 23 partitions as unavailable and named no leader
   for one that had one, until the trial ended a minute later. The other two served all 320 acknowledged records. At level 6 it ignored the source at once.
 - Until the sides meet, both take writes. No witness was built.
-- A side that restarts [dozens of times](bugs/many-restarts-hide-a-fork.md) before they meet may go unnoticed, and so may a snapshot that has lost only the last second.
+- A side that restarts [over 500 times](bugs/many-restarts-hide-a-fork.md) before they meet may go unnoticed, and so may a snapshot that has lost only the last second.
 - If each side has abandoned or retired the other, neither stops. They ignore each other, and `status` says so.
 - A replica whose floor was lost with a recovered control stays on its disk, unused.
 
