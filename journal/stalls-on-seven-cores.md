@@ -88,5 +88,6 @@ Both failed again there, and both checks were wrong.
 
 The bench fixed its allowance for the nodes' clocks before a run. It now reads them every minute and at the end, and drops its early reads only if the drift that it has proved
 explains the worst of them (`AdminFindingsTest`). The widest range of any reading was not used, as a late answer from an overloaded node would excuse anything.
+At first one clock's drift was enough, though one wrong clock must make no message early. Now two must show it (`NodeClocksTest`).
 
 No message was early in the runs above, which had one clock. That fits drift as the cause of the 92 in [the large run](../docs/performance.md#northwind), but only a repeat can show it.

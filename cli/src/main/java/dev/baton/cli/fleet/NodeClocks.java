@@ -32,10 +32,11 @@ public final class NodeClocks {
     List<Callable<ClockOffsets>> tasks = new ArrayList<>();
     clocks.forEach(clock -> tasks.add(() -> measure(clock)));
     try (ExecutorService threads = Executors.newFixedThreadPool(NODES_AT_ONCE)) {
-      return threads.invokeAll(tasks).stream()
-          .filter(task -> task.state() == Future.State.SUCCESS)
-          .map(Future::resultNow)
-          .reduce(ClockOffsets::and);
+      return ClockOffsets.of(
+          threads.invokeAll(tasks).stream()
+              .filter(task -> task.state() == Future.State.SUCCESS)
+              .map(Future::resultNow)
+              .toList());
     }
   }
 

@@ -25,6 +25,17 @@ class NodeClocksTest {
     assertThat(NodeClocks.measure(List.of(DOWN))).isEmpty();
   }
 
+  @Test
+  void oneClockThatRunsAheadExcusesNoEarlyMessage() throws InterruptedException {
+    ClockOffsets first = NodeClocks.measure(List.of(ahead(0), ahead(0), ahead(0))).orElseThrow();
+    ClockOffsets one = NodeClocks.measure(List.of(ahead(HOUR_MS), DOWN, DOWN)).orElseThrow();
+    ClockOffsets two =
+        NodeClocks.measure(List.of(ahead(HOUR_MS), ahead(0), ahead(5 * HOUR_MS))).orElseThrow();
+
+    assertThat(first.mostMsGiven(one)).isLessThan(10_000);
+    assertThat(first.mostMsGiven(two)).isBetween(HOUR_MS - 10_000, HOUR_MS + 10_000);
+  }
+
   private static NodeClocks.Clock ahead(long ms) {
     return () -> System.currentTimeMillis() + ms;
   }

@@ -1,12 +1,32 @@
 package dev.baton.bench.report;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * The range within which the brokers' clocks lay, in ms ahead of a load host's. It includes the
  * error of the measurement.
  *
- * @param surelyMs some clock was at least this far ahead, whatever that error
+ * @param surelyMs two clocks were at least this far ahead, whatever that error
  */
 public record ClockOffsets(long leastMs, long surelyMs, long mostMs) {
+  /**
+   * Of one reading of each clock. One wrong clock must make no message early, so proves nothing.
+   */
+  public static Optional<ClockOffsets> of(List<ClockOffsets> clocks) {
+    long surelyMs =
+        clocks.stream()
+            .map(ClockOffsets::leastMs)
+            .sorted(Comparator.reverseOrder())
+            .skip(1)
+            .findFirst()
+            .orElse(0L);
+    return clocks.stream()
+        .reduce(ClockOffsets::and)
+        .map(all -> new ClockOffsets(all.leastMs, surelyMs, all.mostMs));
+  }
+
   public ClockOffsets and(ClockOffsets other) {
     return new ClockOffsets(
         Math.min(leastMs, other.leastMs),
