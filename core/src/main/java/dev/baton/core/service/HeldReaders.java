@@ -19,6 +19,11 @@ final class HeldReaders {
 
   private final Deque<Stop> stops = new ArrayDeque<>(0);
 
+  /** Takes over what earlier leaders may have seen: a stop at the offset, that lasted so long. */
+  void inherit(long offset, long heldMs, long nowMs) {
+    stops.add(new Stop(offset, nowMs - heldMs, nowMs));
+  }
+
   /** Takes a look at the partition. No consumer gets longer than the topic's retention. */
   void note(long stableOffset, long endOffset, long retentionMs, long nowMs) {
     if (stableOffset < endOffset) {

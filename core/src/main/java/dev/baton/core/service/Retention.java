@@ -71,6 +71,7 @@ final class Retention {
   private long waitInDoubtMs = Peers.HEARTBEAT_MS;
   private @Nullable Sighting misdated;
 
+  private boolean hasLooked;
   private boolean isOldestHeldBack;
   private boolean yieldsToPass;
 
@@ -178,10 +179,10 @@ final class Retention {
       return;
     }
     var now = new Moment(clocks.agedToMs(), host.scheduler().nowMs());
-    readers.note(data().stableOffset(), data().endOffset(), keepMs, now.steadyMs());
     Chunk oldest = data().firstChunk();
     boolean expires = keepMs != Long.MAX_VALUE || keepBytes != Long.MAX_VALUE;
     List<Chunk> expired = expiredAt(now);
+    noteReaders(!expired.isEmpty(), now);
     if (trimmableBefore(expired) > 0 || crowdingBefore(expired) > 0) {
       long end = expired.getLast().getEndOffset();
       trimming =
@@ -193,6 +194,20 @@ final class Retention {
     } else if (oldest != null && keepMs != Long.MAX_VALUE) {
       awaitExpiry(datedChunks().next(), now);
     }
+  }
+
+  /**
+   * A new leader cannot know who has waited, or for how long. So it takes whatever has expired and
+   * is still there for held back, since the oldest record was written.
+   */
+  private void noteReaders(boolean someHaveExpired, Moment now) {
+    long heldFrom = someHaveExpired ? data().startOffset() : data().stableOffset();
+    Chunk oldest = data().firstChunk();
+    if (!hasLooked && oldest != null && heldFrom < data().endOffset() && data().hadTransactions()) {
+      readers.inherit(heldFrom, now.wallMs() - oldest.getFirstAppendMs(), now.steadyMs());
+    }
+    hasLooked = true;
+    readers.note(data().stableOffset(), data().endOffset(), keepMs, now.steadyMs());
   }
 
   /**

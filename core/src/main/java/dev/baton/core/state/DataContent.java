@@ -99,8 +99,8 @@ public final class DataContent implements Content {
     if (!imports.equals(ImportState.getDefaultInstance())) {
       state.setImports(imports);
     }
-    if (transactions != null && transactions.isUsed()) {
-      state.setTransactions(transactions.state());
+    if (hadTransactions()) {
+      state.setTransactions(transactions().state());
     }
     schedule.writeTo(state);
     producers.writeTo(state);
@@ -209,6 +209,10 @@ public final class DataContent implements Content {
 
   public boolean hasOpenTransactions() {
     return transactions != null && transactions.hasOpen();
+  }
+
+  public boolean hadTransactions() {
+    return transactions != null && transactions.isUsed();
   }
 
   /** About how much heap the table of transactions takes. */

@@ -23,6 +23,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How retention, scheduled messages and compaction allow for open transactions. */
 class OpenTransactionStoriesTest extends MarkerStories {
@@ -39,15 +40,38 @@ class OpenTransactionStoriesTest extends MarkerStories {
     scenario.runUntil("all expires", () -> leader().process().broker().startOffset(partition) == 2);
   }
 
-  @Test
-  void whatATransactionHeldBackCanBeReadBeforeItExpires() {
+  private void holdBackForSeconds(int seconds) {
     begin(3, 0);
     configure("retention.bytes", 20_000);
     write(FIRST, 0, "a");
-    for (int i = 0; i < 10; i++) {
+    for (int i = 0; i < seconds; i++) {
       call(produce(Samples.records("[b]" + " ".repeat(17_000), 1)));
       scenario.runFor(1_000);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewLeaderKeepsWhatATransactionHeldBack(boolean hasEnded) {
+    holdBackForSeconds(20);
+
+    if (hasEnded) {
+      end(FIRST, true);
+    }
+    depose(Machine::kill);
+    if (!hasEnded) {
+      end(FIRST, true);
+    }
+    scenario.runFor(15_000);
+
+    assertThat(call(Requests.BARRIER).getStartOffset()).isZero();
+    scenario.runFor(15_000);
+    assertThat(call(Requests.BARRIER).getStartOffset()).isGreaterThan(17);
+  }
+
+  @Test
+  void whatATransactionHeldBackCanBeReadBeforeItExpires() {
+    holdBackForSeconds(10);
 
     end(FIRST, true);
     scenario.runFor(8_000);
