@@ -39,7 +39,7 @@ No send failed in a short pause or cut. Commits failed in cuts, restarts and ele
 
 In `scripts/clients faults` a kill's excuse would cover most pauses and cuts, so it now begins with steps that have only those.
 Baton passed `--steps steady,pause,cut,kill,upgrade,steady` with the same eight clients, in one run. Only the kill cost a message, of idempotent kafkajs.
-kafka-go's deliveries waited 46 s in the cuts, which was not traced.
+kafka-go's deliveries waited 46 s in the cuts, which [has been fixed](bugs/cut-off-node-names-itself-coordinator.md).
 
 Seeds 1 to 30 passed, of which two found damage. In one run of `transactions-move` the pipeline had no error, but the bench failed: a Java consumer
 rejected every fetch for a minute. That build lacked "Give no Java consumer a rack in a leader hint", which fits. The run was not repeated.

@@ -55,6 +55,8 @@ final class FakeNode implements Broker {
   /** Whether this node can reach no coordinator. */
   boolean cutOff;
 
+  boolean knowsOfCut;
+
   boolean vacating;
   int dataCalls;
   Request lastShardCall;
@@ -332,7 +334,7 @@ final class FakeNode implements Broker {
 
   @Override
   public boolean isCutOff() {
-    throw unused();
+    return knowsOfCut;
   }
 
   @Override

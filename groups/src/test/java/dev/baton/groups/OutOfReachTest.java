@@ -35,6 +35,16 @@ final class OutOfReachTest extends RealmFixture {
     assertThat(find().nodeId()).isEqualTo(2);
   }
 
+  /** kafka-go asks only its first address, and forgets its member id at a failed join. */
+  @Test
+  void aNodeThatKnowsItIsCutOffNamesAnotherAtOnce() {
+    shard.handOff(realm.two);
+    realm.serving.remove(realm.two);
+    realm.one.knowsOfCut = true;
+
+    assertThat(find().nodeId()).isEqualTo(2);
+  }
+
   @Test
   void aDeposedNodeStopsNamingItself() {
     realm.one.cutOff = true;

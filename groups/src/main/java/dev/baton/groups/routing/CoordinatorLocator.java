@@ -95,6 +95,13 @@ public final class CoordinatorLocator {
         isOutOfReach(shard)
             ? otherNodeToName(shard)
             : Objects.requireNonNullElse(leaderToName(shard), broker.self());
+    if (node != null
+        && node.getId() == broker.self().getId()
+        && type == FindCoordinatorRequest.CoordinatorType.GROUP.id()
+        && broker.isIsolated()) {
+      // It would hang up on the join. kafka-go then forgets its id, and waits out its old session.
+      node = Objects.requireNonNullElse(otherNodeToName(shard), node);
+    }
     if (node == null) {
       return refuse(
           key, Errors.COORDINATOR_NOT_AVAILABLE, "This node cannot reach the group's coordinator.");
