@@ -9,16 +9,19 @@ import static dev.baton.kafka.Samples.only;
 import static dev.baton.kafka.Samples.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.baton.core.model.Digests;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Producers without idempotence, whose batches are still on their way when they are sent on. */
 class DistantProducersTest extends OnFakeRealm {
@@ -156,10 +159,7 @@ class DistantProducersTest extends OnFakeRealm {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an idle producer gets no answer that could pause it, and its node has to stop",
-      withExceptions = AssertionError.class)
-  void noBurstCrossesTheCloseOfADormantOne() throws Exception {
+  void theLeaderIsToldTheOrderOfABurstThatCrossesThatClose() throws Exception {
     connectAndMove("apache-kafka-java", 70);
     realm.run(() -> realm.old.vacating = true);
     realm.move(TOPIC, 1);
@@ -168,10 +168,14 @@ class DistantProducersTest extends OnFakeRealm {
     pass(16_000);
 
     // The close is on its way, and Java queues what it leaves unanswered again in reverse.
-    client.send(produce(0, batch(1)), 8);
-    client.send(produce(0, batch(1)), 8);
+    assertThat(client.isClosedByBroker()).isTrue();
+    for (MemoryRecords batch : List.of(batch(2), batch(3))) {
+      int checksum = Digests.checksum(ByteString.copyFrom(batch.buffer()));
+      client.send(produce(0, batch), 8);
+      realm.await(() -> realm.old.lastRequest.getBarrier().getCrossedBatch() == checksum);
+    }
 
-    assertThat(client.isClosedByBroker()).isFalse();
+    assertThat(endOffset(0)).as("it will send them again").isOne();
   }
 
   @Test

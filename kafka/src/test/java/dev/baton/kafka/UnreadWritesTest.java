@@ -144,6 +144,24 @@ class UnreadWritesTest extends OnFakeRealm {
   }
 
   @Test
+  void javasCorrelationIdsShowWhichWasSentFirst() throws Exception {
+    try (var producer = newcomer("apache-kafka-java")) {
+      lead(producer, 1, 6);
+      lead(producer, 2, 7);
+      sendAndAwaitQuestions(producer, 1);
+      int held = lastQuestion().getWriterRequest();
+      var asker = Request.Barrier.newBuilder().setWriter("app".hashCode()).setWriterEpoch(6);
+
+      var later = ask(realm.fresh, 0, asker.setWriterRequest(held + 1).build());
+      var earlier = ask(realm.fresh, 0, asker.setWriterRequest(held - 1).build());
+
+      assertThat(earlier.get()).isZero();
+      answerQuestions();
+      assertThat(later.get()).isOne();
+    }
+  }
+
+  @Test
   void aProducerIsANewcomerAgainWhenItsPartitionComesBack() throws Exception {
     try (var producer = newcomer()) {
       producer.call(Samples.produce(0, Samples.batch(1)), 8, ProduceResponseData.class);
@@ -380,9 +398,13 @@ class UnreadWritesTest extends OnFakeRealm {
 
   /** A producer at the fresh node, which has just taken partition 0 over, at epoch 5. */
   private RawClient newcomer() throws IOException {
+    return newcomer("librdkafka");
+  }
+
+  private RawClient newcomer(String software) throws IOException {
     realm.stopClock();
     var producer = new RawClient(realm.fresh, "app");
-    producer.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    producer.call(Samples.hello(software), 3, ApiVersionsResponseData.class);
     producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
     realm.move(Samples.TOPIC, 0);
     producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
@@ -417,15 +439,17 @@ class UnreadWritesTest extends OnFakeRealm {
 
   /** Gives the partition's end as it was when the node confirmed. */
   private Future<Long> ask(FakeBroker node, String clientId, int index, int epoch) {
-    var end = new CompletableFuture<Long>();
     var question = Request.Barrier.newBuilder().setWriter(clientId.hashCode());
+    return ask(node, index, question.setWriterEpoch(epoch).build());
+  }
+
+  private Future<Long> ask(FakeBroker node, int index, Request.Barrier question) {
+    var end = new CompletableFuture<Long>();
     realm.run(
         () -> {
           var log = realm.log(Samples.TOPIC, index);
           node.intake.afterUnreadWrites(
-              Routes.partition(log.route),
-              question.setWriterEpoch(epoch).build(),
-              () -> end.complete(log.endOffset));
+              Routes.partition(log.route), question, () -> end.complete(log.endOffset));
         });
     return end;
   }

@@ -55,6 +55,7 @@ final class DataService implements Service {
   @Hot private final MemberClocks clocks;
   @Hot private final Retention retention;
   @Hot private final OutOfOrderBatches outOfOrder;
+  @Hot private final CrossedBatches crossed;
   private final ScheduledDelivery scheduledDelivery;
   @Hot private final LoadMeter loadMeter;
   @Hot private final WriteBudget.Account writes;
@@ -121,6 +122,8 @@ final class DataService implements Service {
     this.outOfOrder =
         new OutOfOrderBatches(
             host, replica.id(), producerBudget.gaps(), this::appendUnparked, this::refuseForGap);
+    this.crossed = new CrossedBatches(host.scheduler());
+    term.whenEnded(crossed::releaseAll);
     term.whenEnded(outOfOrder::unparkAll);
     term.whenEnded(() -> groupBudget.forgetPromises(replica.id()));
     term.prefetchWith(this);
@@ -137,7 +140,11 @@ final class DataService implements Service {
   public void handle(Request request, Consumer<Reply> done) {
     if (Requests.isProduce(request)) {
       replica.prefetch();
-      produce(request.getWrite().getRecords(), done);
+      if (crossed.isEmpty()) {
+        produce(request.getWrite().getRecords(), done);
+      } else {
+        crossed.admit(request, () -> produceIfLeading(request.getWrite().getRecords(), done));
+      }
     } else if (request.getWrite().hasCommit()) {
       replica.prefetch();
       commit(request, done);
@@ -149,6 +156,9 @@ final class DataService implements Service {
       deleteRecords(request, done);
     } else if (request.getBarrier().hasPendingCommit()) {
       promise(request.getBarrier().getPendingCommit(), done);
+    } else if (request.getBarrier().hasCrossedBatch()) {
+      crossed.expect(request.getBarrier().getWriter(), request.getBarrier().getCrossedBatch());
+      done.accept(Replies.OK);
     } else if (request.getBarrier().getConfirmsCopies()) {
       term.barrier(Replies.then(_ -> minInSync.confirmEarlier(COPIES_CONFIRMED, done), done));
     } else if (request.hasBarrier()) {
@@ -181,6 +191,7 @@ final class DataService implements Service {
         && records.getSerializedSize() + Stamp.MAX_BYTES <= EntryPool.MAX_SMALL_BYTES
         && records.getScheduledCount() == 0
         && !records.hasTooFar()
+        && crossed.isEmpty()
         && !records.hasTransactional()
         && !unnoted.holds(records);
   }
@@ -192,6 +203,14 @@ final class DataService implements Service {
   private void deleteRecords(Request request, Consumer<Reply> done) {
     Consumer<Reply> trimmed = reply -> otherReaders.outlast(() -> done.accept(reply));
     log.handle(request, Replies.then(trimmed, done));
+  }
+
+  private void produceIfLeading(Records records, Consumer<Reply> done) {
+    if (term.takesWrites()) {
+      produce(records, done);
+    } else {
+      done.accept(Replies.of(Status.NO_LEADER));
+    }
   }
 
   private void produce(Records whole, Consumer<Reply> done) {

@@ -6,6 +6,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.AWAITS_FORMER_COORDINA
 import static dev.baton.kafka.clients.ClientLibrary.Trait.AWAITS_VERSIONS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.BREAKS_AT_RETRY;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.COMMITS_LIKE_ADMIN;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.COUNTS_ALL_REQUESTS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.DIALS_WITHIN_SEND;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.DIES_OUT_OF_SEQUENCE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.DROPS_READDRESSED_BROKERS;
@@ -39,6 +40,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.REJOINS_TO_FOLLOW;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RENUMBERS_IN_FLIGHT;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RENUMBERS_UNANSWERED_BATCHES;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_BY_FIRST_PARTITION;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_IN_REVERSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_LOOKUPS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.SENDS_PARTITIONS_APART;
@@ -66,6 +68,8 @@ public enum ClientLibrary {
       Redirection.THROTTLE,
       ADMIN_CREATES_NO_TOPICS,
       OVERTAKES_ITSELF,
+      RETRIES_IN_REVERSE,
+      COUNTS_ALL_REQUESTS,
       AWAITS_VERSIONS,
       KEEPS_NO_OFFSET,
       SHOWS_UNSUPPORTED_CAUSE,
@@ -348,6 +352,12 @@ public enum ClientLibrary {
     AWAITS_FORMER_COORDINATOR,
     /** Its producer turns to a new leader with batches in flight to the old one. */
     OVERTAKES_ITSELF,
+    /**
+     * Without idempotence, it repeats the batches that a close has failed unchanged, last first.
+     */
+    RETRIES_IN_REVERSE,
+    /** Its correlation ids rise across all its connections, and so show what it has sent first. */
+    COUNTS_ALL_REQUESTS,
     /**
      * Its producer sends each partition in a request of its own, and refreshes all leaders at once.
      */

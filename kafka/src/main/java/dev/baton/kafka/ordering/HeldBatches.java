@@ -2,6 +2,7 @@ package dev.baton.kafka.ordering;
 
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Request;
 import dev.baton.kafka.wire.Client;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A producer follows leaders in the order of their epochs. So each batch is held under the epoch
  * that brought it here, and only batches of later epochs wait for it. Two nodes thus never wait for
- * each other, however often they take turns to lead.
+ * each other, however often they take turns to lead. A node that leads again cannot tell which of
+ * its epochs that was, so the numbers of the requests decide instead, where both batches have one.
  */
 final class HeldBatches {
   /** A batch, and all that has come behind it. */
@@ -24,9 +27,17 @@ final class HeldBatches {
     final int epoch;
     final List<Runnable> actions = new ArrayList<>();
     private boolean released;
+    private final OptionalInt request;
 
-    private Hold(int epoch) {
+    private Hold(int epoch, OptionalInt request) {
       this.epoch = epoch;
+      this.request = request;
+    }
+
+    private boolean precedes(Request.Barrier asker) {
+      return (request.isPresent() && asker.hasWriterRequest())
+          ? request.getAsInt() - asker.getWriterRequest() < 0
+          : (!asker.hasWriterEpoch() || epoch < asker.getWriterEpoch());
     }
   }
 
@@ -45,10 +56,11 @@ final class HeldBatches {
   }
 
   /** Gives what releases the write. It then runs as soon as those ahead of it have. */
-  Runnable hold(Client client, PartitionId partition, int epoch, Runnable write) {
+  Runnable hold(
+      Client client, PartitionId partition, int epoch, OptionalInt request, Runnable write) {
     var ofPartition = lines.computeIfAbsent(partition, _ -> new HashMap<>());
     Deque<Hold> line = ofPartition.computeIfAbsent(client, _ -> new ArrayDeque<>(2));
-    var hold = new Hold(epoch);
+    var hold = new Hold(epoch, request);
     hold.actions.add(write);
     line.add(hold);
     holdsByClient.merge(client, 1, Integer::sum);
@@ -68,12 +80,12 @@ final class HeldBatches {
     };
   }
 
-  /** Runs {@code done} once the writer's batches of earlier epochs have been passed on. */
-  void afterEarlier(PartitionId partition, int writer, int epoch, Runnable done) {
+  /** Runs {@code done} once the writer's earlier batches have been passed on. */
+  void afterEarlier(PartitionId partition, Request.Barrier asker, Runnable done) {
     var gather = new Gather();
     for (var line : lines.getOrDefault(partition, Map.of()).entrySet()) {
       for (Hold hold : line.getValue()) {
-        if (hold.epoch < epoch && UnreadWrites.writerOf(line.getKey()) == writer) {
+        if (hold.precedes(asker) && UnreadWrites.writerOf(line.getKey()) == asker.getWriter()) {
           gather.partStarted();
           hold.actions.add(gather::partDone);
         }

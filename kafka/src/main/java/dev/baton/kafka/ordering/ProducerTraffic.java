@@ -18,9 +18,11 @@ import dev.baton.kafka.shedding.SheddingPolicy.Action;
 import dev.baton.kafka.shedding.SheddingPolicy.Snapshot;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
+import dev.baton.kafka.wire.Exchange;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -65,7 +67,7 @@ public final class ProducerTraffic {
   private record Arrival(Client client, PartitionId partition) {}
 
   /** A connection is a newcomer again each time that the partition comes back. */
-  private record Admission(Client client, PartitionId partition, int epoch) {}
+  private record Admission(Client client, PartitionId partition, int epoch, OptionalInt request) {}
 
   private final Mirror mirror;
   private final Scheduler scheduler;
@@ -101,15 +103,18 @@ public final class ProducerTraffic {
   }
 
   /** Starts the write of a batch without sequence numbers, after the client's earlier ones. */
-  public void admit(Client client, PartitionId partition, Runnable write) {
+  public void admit(Exchange exchange, PartitionId partition, Runnable write) {
+    Client client = exchange.client();
     HeldBatches.Hold last = held.last(client, partition);
     boolean isPrompt = redirects.expectsNewcomers(partition, mirror.route(partition));
     Set<Integer> earlierLeaders =
         overtakesItself(client) ? redirects.earlierLeaders(partition) : Set.of();
     if (isPrompt || !earlierLeaders.isEmpty()) {
-      var admission = new Admission(client, partition, redirects.arrivalEpoch(partition));
+      var admission =
+          new Admission(client, partition, redirects.arrivalEpoch(partition), numberOf(exchange));
       if ((last == null || last.epoch < admission.epoch()) && isFirst(admission)) {
-        Runnable release = held.hold(client, partition, admission.epoch(), write);
+        Runnable release =
+            held.hold(client, partition, admission.epoch(), admission.request(), write);
         scheduler.after(
             isPrompt && !waitsAddUp(client) ? HEAD_START_MS : 0,
             () -> afterFormerLeaders(admission, earlierLeaders, isPrompt, release));
@@ -121,9 +126,29 @@ public final class ProducerTraffic {
     } else if (isToGoInLull(client) && redirects.of(client, mirror.route(partition)) != null) {
       // It may be the first of a burst.
       scheduler.after(
-          BURST_MS, held.hold(client, partition, redirects.arrivalEpoch(partition), write));
+          BURST_MS,
+          held.hold(
+              client, partition, redirects.arrivalEpoch(partition), numberOf(exchange), write));
     } else {
       write.run();
+    }
+  }
+
+  /** The request's place among all that its client has sent, if that shows. */
+  private static OptionalInt numberOf(Exchange exchange) {
+    return exchange.client().profile().has(Trait.COUNTS_ALL_REQUESTS)
+        ? OptionalInt.of(exchange.header().correlationId())
+        : OptionalInt.empty();
+  }
+
+  /** Tells the leader the place of a batch that has crossed a close, and so will come again. */
+  public void noteCrossed(Client client, PartitionId partition, Records batch) {
+    if (!batch.hasProducerId()) {
+      var notice =
+          Request.Barrier.newBuilder()
+              .setWriter(UnreadWrites.writerOf(client))
+              .setCrossedBatch(batch.getChecksum());
+      mirror.call(partition, Request.newBuilder().setBarrier(notice).build(), _ -> {});
     }
   }
 
@@ -145,8 +170,7 @@ public final class ProducerTraffic {
 
   /** Runs {@code done} once no batch waits here that the asker's must follow. */
   void afterHeld(PartitionId partition, Request.Barrier question, Runnable done) {
-    int epoch = question.hasWriterEpoch() ? question.getWriterEpoch() : Integer.MAX_VALUE;
-    held.afterEarlier(partition, question.getWriter(), epoch, done);
+    held.afterEarlier(partition, question, done);
   }
 
   /** Names the writer of a plain batch, if a later one of its may go another way meanwhile. */
@@ -210,6 +234,7 @@ public final class ProducerTraffic {
               .setWriter(UnreadWrites.writerOf(client))
               .setKnownForLong(knownForLong)
               .setWriterEpoch(admission.epoch());
+      admission.request().ifPresent(barrier::setWriterRequest);
       Request question = Request.newBuilder().setBarrier(barrier).build();
       mirror.call(partition, signed(client, question), gather.part(_ -> {}));
     }

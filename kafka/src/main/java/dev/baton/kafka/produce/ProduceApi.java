@@ -250,6 +250,11 @@ public final class ProduceApi {
       }
       Topic topic = rules.topic;
       var partition = new PartitionId(topic.getNumber(), write.index);
+      if (exchange.hasCrossedClose()) {
+        traffic.noteCrossed(exchange.client(), partition, write.records());
+        write.fail(Errors.NETWORK_EXCEPTION, null);
+        return;
+      }
       if (rules.hasAppendTimes) {
         Records.Builder batch = write.records().toBuilder().setSentTimestamp(write.maxTimestamp);
         write.request = Requests.write(Entry.newBuilder().setRecords(batch));
@@ -268,7 +273,7 @@ public final class ProduceApi {
         write.fail(Errors.NOT_LEADER_OR_FOLLOWER, null);
       } else if (!write.records().hasProducerId()) {
         unfinished++;
-        traffic.admit(exchange.client(), partition, () -> startInTurn(write, partition));
+        traffic.admit(exchange, partition, () -> startInTurn(write, partition));
       } else if (!shed(write, partition)) {
         unfinished++;
         noteEarlierRefusal(write, partition);

@@ -7,6 +7,7 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.ListenerInfo;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
+import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.listener.Listener;
@@ -273,6 +274,14 @@ public final class Client {
   /** Whether this node has shut its half of the socket, and only waits for the client's. */
   public boolean isClosing() {
     return closing;
+  }
+
+  /** Whether such requests change places if they cross this node's close. */
+  boolean repeatsOutOfOrder(ApiKeys key) {
+    return key == ApiKeys.PRODUCE
+        && closing
+        && profile.has(Trait.RETRIES_IN_REVERSE)
+        && !profile.isIdempotentProducer();
   }
 
   public @Nullable Resident resident() {

@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * A mute connection still starts writes with {@code acks=0} and departures from groups, since their
  * sender will not repeat them. It drops the others unstarted, so that repeating them cannot store
- * anything twice.
+ * anything twice. Of some batches it first passes on the order: see {@link
+ * Exchange#hasCrossedClose}.
  */
 final class Connection implements ClientStream.Owner {
   private enum State {
@@ -494,8 +495,10 @@ final class Connection implements ClientStream.Owner {
     try {
       RequestCodec.Parsed request = RequestCodec.parse(frame, apis, phase, clientId);
       clientId = request.header().clientId();
-      if (!request.isSentOnce()
-          && (state == State.MUTE || (hasHeldWrite && !socket.isEstablished()))) {
+      boolean isDropped =
+          !request.isSentOnce()
+              && (state == State.MUTE || (hasHeldWrite && !socket.isEstablished()));
+      if (isDropped && !client.repeatsOutOfOrder(request.header().apiKey())) {
         budget.release(size);
         budget.skipNext();
         return;
@@ -508,6 +511,7 @@ final class Connection implements ClientStream.Owner {
       } else {
         exchange.bytesSentAhead = answers.takePrompts();
       }
+      exchange.hasCrossedClose = isDropped;
       exchange.arrivedAfterMs = arrivals.afterMs();
       exchange.work = request.api().handler().prepare(exchange, request.body());
       if (request.body() instanceof Api.WithBatches write) {

@@ -39,6 +39,7 @@ public final class Exchange implements Sender {
   int fetchQuotaBytes = Integer.MAX_VALUE;
   boolean isCharged;
   boolean hasVouched;
+  boolean hasCrossedClose;
   long expandedBytes;
   int partitionBytes;
   int writingWork;
@@ -85,6 +86,11 @@ public final class Exchange implements Sender {
 
   public short version() {
     return header.version();
+  }
+
+  /** Whether it is a Produce that can get no answer. None of its batches may be stored. */
+  public boolean hasCrossedClose() {
+    return hasCrossedClose;
   }
 
   /** Counts what preparing the request has made against the limits. Only while it is prepared. */

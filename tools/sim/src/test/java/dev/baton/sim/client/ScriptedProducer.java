@@ -66,9 +66,12 @@ public final class ScriptedProducer {
 
   /** Hands the batch to that node without its id, behind those that it was handed before. */
   public void postPlain(int sequence, Machine to, Consumer<Reply> done) {
-    Request write =
-        Requests.write(Entry.newBuilder().setRecords(recordsOf(sequence).clearProducerId()));
+    Request write = plain(sequence);
     to.process().run(() -> to.process().broker().call(partition, write, done));
+  }
+
+  public Request plain(int sequence) {
+    return Requests.write(Entry.newBuilder().setRecords(recordsOf(sequence).clearProducerId()));
   }
 
   /** Asks the leader whether the batch is stored, as a port does that would refuse it. */
