@@ -145,6 +145,44 @@ class CompactedTopicTest extends OnFakeRealm {
     assertThat(deleteFirstRecord()).isEqualTo(Errors.NONE);
   }
 
+  @Test
+  void aDeletionThatHasWaitedForAPassIsJudgedByThePolicyOfThen() throws Exception {
+    deleteBehindAPass(30_000);
+
+    setPolicy("compact");
+    realm.run(() -> realm.log(TOPIC, 0).isCompacting = false);
+
+    assertThat(deletionError()).isEqualTo(Errors.POLICY_VIOLATION);
+  }
+
+  @Test
+  void andIsDroppedIfItsClientHasHungUp() throws Exception {
+    deleteBehindAPass(30_000);
+
+    client.close();
+    realm.awaitConnections(realm.old, 0);
+    realm.run(() -> realm.log(TOPIC, 0).isCompacting = false);
+    Thread.sleep(500);
+
+    assertThat(realm.get(() -> realm.log(TOPIC, 0).startOffset)).isZero();
+  }
+
+  @Test
+  void andGoesAheadBeforeItsTimeout() throws Exception {
+    deleteBehindAPass(600);
+
+    assertThat(deletionError()).isEqualTo(Errors.NONE);
+  }
+
+  private void deleteBehindAPass(int timeoutMs) throws Exception {
+    setPolicy("compact,delete");
+    write(client, 0, keyed(1, 1, "first"));
+    realm.run(() -> realm.log(TOPIC, 0).isCompacting = true);
+    int calls = realm.get(() -> realm.old.calls);
+    sendDeletion(timeoutMs);
+    realm.await(() -> realm.old.calls >= calls + 2);
+  }
+
   private long appendTimeOfRetry(long firstOffset, MemoryRecords retry) throws IOException {
     realm.run(() -> realm.log(TOPIC, 0).retryOffset = firstOffset);
     var answer = write(client, 0, retry);
@@ -153,12 +191,21 @@ class CompactedTopicTest extends OnFakeRealm {
   }
 
   private Errors deleteFirstRecord() throws IOException {
+    sendDeletion(30_000);
+    return deletionError();
+  }
+
+  private void sendDeletion(int timeoutMs) throws IOException {
     var topic =
         new DeleteRecordsTopic()
             .setName(TOPIC)
             .setPartitions(List.of(new DeleteRecordsPartition().setOffset(1)));
-    var request = new DeleteRecordsRequestData().setTopics(List.of(topic)).setTimeoutMs(30_000);
-    var response = client.call(request, 2, DeleteRecordsResponseData.class);
+    client.send(
+        new DeleteRecordsRequestData().setTopics(List.of(topic)).setTimeoutMs(timeoutMs), 2);
+  }
+
+  private Errors deletionError() throws IOException {
+    var response = client.receive(DeleteRecordsResponseData.class);
     return Errors.forCode(response.topics().find(TOPIC).partitions().find(0).errorCode());
   }
 

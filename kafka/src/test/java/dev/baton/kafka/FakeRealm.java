@@ -70,6 +70,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     final Map<Long, Integer> nextSequences = new HashMap<>();
     Route route;
     long startOffset;
+    boolean isCompacting;
     long endOffset;
     long cleanedTo;
     Stability stability = Stability.PLAIN;
@@ -317,7 +318,9 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   Reply apply(PartitionId partition, Request request) {
     Log log = logs.get(partition);
     var reply = Reply.newBuilder().setOffset(log.endOffset);
-    if (request.getWrite().hasTrim()) {
+    if (log.isCompacting && request.getBarrier().getBeforeTrimTo() > 0) {
+      return Replies.of(Status.NOT_YET);
+    } else if (request.getWrite().hasTrim()) {
       long before = request.getWrite().getTrim().getBeforeOffset();
       if (before > log.endOffset) {
         return Replies.of(Status.OFFSET_OUT_OF_RANGE);

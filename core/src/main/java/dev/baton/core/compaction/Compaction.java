@@ -12,6 +12,7 @@ import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.CleaningPass;
 import dev.baton.core.proto.Compact;
 import dev.baton.core.proto.CompactionPause;
 import dev.baton.core.proto.Entry;
@@ -19,6 +20,7 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.OfferReport;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.state.DataContent;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +89,10 @@ public final class Compaction {
   /** Whether the last swap went without a member. */
   private boolean leavesMemberOut;
 
+  // Whether a client's Trim has ended the present pass, and the one before it.
+  private boolean isTrimmed;
+  private boolean wasLastTrimmed;
+
   Compaction(
       Resources resources,
       Compactions all,
@@ -124,6 +130,15 @@ public final class Compaction {
     if (pass != null) {
       pass.onReport(from, report);
     }
+  }
+
+  void onClientTrim(long beforeOffset) {
+    isTrimmed |= wouldEndPass(beforeOffset);
+  }
+
+  /** Once a client's Trim has ended a pass, the next pass goes first. */
+  boolean shouldClientTrimWait(long beforeOffset) {
+    return wasLastTrimmed && !isTrimmed && wouldEndPass(beforeOffset);
   }
 
   Window window() {
@@ -170,12 +185,23 @@ public final class Compaction {
 
   void onPassEnded(@Nullable String failure) {
     pass = null;
+    wasLastTrimmed = isTrimmed;
+    isTrimmed = false;
     leader.resumeRetention();
     if (failure != null) {
       obstacle = failure;
       backoffMs = Math.clamp(2 * backoffMs, MIN_LOOK_MS, MAX_BACKOFF_MS);
       retryAtMs = scheduler.nowMs() + backoffMs;
     }
+  }
+
+  private boolean wouldEndPass(long beforeOffset) {
+    DataContent data = replica.state().data();
+    CleaningPass logged = data.cleaned().pass();
+    return pass != null
+        && pass.hasBegun()
+        && beforeOffset <= data.endOffset()
+        && !data.chunksBetween(logged == null ? 0 : logged.getDoneTo(), beforeOffset).isEmpty();
   }
 
   private void look() {

@@ -63,6 +63,18 @@ public final class Compactions {
     }
   }
 
+  public void onClientTrim(PartitionId partition, long beforeOffset) {
+    Compaction running = led.get(partition);
+    if (running != null) {
+      running.onClientTrim(beforeOffset);
+    }
+  }
+
+  public boolean shouldClientTrimWait(PartitionId partition, long beforeOffset) {
+    Compaction running = led.get(partition);
+    return running != null && running.shouldClientTrimWait(beforeOffset);
+  }
+
   void setPause(PartitionId partition, @Nullable CompactionPause pause) {
     CompactionPause before =
         pause == null ? pauses.remove(partition) : pauses.put(partition, pause);

@@ -161,8 +161,8 @@ public final class LeaderServices {
             compactions.stop(partition);
           });
       configure(partition, parts);
-      calls.serve(
-          partition, term, replica.route().hasUpstream() ? withUpstream(parts) : parts.service());
+      Service service = replica.route().hasUpstream() ? withUpstream(parts) : parts.service();
+      calls.serve(partition, term, new ClientTrims(partition, compactions, service));
     } else if (partition.equals(PartitionId.CATALOG)) {
       term.whenOpen(() -> calls.serve(partition, term, new CatalogService(host, replica, term)));
     } else if (partition.topic() != PartitionId.GROUPS_TOPIC) {

@@ -14,7 +14,11 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.wire.Exchange;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -31,6 +35,9 @@ public final class DeleteRecordsApi {
   private final MetadataCache metadataCache;
   private final Redirects redirects;
 
+  /** A request is served again after each of its waits. */
+  private final Set<Exchange> seen = Collections.newSetFromMap(new WeakHashMap<>());
+
   public DeleteRecordsApi(Mirror mirror, MetadataCache metadataCache, Redirects redirects) {
     this.redirects = redirects;
     this.mirror = mirror;
@@ -38,7 +45,7 @@ public final class DeleteRecordsApi {
   }
 
   public void serve(Exchange exchange, DeleteRecordsRequestData request) {
-    if (exchange.awaitCatalogToChange()) {
+    if (awaitTurn(exchange, request) || exchange.awaitCatalogToChange()) {
       return;
     }
     var response = new DeleteRecordsResponseData();
@@ -100,5 +107,32 @@ public final class DeleteRecordsApi {
           (broker, back) -> broker.call(partition, Requests.write(trim), sender, back),
           done);
     }
+  }
+
+  /** A deletion up to the end never waits, as it would then take the records written meanwhile. */
+  private boolean awaitTurn(Exchange exchange, DeleteRecordsRequestData request) {
+    if (!seen.add(exchange) || exchange.isCatalogConfirmed()) {
+      return false;
+    }
+    var offsets = new LinkedHashMap<PartitionId, Long>();
+    boolean compacts = false;
+    for (var topic : request.topics()) {
+      Topic known = metadataCache.topic(topic.name(), Uuid.ZERO_UUID);
+      if (known == null) {
+        return false;
+      }
+      for (var asked : topic.partitions()) {
+        PartitionId partition = MetadataCache.partition(known, asked.partitionIndex());
+        if (partition == null || asked.offset() < 0) {
+          return false;
+        }
+        offsets.merge(partition, asked.offset(), Math::max);
+        compacts |= CleanupPolicy.compacts(known) && CleanupPolicy.deletes(known);
+      }
+    }
+    if (compacts) {
+      new DeletionTurn(mirror, offsets, exchange.suspend()).await(request.timeoutMs());
+    }
+    return compacts;
   }
 }

@@ -21,6 +21,7 @@ import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Compact;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.Slots;
 import dev.baton.core.testing.Samples;
@@ -34,7 +35,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What compaction does for a topic's users and its operator. */
 class CompactionStoriesTest extends CompactionStories {
@@ -191,7 +191,6 @@ class CompactionStoriesTest extends CompactionStories {
   }
 
   @Test
-  @ExpectedToFail("each deletion ends the pass whose oldest chunk it removes")
   void steadyDeletionsAndCompactionBothMakeProgress() {
     begin(3, 0);
     limitRetention(TopicSetting.RETENTION_BYTES, 256 << 10);
@@ -202,10 +201,23 @@ class CompactionStoriesTest extends CompactionStories {
 
     for (int start = 1; start <= 200; start++) {
       write("");
-      errands.trim(scenario.clients().connectTo(leader().process()), partition, start, _ -> {});
+      trimInTurn(start);
     }
 
     assertThat(swaps()).isGreaterThan(2);
+    assertThat(leader().process().broker().startOffset(partition)).isGreaterThan(150);
+  }
+
+  /** As the Kafka port does, but that the next one stands in for its next try. */
+  private void trimInTurn(long offset) {
+    Incarnation server = leader().process();
+    var turn =
+        Request.newBuilder().setBarrier(Request.Barrier.newBuilder().setBeforeTrimTo(offset));
+    Runnable trim =
+        () -> errands.trim(scenario.clients().connectTo(server), partition, offset, _ -> {});
+    server.run(
+        () ->
+            server.broker().call(partition, turn.build(), Replies.then(_ -> trim.run(), _ -> {})));
   }
 
   @Test
