@@ -9,7 +9,11 @@
 **A fix that was taken back.** Once a deletion had ended a pass, the next ones waited at the leader for up to 20 s. A model tester then lost 40,000 records:
 its deletion had timed out, the topic had been set to `compact`, and the deletion went ahead 11 s later. That is worse than a stalled compaction.
 
-**Left to try.** The leader could answer "not yet", so that the port checks the sender and the policy before each try. Or a pass could keep deleted chunks until it
-ends, which changes every replica's fold.
+**Fix.** The wait is now at the port, before the request is judged at all (`DeletionTurn`). Once a deletion has ended a pass, the leader answers "not yet" to
+a barrier that asks about the next, until the next pass has swapped those chunks. The sender, the ACLs and the policy are checked after that, as for any request.
 
-**Test.** `CompactionStoriesTest.steadyDeletionsAndCompactionBothMakeProgress` is expected to fail.
+**Cost.** A deletion from a `compact,delete` topic takes one more round trip, and can wait for half of its timeout, up to 15 s.
+
+**What is left.** It then goes ahead, so a pass that needs longer to get past it still ends. A request that deletes up to the end never waits, as it would take later records too.
+
+**Tests.** `CompactionStoriesTest.steadyDeletionsAndCompactionBothMakeProgress`, which now asks for its turn as a port does, and three in `CompactedTopicTest`.

@@ -7,7 +7,7 @@ its garbage. `status` named the pause.
 
 **Cause.** A swap needed every member to hold its outputs, though a full member is excused from new records.
 
-**Fix.** Once compaction has been paused for 30 s, a swap goes without a member that gets no new records for its full disk, if the others are a majority and
+**Fix.** After three failed passes, a swap goes without a member whose full disk has no room for it, if the others are a majority and
 `min.insync.replicas` (`Pass.excuse`). That member says that it keeps the inputs, and does so while it is full, through restarts too (`Sweeper.isLeftBehind`).
 So the swap costs no record a copy. It needs level 10, at which [a recovery can use those inputs](recover-discards-other-passes.md), and an earlier release is never left out.
 
@@ -18,6 +18,7 @@ So the swap costs no record a copy. It needs level 10, at which [a recovery can 
 **What is left.** If the partition also has former members, the fold allows no pass, and the release waits for the full member. A release without it would delete a whole
 copy. That was not built.
 
-**Wrong guess.** The test that was expected to fail did so at its first write, whose batch was too large for that disk. It has smaller batches now.
+**Wrong guesses.** The first fix waited for 30 s, and only while the others had room. It passed the stories, but in the tester's script their disks filled sooner.
+The test that was expected to fail did so at its first write, whose batch was too large for that disk. It has smaller batches now.
 
 **Tests.** `CompactionSafetyStoriesTest.oneFullDiskDoesNotStopCompactionOnTheOthers` and the two after it. `SwapsAreSafe` excuses only a minority that has declined that very offer.

@@ -1,6 +1,5 @@
 package dev.baton.core.compaction;
 
-import dev.baton.core.leg.FullDisks;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Adoptions;
@@ -21,7 +20,9 @@ import dev.baton.core.proto.OfferReport;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.DataContent;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,7 @@ public final class Compaction {
   private final Leadership term;
   private final Leader leader;
   private final Ages ages = new Ages();
+  private final Set<Integer> withoutRoom = new HashSet<>();
   private Topic topic;
   private CleanupPolicy policy;
   private Scheduler.Timer timer;
@@ -168,17 +170,23 @@ public final class Compaction {
     return TopicSetting.minInSyncReplicas(topic);
   }
 
+  void onNoRoom(int member) {
+    withoutRoom.add(member);
+  }
+
   /**
-   * A member that gets no new records for its full disk must not fill the others'. It is first
-   * given some time, as only a pass that it takes part in can free that disk.
+   * One full disk must not fill the others. It gets three passes first, as only one that it takes
+   * part in can free it.
    */
   boolean mayLeaveOut(int member) {
-    return (leavesMemberOut || pause() != null)
-        && FullDisks.isBypassed(resources.host.directory(), replica.route().getLeg(), member);
+    return withoutRoom.contains(member) && (leavesMemberOut || backoffMs >= 4 * MIN_LOOK_MS);
   }
 
   void onSwapped(boolean byAll) {
     leavesMemberOut = !byAll;
+    if (byAll) {
+      withoutRoom.clear();
+    }
     resources.host.observer().on(Observer.Event.COMPACTED, replica.id());
     noteContent();
   }

@@ -127,6 +127,7 @@ final class Pass {
 
   /** The others must be enough to take new records. */
   private boolean excuse(int member) {
+    owner.onNoRoom(member);
     int members = replica.route().getLeg().getMembersCount();
     int others = members - excused.size() - 1;
     return owner.mayLeaveOut(member)

@@ -31,7 +31,7 @@ public final class FullDisks {
   }
 
   /** Whether the member is to be sent only what has committed. */
-  public static boolean isBypassed(NodeDirectory directory, Leg leg, int member) {
+  static boolean isBypassed(NodeDirectory directory, Leg leg, int member) {
     return directory.memberWithFullDisk(leg) != 0
         && isFull(directory, member)
         && hasQuorumWithRoom(directory, leg);
