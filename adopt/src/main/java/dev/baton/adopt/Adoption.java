@@ -114,10 +114,19 @@ public final class Adoption implements KafkaSide, AutoCloseable {
                           if (failure == null) {
                             lastFailure = "";
                             changed.ifPresent(it -> reconnect(wanted, it));
+                            demote(wanted.getPropertiesMap());
                           } else {
                             noteFailure("" + Errors.maybeUnwrapException(failure).getMessage());
                           }
                         }));
+  }
+
+  private void demote(Map<String, String> polled) {
+    Map<String, String> left = settings.withoutDemoted(polled);
+    if (!left.equals(polled) && polled.equals(broker.catalog().adoptedKafka().getPropertiesMap())) {
+      var properties = AdoptionChange.Properties.newBuilder().putAllAll(left);
+      adopter.change(AdoptionChange.newBuilder().setSetProperties(properties).build(), _ -> {});
+    }
   }
 
   private void report() {

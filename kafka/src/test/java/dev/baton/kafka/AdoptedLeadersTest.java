@@ -20,8 +20,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.AlterUserScramCredentialsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -185,6 +189,56 @@ class AdoptedLeadersTest extends OnFakeRealm {
             produce(0, batch).setTransactionalId("payments"), version, ProduceResponseData.class);
 
     assertThat(Errors.forCode(only(answer).errorCode())).isEqualTo(expected);
+  }
+
+  @Test
+  void aClientWithNoLoginChangesNoUserOfKafkas() throws Exception {
+    try (var adopting = new FakeRealm(new AnyBroker());
+        var admin = new RawClient(adopting.old)) {
+      adopting.beginAdoption();
+      var root =
+          new AlterUserScramCredentialsRequestData.ScramCredentialDeletion()
+              .setName("root")
+              .setMechanism((byte) 1);
+
+      var answer =
+          admin.call(
+              new AlterUserScramCredentialsRequestData().setDeletions(List.of(root)),
+              0,
+              AlterUserScramCredentialsResponseData.class);
+
+      assertThat(answer.results().getFirst().errorCode())
+          .isEqualTo(Errors.SECURITY_DISABLED.code());
+    }
+  }
+
+  @Test
+  void aDeletionThatKafkaMakesIsAudited() throws Exception {
+    var deleting =
+        new AnyBroker() {
+          @Override
+          public CompletableFuture<ApiMessage> relay(
+              ApiMessage request, short version, Sender sender) {
+            var deleted = new DeleteTopicsResponseData();
+            deleted
+                .responses()
+                .add(new DeleteTopicsResponseData.DeletableTopicResult().setName(TOPIC));
+            return CompletableFuture.completedFuture(deleted);
+          }
+        };
+    try (var adopting = new FakeRealm(deleting);
+        var admin = new RawClient(adopting.old)) {
+      adopting.beginAdoption();
+
+      var answer =
+          admin.call(
+              new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC)),
+              4,
+              DeleteTopicsResponseData.class);
+
+      assertThat(answer.responses().find(TOPIC).errorCode()).isZero();
+      assertThat(adopting.old.audited).hasSize(2).allMatch(it -> it.getBody().contains(TOPIC));
+    }
   }
 
   static class AnyBroker implements KafkaSide {

@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.image.TopicImage;
 
 /**
@@ -254,6 +255,7 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
 
   private Stream<AccessChange.UserChange> ofUsers() {
     var wanted = new TreeMap<String, List<Credential>>();
+    wanted.put(KafkaPrincipal.ANONYMOUS.getName(), new ArrayList<>());
     catalog.access().users().forEach(user -> wanted.put(user.getName(), new ArrayList<>()));
     view.image()
         .scram()
@@ -278,17 +280,23 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
   private Optional<AccessChange.UserChange> ofUser(String name, List<Credential> wanted) {
     User ours = Objects.requireNonNullElse(catalog.access().user(name), User.getDefaultInstance());
     List<Credential> present = ours.getCredentialsList();
-    boolean isSuper =
+    boolean isNamed =
         KafkaSettings.superUsers(catalog.adoptedKafka().getPropertiesMap()).contains(name);
+    // A user without a password exists only as an external one.
+    boolean isExternal = isNamed && name.equals(KafkaPrincipal.ANONYMOUS.getName());
+    boolean isSuper = isExternal || (isNamed && !wanted.isEmpty());
     if (Set.copyOf(present).equals(Set.copyOf(wanted)) && ours.getSuperUser() == isSuper) {
       return Optional.empty();
     }
-    return Optional.of(
+    var change =
         AccessChange.UserChange.newBuilder()
             .setName(name)
             .addAllRemoveMechanisms(present.stream().map(Credential::getMechanism).toList())
             .addAllSetCredentials(wanted)
-            .setSuperUser(isSuper)
-            .build());
+            .setSuperUser(isSuper);
+    if (isExternal != ours.getExternal()) {
+      change.setExternal(isExternal);
+    }
+    return Optional.of(change.build());
   }
 }

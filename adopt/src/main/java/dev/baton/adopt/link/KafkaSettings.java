@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,8 +47,9 @@ public record KafkaSettings(Map<String, String> properties) {
   }
 
   /**
-   * Completes the catalog's properties from this node's copy of the file that they name. It blocks,
-   * and throws a {@link ConfigException} whose message has no password.
+   * Completes the catalog's properties from this node's copy of the file that they name, which can
+   * take super users away but add none. It blocks, and throws a {@link ConfigException} whose
+   * message has no password.
    */
   public static KafkaSettings read(Map<String, String> ofCatalog) {
     var all = new HashMap<String, String>();
@@ -63,7 +65,18 @@ public record KafkaSettings(Map<String, String> properties) {
             "every node needs its own copy of %s: %s".formatted(file, e.getMessage()));
       }
     }
+    var demoted = new HashSet<>(all.containsKey(SUPER_USERS) ? superUsers(ofCatalog) : Set.of());
+    demoted.removeAll(superUsers(all));
     all.putAll(ofCatalog);
+    if (!demoted.isEmpty()) {
+      all.put(
+          SUPER_USERS,
+          superUsers(ofCatalog).stream()
+              .filter(it -> !demoted.contains(it))
+              .sorted()
+              .map(USER::concat)
+              .collect(Collectors.joining(";")));
+    }
     all.remove(AdoptedProperties.FILE);
     return new KafkaSettings(all);
   }

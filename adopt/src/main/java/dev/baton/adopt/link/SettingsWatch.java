@@ -1,15 +1,22 @@
 package dev.baton.adopt.link;
 
+import java.io.File;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notices when the settings for Kafka change, as when an operator gives the file a new password.
+ * Notices when the settings for Kafka change, as when an operator gives the file a new password, or
+ * its trust store a new CA.
  */
 public final class SettingsWatch {
-  private @Nullable KafkaSettings inUse;
-  private @Nullable KafkaSettings lastRead;
+  /** With the times at which its key and trust stores were written. */
+  private record Reading(KafkaSettings settings, Map<String, Long> storesWrittenMs) {}
+
+  private @Nullable Reading inUse;
+  private @Nullable Reading lastRead;
 
   /**
    * Gives the settings with which to connect anew, if there are any. A change counts once two calls
@@ -17,14 +24,33 @@ public final class SettingsWatch {
    * KafkaSettings#read} does. Calls must not overlap.
    */
   public Optional<KafkaSettings> poll(Map<String, String> ofCatalog) {
-    KafkaSettings read = KafkaSettings.read(ofCatalog);
+    KafkaSettings settings = KafkaSettings.read(ofCatalog);
+    var read =
+        new Reading(
+            settings,
+            settings.properties().entrySet().stream()
+                .filter(it -> it.getKey().endsWith("store.location"))
+                .collect(
+                    Collectors.toMap(
+                        Map.Entry::getKey, it -> new File(it.getValue().strip()).lastModified())));
     boolean isSteady = inUse == null || read.equals(lastRead);
     lastRead = read;
     if (!isSteady || read.equals(inUse)) {
       return Optional.empty();
     }
-    read.verify();
+    settings.verify();
     inUse = read;
-    return Optional.of(read);
+    return Optional.of(settings);
+  }
+
+  /** Takes what the last poll took, and leaves out the super users that the file no longer has. */
+  public Map<String, String> withoutDemoted(Map<String, String> ofCatalog) {
+    var left = new HashMap<>(ofCatalog);
+    Reading steady = inUse;
+    if (steady != null && steady.equals(lastRead)) {
+      left.computeIfPresent(
+          KafkaSettings.SUPER_USERS, steady.settings().properties()::getOrDefault);
+    }
+    return left;
   }
 }

@@ -125,6 +125,15 @@ public final class LogComparisons {
         });
   }
 
+  /** Over its quota, a fetch gets only the time to wait. That is waited out before the next try. */
+  static FetchResponseData withinQuota(FetchResponseData answer) throws InterruptedException {
+    if (answer.throttleTimeMs() > 0 && answer.responses().isEmpty()) {
+      MILLISECONDS.sleep(answer.throttleTimeMs());
+      throw new TimeoutException("its quota for Baton's user lets no fetch through");
+    }
+    return answer;
+  }
+
   private final class Job {
     private final PartitionId partition;
     private final KafkaPartition theirs;
@@ -203,7 +212,8 @@ public final class LogComparisons {
     }
 
     /** Only this replica id lets a follower answer, and beyond its high watermark. */
-    private LogCursor.Page readKafka(Node replica, long offset, long end) {
+    private LogCursor.Page readKafka(Node replica, long offset, long end)
+        throws InterruptedException {
       var wanted =
           new FetchRequestData.FetchPartition()
               .setPartition(theirs.index())
@@ -215,9 +225,10 @@ public final class LogComparisons {
               .setPartitions(List.of(wanted));
       var request = new FetchRequestData().setMaxBytes(PAGE_BYTES).setTopics(List.of(topic));
       request.replicaState().setReplicaId(FetchRequest.FUTURE_LOCAL_REPLICA_ID);
-      var answer =
-          (FetchResponseData)
-              link.send(replica, new FetchRequest.SimpleBuilder(request)).join().data();
+      FetchResponseData answer =
+          withinQuota(
+              (FetchResponseData)
+                  link.send(replica, new FetchRequest.SimpleBuilder(request)).join().data());
       Errors.forCode(answer.errorCode()).maybeThrow();
       FetchResponseData.PartitionData got = answer.responses().getFirst().partitions().getFirst();
       var batches = new ArrayList<RecordBatch>();
@@ -304,6 +315,6 @@ public final class LogComparisons {
 
   /** One try at a side's page. It throws a {@link RetriableException} if another may help. */
   private interface Attempt {
-    LogCursor.Page read(long offset);
+    LogCursor.Page read(long offset) throws InterruptedException;
   }
 }

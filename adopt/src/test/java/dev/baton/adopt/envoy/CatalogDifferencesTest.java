@@ -181,6 +181,18 @@ class CatalogDifferencesTest {
   }
 
   @Test
+  void anonymousIsASuperUserWhileKafkaSaysSo() {
+    sides.adopted.putProperties("super.users", "User:ANONYMOUS");
+    changeAccess();
+    assertThat(sides.access.user("ANONYMOUS").getSuperUser()).isTrue();
+    assertThat(next()).isEmpty();
+
+    sides.adopted.putProperties("super.users", "User:other");
+    changeAccess();
+    assertThat(sides.access.users()).isEmpty();
+  }
+
+  @Test
   void denialsAreCopiedBeforeAnyGrant() {
     for (int number = 0; number < 1_200; number++) {
       sides.log(

@@ -7,6 +7,8 @@ import dev.baton.core.model.AdoptedProperties;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
 import org.apache.kafka.common.utils.Utils;
@@ -46,6 +48,33 @@ class SettingsWatchTest {
         .hasMessageContaining("sasl.jaas.config is malformed")
         .hasMessageNotContaining("sesame")
         .hasNoCause();
+  }
+
+  @Test
+  void aNewTrustStoreIsTakenUp() throws IOException {
+    Map<String, String> ofCatalog = write("password=\"first\";");
+    Path store = Files.createFile(folder.resolve("ca.pem"));
+    Files.writeString(file(), "ssl.truststore.location=" + store, StandardOpenOption.APPEND);
+    Files.setLastModifiedTime(store, FileTime.fromMillis(1_000));
+    assertThat(watch.poll(ofCatalog)).isPresent();
+
+    Files.writeString(store, "another CA");
+
+    assertThat(watch.poll(ofCatalog)).isEmpty();
+    assertThat(watch.poll(ofCatalog)).isPresent();
+  }
+
+  @Test
+  void theFileTakesSuperUsersAwayAndAddsNone() throws IOException {
+    Map<String, String> ofCatalog = write("password=\"first\";");
+    ofCatalog.put("super.users", "User:broker;User:root");
+    Files.writeString(file(), "super.users=User:eve;User:broker", StandardOpenOption.APPEND);
+
+    assertThat(watch.poll(ofCatalog)).isPresent();
+
+    assertThat(watch.withoutDemoted(ofCatalog))
+        .containsEntry("super.users", "User:broker")
+        .hasSameSizeAs(ofCatalog);
   }
 
   @Test

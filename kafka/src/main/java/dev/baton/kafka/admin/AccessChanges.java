@@ -90,7 +90,7 @@ record AccessChanges(Mirror mirror) {
         "resources", few(acls.stream().map(Acl::getName)));
   }
 
-  private static String few(Stream<String> names) {
+  static String few(Stream<String> names) {
     return names.distinct().limit(NAMED).collect(Collectors.joining(", "));
   }
 

@@ -7,6 +7,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.Reply;
+import dev.baton.kafka.admin.RelayedChange;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.wire.Api;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.CreateAclsRequestData;
@@ -60,7 +62,11 @@ public final class AdoptedApis {
           ApiKeys.LIST_PARTITION_REASSIGNMENTS,
           ApiKeys.ELECT_LEADERS,
           ApiKeys.ALTER_CLIENT_QUOTAS,
-          ApiKeys.DESCRIBE_CLIENT_QUOTAS,
+          ApiKeys.DESCRIBE_CLIENT_QUOTAS);
+
+  /** These are relayed too, but only for a client that has logged in. */
+  private static final List<ApiKeys> OF_ACCESS =
+      List.of(
           ApiKeys.CREATE_ACLS,
           ApiKeys.DELETE_ACLS,
           ApiKeys.DESCRIBE_ACLS,
@@ -82,7 +88,8 @@ public final class AdoptedApis {
 
   /** The access rules must be put round the result. */
   public void wrap(Map<ApiKeys, Api> apis) {
-    RELAYED.forEach(key -> apis.put(key, relayed(requireNonNull(apis.get(key)))));
+    Stream.concat(RELAYED.stream(), OF_ACCESS.stream())
+        .forEach(key -> apis.put(key, relayed(requireNonNull(apis.get(key)))));
     apis.put(ApiKeys.FETCH, withFollowers(requireNonNull(apis.get(ApiKeys.FETCH))));
     apis.put(ApiKeys.LIST_GROUPS, afterCuts(requireNonNull(apis.get(ApiKeys.LIST_GROUPS))));
   }
@@ -112,7 +119,7 @@ public final class AdoptedApis {
   private Api relayed(Api own) {
     return own.withHandler(
         (exchange, request) ->
-            isUnderWay() && !(canAnswerAlone(request) && kafka.isSilent())
+            isUnderWay() && !lacksLogin(exchange) && !(canAnswerAlone(request) && kafka.isSilent())
                 ? () -> relay(exchange, (ApiMessage) request)
                 : own.handler().prepare(exchange, request));
   }
@@ -123,9 +130,14 @@ public final class AdoptedApis {
     }
     answer(
         exchange,
-        kafka
-            .relay(request, exchange.version(), exchange)
+        RelayedChange.record(
+                mirror, exchange, request, () -> kafka.relay(request, exchange.version(), exchange))
             .thenCompose(response -> onceBinding(request, exchange.version(), response)));
+  }
+
+  /** Kafka would take the request for that of Baton's super user. */
+  private static boolean lacksLogin(Exchange exchange) {
+    return OF_ACCESS.contains(exchange.header().apiKey()) && exchange.client().login() == null;
   }
 
   /**
