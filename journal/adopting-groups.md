@@ -80,6 +80,6 @@ Members are now [kept from reading just then](bugs/kafka-39-tells-of-no-offset.m
 - With 3.9's preview of KIP-848, a Java commit failed with a stale member epoch when the data partition was cut. Probably the new replicas' racks raised the group's epoch.
 - An asynchronous commit that meets the cut fails with a retriable error, [as in any of Kafka's elections](adopting-clients.md#asynchronous-commits).
 - Members are not weighed, though [offsets have their room reserved](bugs/groups-cut-stays-closed.md).
-- A partition's groups are parsed in one turn of the protocol loop. A group with over 4 MiB of members keeps only its offsets.
+- A partition's groups are parsed in one turn of the protocol loop.
 - Offsets on Kafka's internal topics are dropped.
 - Not run with groups: a compacted or compressed `__consumer_offsets`, and a real coordinator that is cut off from its controllers.

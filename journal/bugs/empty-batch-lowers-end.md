@@ -1,11 +1,13 @@
-# A Kafka log that ends in an empty batch has a lower end after its cut
+# A Kafka log that ended in an empty batch had a lower end after its cut
 
-**Open. Found by** a model tester of adoption, which suspected that consumers would stall.
+**Found by** a model tester of adoption, which suspected that consumers would stall.
 
-**How it shows.** They do not. On such a log, written into a stopped broker, Java read to the end, and kcat at Kafka's end got the next record. But until that record, the end offset is that of the last stored one.
+**How it showed.** They did not. But until the next write, the end offset was that of the last stored record.
 
-**Cause.** Empty batches are not stored. Kafka never cleans its active segment, so that must be empty too.
+**Cause.** Empty batches are not stored, as kafkajs would fetch one in a tight loop.
 
-**Not built.** Naming Kafka's end would stall every consumer that reads up to it. Serving the empty batch makes kafkajs fetch in a tight loop.
+**Fix.** The cut's tail has a transaction marker at that batch's last offset (`EndMarker`). Consumers skip it, the report leaves it out, and the fold
+is unchanged.
 
-**Tests.** `UpstreamFoldTest.aLogThatEndsInAnEmptyBatchKeepsItsEnd` shows it. `AdoptionGatesIT.aLogThatEndsInAnEmptyBatchStallsNobodyAndALaterTopicMustFitToo` has the consumers.
+**Test.** `ImporterTest.aLogThatEndsInAnEmptyBatchKeepsItsEnd`. `AdoptionGatesIT.aLogThatEndsInAnEmptyBatchStallsNobodyAndALaterTopicMustFitToo` has
+the end offset, the report and the way back on real Kafka.

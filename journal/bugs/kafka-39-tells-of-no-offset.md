@@ -19,6 +19,15 @@ With 20 groups that rebalance all the time, a commit's worst wait at the release
 | Another election first, so that the coordinator is loading | That election has the same race |
 | Waiting for a lull | Reads cannot be seen from outside |
 
+**Failed try.** An earlier run had wrong answers only beside commits, so the importer might have held all commits back before the election. On Kafka 3.9.1 alone, on three busy cores, a stopped follower played that part.
+With eight readers, and 60 elections of each kind in turn, it gained nothing:
+
+| Commits | Right reads | "No offset" |
+|---|---|---|
+| Running | 349,876 | 23 |
+| Held back from 0.2 s before the election | 415,763 | 31 |
+| None | 505,962 | 14 |
+
 So the release on 3.9 still needs `--accept clients`.
 
 **Test.** `GroupCutTest.onKafka39NoRebalanceEndsJustBeforeTheElection`.

@@ -8,6 +8,7 @@
 
 **Cost.** Meanwhile `kafka-transactions abort` succeeds where nothing is open.
 
-**Wrong guess.** That the producer can always abort. After the release, Java on Kafka 4.4 gets `INVALID_PRODUCER_ID_MAPPING`, which is fatal. A new producer of that id starts.
+**Wrong guess.** That the partition's refusal was enough. A batch of KIP-890 is enrolled before it gets there, and Baton's coordinator answered `INVALID_PRODUCER_ID_MAPPING`, which is fatal.
+`AdoptionRemediesIT` showed that on Kafka 4.4. Until `retire` the port now refuses every transactional batch itself, with an error that lets it abort, or sends it to Kafka if that leads (`TransactionGate`).
 
-**Tests.** `AdoptedLeadersTest.kafkasCoordinatorCanEndATransactionThatHasNoRecordsHere`, and `AdoptionRemediesIT.aTransactionalProducerThatComesAfterTheCutIsRefusedAndCanAbort`.
+**Tests.** `AdoptedLeadersTest.kafkasCoordinatorCanEndATransactionThatHasNoRecordsHere`, `aTransactionOfKafkasIsRefusedWithNoFatalError`, and `AdoptionRemediesIT.aTransactionalProducerThatComesAfterTheCutIsRefusedAndCanAbort`.

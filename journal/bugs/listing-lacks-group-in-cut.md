@@ -10,5 +10,4 @@
 
 **Tests.** `AdoptedLeadersTest.groupsAreNotListedWhileThoseInACutHaveYetToArrive`. `GroupAdoptionIT` lists throughout a release.
 
-**Still open, and not tried.** A group with over 4 MiB of members keeps only its offsets, as its records must be one entry (`ImportPagesTest.aGroupThatIsTooLargeForACallKeepsItsMembers`).
-Offsets on Kafka's internal topics are dropped with those topics, which Baton does not have.
+**What remains.** Offsets on Kafka's internal topics are dropped with those topics, which Baton does not have. No consumer could resume from one.

@@ -1,6 +1,6 @@
 # What an adoption cannot prevent, as only Kafka answers
 
-**Open, with no possible fix. Found by** `scripts/clients adoption`, and a model's reading of the design.
+**Open. Found by** `scripts/clients adoption`, and a model's reading of the design.
 
 ## A cut drops, repeats and reorders
 
@@ -21,6 +21,21 @@ Its table does not count reorderings.
 | kafkajs drops a message | Its retry partitions the messages again, and skips the brokers that have answered. If one of Kafka's refuses and another accepts, the message is dropped before any node has seen it |
 | A batch is stored twice | The old leader's tail has acknowledged `acks=1` batches, and refused ones that will come again. The log does not say which. Dropping the tail loses the first kind, and dropping equal batches loses true repeats |
 | Batches change places | Kafka refuses one, and the producer sends its next to Baton first. Nothing in that batch shows a predecessor |
+
+### Other ways to cut
+
+These were tried on five brokers of Kafka 4.4 alone, on three busy cores. The four partitions of a topic went from two leaders to two others, 20 times in one run of each.
+kafkajs sent four messages in each call, one of them without a key. librdkafka wrote to another topic, without idempotence.
+
+| The elections | kafkajs: acknowledged | lost | twice | librdkafka: twice | reorderings |
+|---|---|---|---|---|---|
+| One partition every 0.1 s | 4,636 | **24** | 83 | 54 | 3 |
+| All in one request | 11,548 | 0 | 94 | 16 | 9 |
+| The same, while a follower holds back every acknowledgement | 3,708 | 0 | 320 | 138 | 12 |
+| All in one request, just as the only kafkajs producer has had its answer | 560 | 0 | 26 | 210 | 18 |
+
+So no timing prevents repeats and reorderings. **But cutting a topic's partitions together may prevent most drops**, as the retry then finds only brokers that have not answered.
+That is left to build. It would not cover a send to several topics, a `--share`, or a cut that outlasts the 0.5 s for which Baton holds a write, and [100 cuts at once](../adopting-kafka.md#the-pace-of-cuts) have stalled writes for 7 s.
 
 ## A retired broker takes a change
 
