@@ -1,6 +1,7 @@
 package dev.baton.adopt.envoy;
 
 import dev.baton.adopt.link.KafkaCluster;
+import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.core.api.Adopter;
@@ -17,7 +18,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 
 /**
  * Brings Kafka's metadata into line with Baton's routes, and the catalog into line with Kafka's
@@ -41,6 +45,7 @@ public final class Envoy {
   private final Registrations registrations;
   private final CatalogCopier copier;
   private final TopicAnnouncer announcer;
+  private final KafkaWaits waits;
   private final AtomicBoolean woken = new AtomicBoolean();
   private final Set<TopicIdPartition> changed = new LinkedHashSet<>();
   private Iterator<TopicIdPartition> sweep = Collections.emptyIterator();
@@ -68,6 +73,8 @@ public final class Envoy {
         new Registrations(kafka, calls, listeners, broker.catalog().realmId(), broker.scheduler());
     copier = new CatalogCopier(broker, adopter);
     announcer = new TopicAnnouncer(broker, calls);
+    KafkaLink probes = kafka.newLink("probe");
+    waits = new KafkaWaits(broker.scheduler(), (to, done) -> probe(probes, to, done));
     lastCopied = kafka.view();
     heartbeatDueMs = broker.scheduler().nowMs();
     cuts = new Cuts(heartbeatDueMs);
@@ -125,6 +132,7 @@ public final class Envoy {
       return;
     }
     broker.scheduler().after(TICK_MS, this::tick);
+    reportWaits();
     if (!isInCharge()) {
       cuts = new Cuts(broker.scheduler().nowMs());
       isCopied = false;
@@ -150,6 +158,26 @@ public final class Envoy {
       changed.add(sweep.next());
     }
     steer();
+  }
+
+  /** Every node does, as the move's limit on waits looks at the nodes' own. */
+  private void reportWaits() {
+    Move move = adopter.move();
+    boolean isCutting = isTaking(move) && move.getState() == Move.State.RUNNING && !isRetired();
+    waits.ask(isCutting ? kafka.view().liveBrokers() : List.of());
+    broker.noteWriteWait(waits.commonMs());
+  }
+
+  private void probe(KafkaLink link, Node to, Consumer<Boolean> done) {
+    var _ =
+        link.send(to, new ApiVersionsRequest.Builder())
+            .whenComplete((_, failure) -> loop.execute(() -> done.accept(failure == null)));
+  }
+
+  private static boolean isTaking(Move move) {
+    return move.getWithKafka()
+        && move.getFrom().equals(Adoptions.KAFKA)
+        && move.getState() != Move.State.CANCELLED;
   }
 
   private void copyCatalog() {
@@ -181,11 +209,7 @@ public final class Envoy {
     if ((nowMs < heartbeatDueMs && !outdated) || hasRival(look.view)) {
       return;
     }
-    Move move = adopter.move();
-    boolean isTaking =
-        move.getWithKafka()
-            && move.getFrom().equals(Adoptions.KAFKA)
-            && move.getState() != Move.State.CANCELLED;
+    boolean isTaking = isTaking(adopter.move());
     if (registered.isEmpty() && !(isTaking && isCopied && look.objectionToCluster().isEmpty())) {
       return;
     }

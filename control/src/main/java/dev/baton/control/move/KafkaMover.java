@@ -2,6 +2,7 @@ package dev.baton.control.move;
 
 import dev.baton.control.placement.PlacementClient;
 import dev.baton.control.placement.Survey;
+import dev.baton.control.placement.WaitLimit;
 import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
@@ -23,6 +24,8 @@ public final class KafkaMover {
   private final Runnable lookAgain;
   private final FreshCopies freshCopies;
   private final ReturnPace pace;
+  private final MovePace copyPace = new MovePace();
+  private long copyPaceAtMs = Long.MIN_VALUE;
 
   public KafkaMover(
       Host host, CatalogCopy catalog, PlacementClient placementClient, Runnable lookAgain) {
@@ -63,6 +66,7 @@ public final class KafkaMover {
       new KafkaMove(scope.move())
           .nextWish(route, scope.selects(item), topic)
           .filter(wish -> !closesWrites(route, wish) || takeTurn(item, scope.move()))
+          .filter(wish -> !startsCopy(route, wish) || takeTurnToCopy(item, scope.move()))
           .ifPresent(change::setWish);
     }
     boolean hasNews = change.getStepCase() != UpstreamChange.StepCase.STEP_NOT_SET;
@@ -75,6 +79,30 @@ public final class KafkaMover {
   /** The envoy paces the cuts, but a partition goes back as soon as it is told to. */
   private static boolean closesWrites(Route route, Upstream.Wish wish) {
     return !wish.getOnBaton() && route.getUpstream().getPhase() == Upstream.Phase.ADOPTED;
+  }
+
+  private static boolean startsCopy(Route route, Upstream.Wish wish) {
+    Upstream upstream = route.getUpstream();
+    return wish.getOnBaton()
+        && !upstream.getWish().getOnBaton()
+        && upstream.getPhase() == Upstream.Phase.SHADOWING
+        && !upstream.getCaughtUp();
+  }
+
+  /** A whole wave's copies at once would leave neither side room for its first cuts. */
+  private boolean takeTurnToCopy(Survey.Item item, Move move) {
+    long nowMs = host.scheduler().nowMs();
+    if (nowMs != copyPaceAtMs) {
+      copyPaceAtMs = nowMs;
+      int nodes = host.directory().nodesOf(host.cluster()).size();
+      copyPace.refill(move, nodes, nowMs, WaitLimit.waitOf(host.directory(), move).ms(), 1);
+    }
+    if (!copyPace.allows()) {
+      lookAgain.run();
+      return false;
+    }
+    copyPace.spend(item.id(), host.routes().all().size());
+    return true;
   }
 
   private boolean takeTurn(Survey.Item item, Move move) {

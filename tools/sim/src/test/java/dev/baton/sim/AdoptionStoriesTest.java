@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +92,35 @@ class AdoptionStoriesTest extends Stories {
       step(each, it -> it.getEpochBuilder().setEpoch(EPOCH).setKafkaLeader(0));
       assertThat(copy(each, 0, 10).getStatus()).isEqualTo(Status.OK);
     }
+  }
+
+  @Test
+  void aWavesCopiesStartAFewAtATimeAndNotWhileWritesWait() {
+    Topic wide =
+        Topic.newBuilder()
+            .setName("wide")
+            .setKafkaId(ByteString.copyFromUtf8("w".repeat(16)))
+            .setReplicas(3)
+            .build();
+    Incarnation via = realm.machine(1).process();
+    this.<Reply>await(via, done -> via.operator().adopter().createTopic(wide, 200, done));
+    scenario.runFor(5_000);
+    LongSupplier copying =
+        () ->
+            via.broker().routes().stream()
+                .filter(it -> it.getUpstream().getWish().getOnBaton())
+                .count();
+
+    startHeldMove(0);
+    assertThat(copying.getAsLong()).isBetween(10L, 50L);
+
+    for (int step = 0; step < 100; step++) {
+      realm.machines().forEach(it -> it.process().broker().noteWriteWait(1_500));
+      scenario.runFor(100);
+    }
+    assertThat(copying.getAsLong()).isLessThan(60);
+
+    scenario.runUntil("all are being copied", () -> copying.getAsLong() == 202);
   }
 
   @Test
