@@ -22,6 +22,7 @@ import dev.baton.server.net.PacedLoop;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
+import dev.baton.server.peer.BusyNotices;
 import dev.baton.server.peer.LivenessProbe;
 import dev.baton.server.peer.PeerListener;
 import dev.baton.server.peer.PeerNetwork;
@@ -189,10 +190,13 @@ final class RunningNode implements AutoCloseable {
 
   private void open() throws StartupException {
     Secret secret = security.secret();
-    var peers = new PeerNetwork(loop, secret, security.on(Port.PEER), config.peerConnectFrom());
+    var links = new PeerNetwork(loop, secret, security.on(Port.PEER), config.peerConnectFrom());
     var transfers =
         new TransferClient(
             loop, transferLoop.next(), secret, security.on(Port.PEER), config.peerConnectFrom());
+    var peers = new BusyNotices(links, transfers::tell, loop::nowMs);
+    var _ =
+        transferLoop.scheduleWithFixedDelay(peers::check, 0, BusyNotices.CHECK_MS, MILLISECONDS);
     var meters = new Meters();
     meters.setKafkaPort(kafka::counts);
     meters.addLoop("protocol", loop::takeLongestTurnNanos);

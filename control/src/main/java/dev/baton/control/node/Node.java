@@ -357,7 +357,10 @@ public final class Node {
 
   /** Fills the answer to another node's {@link Transfers#fetch}. */
   public void serve(TransferRequest request, PackedBatches answer, Runnable done) {
-    if (running) {
+    if (request.hasBusySender()) {
+      stillReceiving(request.getBusySender());
+      done.run();
+    } else if (running) {
       historyPeers.onTransfer(request, answer, done);
     } else {
       done.run();

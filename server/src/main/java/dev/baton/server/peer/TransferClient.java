@@ -13,7 +13,9 @@ import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +37,8 @@ public final class TransferClient implements Transfers {
   /** Belongs to the transfer loop. */
   private final List<Connection> connections = new ArrayList<>();
 
-  /** Belongs to the protocol loop. A node that copies nothing never starts the other thread. */
-  private boolean used;
+  /** Likewise. */
+  private final Map<String, Fetch> notices = new HashMap<>();
 
   public TransferClient(
       ProtocolLoop protocolLoop,
@@ -59,20 +61,25 @@ public final class TransferClient implements Transfers {
   @Override
   public void fetch(
       String address, TransferRequest request, Consumer<@Nullable PackedBatches> done) {
-    used = true;
     LoopBridge.run(loop, () -> start(address, new Fetch(request, done)));
   }
 
   @Override
   public void cancel(String address) {
-    if (used) {
-      LoopBridge.run(
-          loop,
-          () ->
-              connections.stream()
-                  .filter(it -> it.address.equals(address) && it.fetch != null)
-                  .toList()
-                  .forEach(Connection::close));
+    LoopBridge.run(
+        loop,
+        () ->
+            connections.stream()
+                .filter(it -> it.address.equals(address) && it.fetch != null)
+                .toList()
+                .forEach(Connection::close));
+  }
+
+  /** For the transfer loop. Sends a notice, unless the last one is still under way. */
+  public void tell(String address, TransferRequest notice) {
+    var fetch = new Fetch(notice, _ -> {});
+    if (notices.putIfAbsent(address, fetch) == null) {
+      start(address, fetch);
     }
   }
 
@@ -92,12 +99,13 @@ public final class TransferClient implements Transfers {
             connection.start(EnvelopeCodec.MAX_BODY_BYTES, SILENT_SECONDS);
             connection.ask(fetch);
           } else {
-            fail(fetch);
+            fail(address, fetch);
           }
         });
   }
 
-  private void fail(Fetch fetch) {
+  private void fail(String address, Fetch fetch) {
+    notices.remove(address, fetch);
     LoopBridge.run(protocolLoop, () -> fetch.done().accept(null));
   }
 
@@ -124,6 +132,7 @@ public final class TransferClient implements Transfers {
         close();
         return;
       }
+      notices.remove(address, answered);
       LoopBridge.run(
           protocolLoop,
           () -> {
@@ -136,7 +145,7 @@ public final class TransferClient implements Transfers {
     public void channelInactive(ChannelHandlerContext context) {
       connections.remove(this);
       if (fetch != null) {
-        fail(fetch);
+        fail(address, fetch);
       }
     }
   }

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.codec.BatchCursor;
+import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.TransferRequest;
 import dev.baton.server.Loopback;
 import dev.baton.server.net.Encryption;
@@ -32,6 +35,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,7 +54,7 @@ class TransferTest {
   private final Secret secret = new Secret(Loopback.SECRET);
   private final BlockingQueue<Channel> accepted = new LinkedBlockingQueue<>();
   private final BlockingQueue<TransferRequest> unanswered = new LinkedBlockingQueue<>();
-
+  private final BlockingQueue<Member> busySenders = new LinkedBlockingQueue<>();
   private final BlockingQueue<Runnable> largeReads = new LinkedBlockingQueue<>();
 
   @TempDir Path dir;
@@ -135,6 +139,48 @@ class TransferTest {
     assertThat(damaged.get()).isEmpty();
   }
 
+  @Test
+  void aLongTurnIsMadeKnownToWatchingPeersUntilItLooksLikeAHang() throws Exception {
+    start(Encryption.NONE);
+    var busyLoop = new ProtocolLoop(fatal::add);
+    var turn = new CompletableFuture<Boolean>();
+    var sender =
+        new TransferClient(
+            busyLoop, transferLoop.next(), secret, Encryption.NONE, Optional.empty());
+    var clockMs = new AtomicLong();
+    var toldAtMs = new CopyOnWriteArrayList<Long>();
+    var network =
+        new BusyNotices(
+            (_, _) -> {},
+            (_, notice) -> {
+              toldAtMs.add(clockMs.get());
+              sender.tell(address, notice);
+            },
+            clockMs::get);
+    Member self = Member.newBuilder().setNode(7).setIncarnation(8).build();
+    Envelope.Builder beat =
+        Envelope.newBuilder().setFrom(self).setToIncarnation(9).setHearsYou(true);
+    network.send(address, EncodedEnvelope.empty(beat.build()));
+    network.send("resting", EncodedEnvelope.empty(beat.setRestBeats(30).build()));
+
+    busyLoop.execute(turn::join);
+    try {
+      for (long ms : List.of(120L, 300L, 1_300L)) {
+        clockMs.set(ms);
+        transferLoop.submit(network::check).sync();
+      }
+      assertThat(toldAtMs).containsExactly(300L);
+      assertThat(Loopback.next(busySenders)).isEqualTo(self);
+
+      clockMs.set(1_000);
+      var _ = transferLoop.scheduleWithFixedDelay(network::check, 0, 10, MILLISECONDS);
+      assertThat(Loopback.next(busySenders)).as("they are repeated").isEqualTo(self);
+    } finally {
+      turn.complete(true);
+      busyLoop.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
+    }
+  }
+
   private void start(Encryption encryption) {
     var server = new TransferServer(loop, transferLoop.next(), this::serve);
     var listener =
@@ -155,7 +201,10 @@ class TransferTest {
 
   private void serve(TransferRequest request, PackedBatches answer, Runnable done) {
     assertThat(loop.inEventLoop()).isTrue();
-    if (request.getOffset() == UNANSWERED) {
+    if (request.hasBusySender()) {
+      busySenders.add(request.getBusySender());
+      done.run();
+    } else if (request.getOffset() == UNANSWERED) {
       unanswered.add(request);
     } else {
       var stored = PackedBatches.of(List.of(batch((int) request.getOffset())));

@@ -79,7 +79,7 @@ class YieldingStoriesTest extends OperatorStories {
 
   @Test
   @ExpectedToFail(
-      value = "until most nodes have said that they are full, a silence looks like a death",
+      value = "a stall of every thread, as a simulated one is, looks like a death",
       withExceptions = AssertionError.class)
   void theFirstStallOfAnOverloadElectsNobody() {
     long elections = count(Event.ELECTED);
@@ -90,6 +90,27 @@ class YieldingStoriesTest extends OperatorStories {
     scenario.runFor(5_000);
 
     assertThat(count(Event.ELECTED)).isEqualTo(elections);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a move can wait for a storm, but cannot give the nodes the CPU to clear it",
+      withExceptions = AssertionError.class)
+  void aStormAndAKillInMidMoveMakeNoWriteWaitThreeSeconds() {
+    realm.machines().forEach(it -> it.limitCpu(new Cpu(1_000, 100)));
+    var probe = new ScriptedProducer(scenario, partition);
+    probe.store(0);
+    scenario.startMove(OLD, NEW);
+
+    leader().kill();
+    for (int producer = 0; producer < 4_000; producer++) {
+      new Producer(scenario.clients(), partition).produce(1);
+    }
+    scenario.runFor(500);
+
+    long sentAtMs = realm.timeline().nowMs();
+    probe.store(1);
+    assertThat(realm.timeline().nowMs() - sentAtMs).isLessThan(3_000);
   }
 
   private void overload(String cluster) {
