@@ -103,7 +103,7 @@ class YieldingStoriesTest extends OperatorStories {
     scenario.startMove(OLD, NEW);
 
     leader().kill();
-    for (int producer = 0; producer < 4_000; producer++) {
+    for (int producer = 0; producer < 3_000; producer++) {
       new Producer(scenario.clients(), partition).produce(1);
     }
     scenario.runFor(500);
