@@ -174,6 +174,37 @@ class SheddingTest extends OnFakeRealm {
   }
 
   @Test
+  void givesFranzGoEveryNodesAddressWithAHint() throws Exception {
+    client.call(Samples.hello("kgo"), 3, ApiVersionsResponseData.class);
+    realm.stopClock();
+    realm.move(TOPIC, 0);
+    realm.skipMs(2_100);
+
+    var written = client.call(produce(0, idempotentBatch(0)), 10, ProduceResponseData.class);
+    var read = client.call(fetchById(0, 0), 16, FetchResponseData.class);
+
+    assertThat(written.nodeEndpoints().valuesList())
+        .extracting(it -> it.nodeId())
+        .containsExactlyInAnyOrder(1, 2);
+    assertThat(read.nodeEndpoints().valuesList())
+        .extracting(it -> it.nodeId())
+        .containsExactlyInAnyOrder(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kgo, SEQUENCE_GAP, 1", "kgo, NOT_YET, -1", "librdkafka, SEQUENCE_GAP, -1"})
+  void pointsFranzGoBackHereWithABatchThatIsOutOfTurn(String library, Status status, int hinted)
+      throws IOException {
+    client.call(Samples.hello(library), 3, ApiVersionsResponseData.class);
+    realm.run(() -> realm.old.callStatus = status);
+
+    var refused = only(client.call(produce(0, idempotentBatch(1)), 10, ProduceResponseData.class));
+
+    assertThat(refused.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(refused.currentLeader().leaderId()).isEqualTo(hinted);
+  }
+
+  @Test
   void pointsAWaitingConsumerToTheLeader() throws IOException {
     client.send(fetchById(0, 0), 16);
     realm.move(TOPIC, 1);

@@ -5,6 +5,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.ASKS_ONLY_BOOTSTRAP;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.AWAITS_FORMER_COORDINATOR;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.AWAITS_VERSIONS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.BREAKS_AT_RETRY;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.CLOSES_UNHINTED_BROKERS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.COMMITS_LIKE_ADMIN;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.COUNTS_ALL_REQUESTS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.DIALS_WITHIN_SEND;
@@ -42,6 +43,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.RENUMBERS_UNANSWERED_B
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_BY_FIRST_PARTITION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_IN_REVERSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_LOOKUPS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.RETRIES_SLOWLY_UNHINTED;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.SENDS_PARTITIONS_APART;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.SHOWS_AGE_BY_PRODUCE;
@@ -131,6 +133,8 @@ public enum ClientLibrary {
       REJOINS_TO_FOLLOW),
   FRANZ_GO(
       Redirection.REFUSE,
+      CLOSES_UNHINTED_BROKERS,
+      RETRIES_SLOWLY_UNHINTED,
       SURVIVES_CLOSE,
       RETRIES_LOOKUPS,
       VALIDATES_POSITIONS,
@@ -266,6 +270,15 @@ public enum ClientLibrary {
 
     /** It takes a refused ListOffsets to the new leader, and not to the application. */
     RETRIES_LOOKUPS,
+
+    /**
+     * It takes the addresses that come with a leader hint for all brokers, closes the others, and
+     * sends again what was in flight there.
+     */
+    CLOSES_UNHINTED_BROKERS,
+
+    /** Without a leader hint it retries a batch only after a refresh, which can be 5 s away. */
+    RETRIES_SLOWLY_UNHINTED,
 
     /** It keeps its connection to a broker that has left Metadata. */
     KEEPS_UNLISTED_BROKERS,

@@ -3,6 +3,8 @@ package dev.baton.kafka.fetch;
 import dev.baton.kafka.fetch.FetchAnswer.Share;
 import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.mirror.ReadRoom.Loan;
+import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.OutgoingRecords;
 import dev.baton.kafka.wire.Response;
 import dev.baton.kafka.wire.ResponseWriter;
@@ -29,7 +31,7 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
 
   @Override
   public int maxBytes() {
-    int bytes = MAX_FIXED_BYTES;
+    int bytes = MAX_FIXED_BYTES + ResponseWriter.maxBytes(otherNodes());
     for (int i = 0; i < shares.size(); i++) {
       Share share = shares.get(i);
       bytes += MAX_FIXED_BYTES + share.bytes + ABORTED_BYTES * share.aborted.size();
@@ -60,7 +62,11 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
       }
       out.endStruct();
     }
-    out.endWithEndpoints();
+    out.endWithEndpoints(otherNodes());
+  }
+
+  private List<Endpoint> otherNodes() {
+    return Redirect.othersOf(shares, it -> it.redirect);
   }
 
   @Override

@@ -552,7 +552,7 @@ public final class ProduceApi {
         if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null) {
           hint(write, partition, redirect);
         } else if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
-          write.redirect = redirects.toKafka(exchange.client(), mirror.route(partition));
+          write.redirect = redirects.forRetry(exchange.client(), mirror.route(partition), reply);
         } else if (error == Errors.UNKNOWN_PRODUCER_ID) {
           // Java takes -1 to mean "try again", and would never start a new epoch.
           write.logStartOffset = 0;

@@ -5,6 +5,8 @@ import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.metrics.LoopCounters;
+import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.RequestReader;
 import dev.baton.kafka.wire.Response;
@@ -83,7 +85,7 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Api.WithBatches,
 
   @Override
   public int maxBytes() {
-    int bytes = MAX_FIXED_BYTES;
+    int bytes = MAX_FIXED_BYTES + ResponseWriter.maxBytes(otherNodes());
     for (int i = 0; i < writes.size(); i++) {
       PartitionWrite write = writes.get(i);
       bytes += MAX_FIXED_BYTES + ResponseWriter.maxBytes(write.errorMessage);
@@ -104,7 +106,11 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Api.WithBatches,
       from = writeTopic(out, version, from);
     }
     out.writeInt(throttleMs);
-    out.endWithEndpoints();
+    out.endWithEndpoints(otherNodes());
+  }
+
+  private List<Endpoint> otherNodes() {
+    return Redirect.othersOf(writes, it -> it.redirect);
   }
 
   /** A producer that is sent on pays for those batches at the node that takes them. */

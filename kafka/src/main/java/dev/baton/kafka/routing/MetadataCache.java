@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +130,15 @@ public final class MetadataCache {
   public Endpoints endpoints(ListenerInfo used) {
     lookAtNodesIfDue();
     return endpoints.computeIfAbsent(used, it -> new Endpoints(mirror, it, servingNodes));
+  }
+
+  /** Every node at which such a client may be awaiting an answer. */
+  public List<Endpoint> inUse(ListenerInfo used) {
+    Endpoints addresses = endpoints(used);
+    return Stream.of(servingNodes, shedding, mirror.stalledBrokers())
+        .flatMap(List::stream)
+        .map(addresses::of)
+        .toList();
   }
 
   /** A serving node that will outlast this one, if this one is being vacated or drained. */

@@ -2,7 +2,9 @@ package dev.baton.kafka.shedding;
 
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
@@ -11,15 +13,37 @@ import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.stranding.Detours;
 import dev.baton.kafka.wire.Client;
 import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether, when and where to send on the client of a partition led by another node. */
 public final class Redirects {
-  /** A leader that is ready for clients. */
-  public record Redirect(Endpoint leader, int leaderEpoch) {}
+  /**
+   * A leader that is ready for clients.
+   *
+   * @param others nodes whose addresses the answer must give too
+   */
+  public record Redirect(Endpoint leader, int leaderEpoch, List<Endpoint> others) {
+    public Redirect(Endpoint leader, int leaderEpoch) {
+      this(leader, leaderEpoch, List.of());
+    }
+
+    /** For an answer with these parts, of which any redirect will do. */
+    public static <T> List<Endpoint> othersOf(
+        List<T> parts, Function<T, @Nullable Redirect> redirectOf) {
+      for (T part : parts) {
+        Redirect redirect = redirectOf.apply(part);
+        if (redirect != null) {
+          return redirect.others;
+        }
+      }
+      return List.of();
+    }
+  }
 
   /** Lets the route spread first, since a client that is shed may ask any node where to go. */
   private static final long GRACE_MS = 100;
@@ -71,7 +95,13 @@ public final class Redirects {
     }
     Endpoint leader =
         metadataCache.endpoints(client.usedListener()).serving().get(route.getLeader());
-    return leader == null ? null : new Redirect(leader, route.getLeaderEpoch());
+    return leader == null ? null : new Redirect(leader, route.getLeaderEpoch(), othersFor(client));
+  }
+
+  private List<Endpoint> othersFor(Client client) {
+    return client.profile().has(Trait.CLOSES_UNHINTED_BROKERS)
+        ? metadataCache.inUse(client.usedListener())
+        : List.of();
   }
 
   /**
@@ -95,6 +125,19 @@ public final class Redirects {
     return leader == null ? null : new Redirect(leader, route.getLeaderEpoch());
   }
 
+  /** For a batch that is refused although no other node would do better. */
+  public @Nullable Redirect forRetry(Client client, @Nullable Route route, Reply refusal) {
+    // After any other refusal, a retry at once would only spin.
+    boolean isOutOfTurn =
+        refusal.getStatus() == Status.SEQUENCE_GAP || refusal.getRefusedAtIndex() > 0;
+    return isOutOfTurn
+            && route != null
+            && isLedHere(route)
+            && client.profile().has(Trait.RETRIES_SLOWLY_UNHINTED)
+        ? here(client, route.getLeaderEpoch())
+        : toKafka(client, route);
+  }
+
   /** The producer is about to be closed, so that it turns to the partition's leader. */
   public void closing(Client client, PartitionId partition) {
     Route route = mirror.route(partition);
@@ -106,7 +149,9 @@ public final class Redirects {
   /** A hint that changes only the epoch that the client knows. With -1, it forgets that. */
   public Redirect here(Client client, int leaderEpoch) {
     return new Redirect(
-        metadataCache.endpoints(client.usedListener()).of(mirror.self()), leaderEpoch);
+        metadataCache.endpoints(client.usedListener()).of(mirror.self()),
+        leaderEpoch,
+        othersFor(client));
   }
 
   /** One that is still here so long after a change may be ignoring a recreated topic's epochs. */

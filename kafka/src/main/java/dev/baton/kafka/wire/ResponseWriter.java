@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.baton.kafka.routing.Endpoint;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -31,6 +33,10 @@ public final class ResponseWriter extends ByteBufferAccessor {
 
   public static int maxBytes(Endpoint node) {
     return 2 * Integer.BYTES + maxBytes(node.host()) + maxBytes(node.rack()) + 1;
+  }
+
+  public static int maxBytes(Collection<Endpoint> nodes) {
+    return nodes.isEmpty() ? 0 : nodes.stream().mapToInt(ResponseWriter::maxBytes).sum();
   }
 
   /** Of an array, or of records. */
@@ -88,13 +94,16 @@ public final class ResponseWriter extends ByteBufferAccessor {
     endStruct();
   }
 
-  /** Ends a response, with the addresses of the leaders that it has named. */
-  public void endWithEndpoints() {
+  /**
+   * Ends a response, with the addresses of the leaders that it has named, if any, and of others.
+   */
+  public void endWithEndpoints(List<Endpoint> others) {
     if (namedLeaders.isEmpty()) {
       endStruct();
       return;
     }
-    int room = LENGTH_BYTES + namedLeaders.stream().mapToInt(ResponseWriter::maxBytes).sum();
+    namedLeaders.addAll(others);
+    int room = LENGTH_BYTES + maxBytes(namedLeaders);
     var field = new ResponseWriter(ByteBuffer.allocate(room), flexible);
     field.writeLength(namedLeaders.size());
     for (Endpoint node : namedLeaders) {
