@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.server.common.MetadataVersion;
@@ -242,6 +243,7 @@ public record Objections(
             when(
                 hasAcls && !hasLogins,
                 "Kafka enforces ACLs, and Baton does so only with kafka.sasl"),
+            unrestrictedListeners().filter(_ -> hasAcls && hasLogins),
             when(
                 hasLogins && !hasAcls,
                 "Kafka has no authorizer, and Baton would refuse its users for want of ACLs"),
@@ -257,6 +259,19 @@ public record Objections(
                 !view.image().delegationTokens().isEmpty(),
                 "Kafka has delegation tokens, which Baton does not accept"))
         .flatMap(it -> it);
+  }
+
+  private Stream<String> unrestrictedListeners() {
+    boolean isSuper =
+        KafkaSettings.superUsers(catalog.adoptedKafka().getPropertiesMap())
+            .contains(KafkaPrincipal.ANONYMOUS.getName());
+    return view.listenerNames().stream()
+        .filter(
+            it -> !isSuper && listeners.unrestricted().contains(listeners.standInFor(it).getName()))
+        .map(
+            it ->
+                "Kafka enforces ACLs at its listener %s; give Baton's %s anonymous=acls"
+                    .formatted(it, listeners.standInFor(it).getName()));
   }
 
   private static Stream<String> unfitMechanism(String mechanism, ListenerInfo own) {

@@ -6,8 +6,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 
-/** A node's Kafka listeners, and which of them stands for each listener of Kafka's brokers. */
-public record OwnListeners(List<ListenerInfo> all) {
+/**
+ * A node's Kafka listeners, and which of them stands for each listener of Kafka's brokers.
+ *
+ * @param unrestricted the names of those at which no ACL applies
+ */
+public record OwnListeners(List<ListenerInfo> all, List<String> unrestricted) {
   /** The one of the same name, or else the first. */
   public ListenerInfo standInFor(String ofKafka) {
     return all.stream()

@@ -15,7 +15,8 @@ class RegistrationsTest {
   void aNodeHasTheRackInKafkaThatItsLeaderHintsGive() {
     NodeInfo node =
         NodeInfo.newBuilder().setId(11).setKafkaAddress("n11:9092").setZone("west").build();
-    var listeners = new OwnListeners(List.of(Listener.open(new InetSocketAddress(0)).info()));
+    var listeners =
+        new OwnListeners(List.of(Listener.open(new InetSocketAddress(0)).info()), List.of());
 
     assertThat(Registrations.registration(node, 42, listeners, new BothSides().view()).rack())
         .isEqualTo("west");

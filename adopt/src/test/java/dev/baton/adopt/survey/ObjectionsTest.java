@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ObjectionsTest {
   private final BothSides sides = new BothSides();
-  private OwnListeners listeners = new OwnListeners(List.of(listener("default", "PLAINTEXT")));
+  private OwnListeners listeners =
+      new OwnListeners(List.of(listener("default", "PLAINTEXT")), List.of());
   private List<Integer> nodes = List.of(11, 12, 13);
 
   @Test
@@ -115,7 +116,8 @@ class ObjectionsTest {
   void aLoginThatBatonLacksIsRefused(String name, String value, String cause) {
     listeners =
         new OwnListeners(
-            List.of(listener("default", "SASL_SSL", "SCRAM-SHA-512", "PLAIN", "OAUTHBEARER")));
+            List.of(listener("default", "SASL_SSL", "SCRAM-SHA-512", "PLAIN", "OAUTHBEARER")),
+            List.of());
     sides.register(0, new Uuid(1, 1), SecurityProtocol.SASL_SSL);
     sides.brokerConfigs.put("sasl.enabled.mechanisms", "SCRAM-SHA-512");
     sides.brokerConfigs.put(
@@ -126,9 +128,25 @@ class ObjectionsTest {
   }
 
   @Test
+  void aListenerMayBeUnrestrictedOnlyIfItIsOnKafka() {
+    listeners =
+        new OwnListeners(
+            List.of(
+                listener("default", "SASL_SSL", "SCRAM-SHA-512"), listener("clients", "PLAINTEXT")),
+            List.of("clients"));
+    sides.brokerConfigs.put(
+        "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
+    assertThat(blockers()).contains("anonymous=acls");
+
+    sides.adopted.putProperties("super.users", "User:ANONYMOUS");
+    assertThat(blockers()).isEmpty();
+  }
+
+  @Test
   void theControllersListenerMayHaveALoginThatBatonLacks() {
     listeners =
-        new OwnListeners(List.of(listener("default", "PLAINTEXT"), listener("clients", "SSL")));
+        new OwnListeners(
+            List.of(listener("default", "PLAINTEXT"), listener("clients", "SSL")), List.of());
     sides.register(0, new Uuid(1, 1), SecurityProtocol.SSL);
     sides.brokerConfigs.put("listener.name.controller.ssl.client.auth", "required");
 
