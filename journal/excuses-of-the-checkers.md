@@ -47,7 +47,7 @@ rejected every fetch for a minute. That build lacked "Give no Java consumer a ra
 The first run of `scripts/faults waits` under its new limits ended at the freeze, as a write of `FreshWriter` got no answer in 5 s. That write had no producer id, so the new leader held it for the 10 s in which
 the silent one may still have its producer's earlier batches. No node can know that a producer is new, as a cut-off leader may have met it unseen. So the probe was wrong.
 It now demands an idempotent write within 3 s, and a plain one within 13 s. After the freeze they took 0.9 and 10.8 s, and after the unplugging 0.8 and 10.6 s.
-In that run, with eight nodes on three cores, one window of 18 failed: a delivery waited 3.5 s in the move with no fault, while a build ran on the same cores.
+In that run, with eight nodes on three cores, one window of 18 failed: a delivery waited 3.5 s in the move with no fault, while a build ran on the same cores. A second run, with no build, passed.
 
 ## Kept, though these runs do not bear it out
 
