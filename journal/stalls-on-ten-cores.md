@@ -2,7 +2,7 @@
 
 These runs traced the waits that were left [on seven](stalls-on-seven-cores.md). They led to four fixes: of [the heirs' elections](bugs/one-heir-wins-every-election.md),
 of [retries](bugs/retries-queue-one-by-one.md), of [an adoption's pace](bugs/adoption-ignores-kafkas-waits.md) and of [long turns](bugs/long-turn-loses-leaders.md).
-**Moves under storms still miss the 3 s.** No run had a violation, a rebalance or a failed send.
+**`stress-kill` still misses the 3 s, and its control does not.** No run had a violation, a rebalance or a failed send.
 
 Nodes and load shared 10 cores of a 32-core Intel Xeon virtual machine, whose other cores and one disk had other work. Its speed varied: Kafka's worst wait in a quiet
 second went from about 40 ms to 20. Builds were trained. Each row is one run, in order, and many had a warm-up of 15 to 25 s.
@@ -23,9 +23,12 @@ Unless a row says otherwise, `stress` jobs had `--scale 0.03 --rate 24000`, and 
 | | `upgrade --load depot --scale 0.2` | 0.1 |
 | And paced copies | `adopt` | 1.5 |
 | None | `adopt` | 1.6 |
+| All four | `stress-kill` | 5.0, and 1.3 after its first storm and kill |
+| | `stress-kill-control` | 2.3 |
+| | `stress --rate 36000` | 1.9 |
 
 At 90,000, which is 150% of the highest rate that was seen to stay within 3 s, the move stopped after 20 handoffs and said why. It went on 5 s after the load fell, and no node lost a leader.
-That surge had no control.
+That surge had no control. In the last two runs with kills, 31 and 57 of the load's rewinds of offsets failed with an error, which was not traced.
 
 ## What is left
 
