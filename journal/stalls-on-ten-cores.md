@@ -26,9 +26,13 @@ Unless a row says otherwise, `stress` jobs had `--scale 0.03 --rate 24000`, and 
 | All four | `stress-kill` | 5.0, and 1.3 after its first storm and kill |
 | | `stress-kill-control` | 2.3 |
 | | `stress --rate 36000` | 1.9 |
+| | `stress --rate 54000` | 1.6 |
 
 At 90,000, which is 150% of the highest rate that was seen to stay within 3 s, the move stopped after 20 handoffs and said why. It went on 5 s after the load fell, and no node lost a leader.
-That surge had no control. In the last two runs with kills, 31 and 57 of the load's rewinds of offsets failed with an error, which was not traced.
+That surge had no control. The last runs had a faster host than the control at 60,000, so their rates are less than 60% and 90% of what fitted then.
+
+In three of the last four runs, 31 to 57 of the load's resets of offsets failed. The two examples that were read had `UNKNOWN_MEMBER_ID`.
+That fits [a LeaveGroup that never came](stranded-clients.md#a-leavegroup-that-never-came), but was not traced.
 
 ## What is left
 
