@@ -8,6 +8,7 @@ import static dev.baton.kafka.Samples.only;
 import static dev.baton.kafka.Samples.produce;
 import static dev.baton.kafka.Samples.records;
 import static dev.baton.kafka.Samples.write;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.kafka.memory.Limits;
@@ -19,9 +20,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -182,6 +186,43 @@ class MisbehaviourTest extends OnFakeRealm {
     assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isZero();
     assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isEqualTo(64);
     assertThat(decompressionNanos()).isGreaterThan(beforeNanos);
+  }
+
+  @Test
+  void thoseThatGrowThereDoNotPileUpBehindASlowLeader() throws Exception {
+    var zeros = new SimpleRecord[20];
+    Arrays.fill(zeros, new SimpleRecord(new byte[1 << 20]));
+    Header[] due = {
+      new RecordHeader("baton-deliver-at", ("" + (realm.wallClockMs() + 600_000)).getBytes(UTF_8))
+    };
+    var scheduled = new SimpleRecord[Limits.SPLIT_BYTES * 6 / 10 / 1_000];
+    Arrays.fill(scheduled, new SimpleRecord(realm.wallClockMs(), null, new byte[850], due));
+    var request = produce(0, MemoryRecords.withRecords(Compression.zstd().build(), scheduled));
+    var topic = request.topicData().iterator().next();
+    topic.setPartitionData(
+        List.of(
+            topic.partitionData().getFirst(),
+            new PartitionProduceData()
+                .setIndex(1)
+                .setRecords(MemoryRecords.withRecords(Compression.zstd().build(), zeros))));
+    realm.run(() -> realm.old.heldReplies = new ArrayList<>());
+
+    try (var second = new RawClient(realm.old)) {
+      client.send(request, BY_NAME);
+      second.send(request, BY_NAME);
+      realm.await(() -> realm.old.heldReplies.size() >= 2);
+      Thread.sleep(1_500);
+      assertThat(realm.get(() -> realm.old.heldReplies.size())).isEqualTo(2);
+
+      realm.run(
+          () -> {
+            realm.old.heldReplies.forEach(Runnable::run);
+            realm.old.heldReplies = null;
+          });
+      client.receive(ProduceResponseData.class);
+      second.receive(ProduceResponseData.class);
+      assertThat(endOffset(1)).isEqualTo(40);
+    }
   }
 
   private static long decompressionNanos() {

@@ -1,6 +1,7 @@
 package dev.baton.core.leg;
 
 import dev.baton.core.model.Hot;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Member;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -60,10 +61,21 @@ public final class InSyncReplicas {
   }
 
   public int membersInSync() {
+    return countInSync(false);
+  }
+
+  /** One that is leaving may end before it has synced a batch that is appended now. */
+  public int membersThatStayInSync() {
+    return countInSync(true);
+  }
+
+  private int countInSync(boolean mustStay) {
+    NodeDirectory directory = replica.host().directory();
     int count = 0;
     for (Member member : replica.persistent().leg().getMembersList()) {
       int node = member.getNode();
-      count += replica.host().directory().isUp(node) && !isFull(node) && keepsUp(node) ? 1 : 0;
+      boolean isThere = directory.isUp(node) && !(mustStay && directory.isLeaving(node));
+      count += isThere && !isFull(node) && keepsUp(node) ? 1 : 0;
     }
     return count;
   }

@@ -284,10 +284,13 @@ final class DataService implements Service {
 
   /** The batch's first copy may still be waiting for room, so the question waits behind it. */
   private void findRetry(Records records, Reply ifAbsent, Consumer<Reply> done) {
-    writes.whenRoomFor(
-        0,
-        () -> findRetry(records, term.lastIndex(), ifAbsent, done),
-        () -> done.accept(Replies.of(Status.NO_LEADER)));
+    outOfOrder.afterCopiesOf(
+        records,
+        () ->
+            writes.whenRoomFor(
+                0,
+                () -> findRetry(records, term.lastIndex(), ifAbsent, done),
+                () -> done.accept(Replies.of(Status.NO_LEADER))));
   }
 
   /** The batch may be among the entries that have yet to commit, up to that index. */

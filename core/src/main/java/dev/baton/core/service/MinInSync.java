@@ -44,7 +44,7 @@ final class MinInSync {
   }
 
   @Nullable Reply refusal() {
-    return copies.membersInSync() >= wanted() ? null : shortfall(Status.OVERLOADED);
+    return copies.membersThatStayInSync() >= wanted() ? null : shortfall(Status.OVERLOADED);
   }
 
   /** Passes on that the batch has just been stored, once enough members have it. */

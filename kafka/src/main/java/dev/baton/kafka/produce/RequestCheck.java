@@ -1,11 +1,13 @@
 package dev.baton.kafka.produce;
 
 import dev.baton.kafka.clients.ClientLibrary;
+import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Exchange;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.ApiException;
@@ -27,6 +29,12 @@ final class RequestCheck {
    */
   private static final Executor WORKER =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("decompression", true));
+
+  /**
+   * What unanswered requests may have grown by on the worker. The node's room cannot bound that, as
+   * it has admitted all that are in the queue.
+   */
+  private static final Semaphore GROWTH_BYTES = new Semaphore(Limits.SPLIT_BYTES);
 
   private final Exchange exchange;
   private final ProduceMessage message;
@@ -61,6 +69,8 @@ final class RequestCheck {
       exchange.setExpandedBytes(decompressedBytes);
     } catch (BatchChecker.TooMuchWork _) {
       exchange.setExpandedBytes(MAX_BYTES_ON_LOOP);
+      // What has been made so far is not counted, so it must not wait in the queue.
+      message.writes.stream().filter(it -> it.overLimit == null).forEach(it -> it.request = null);
     }
   }
 
@@ -79,9 +89,15 @@ final class RequestCheck {
             message.writes.forEach(write -> write.fail(Errors.UNKNOWN_SERVER_ERROR, cause));
             isDone = true;
           }
+          int heldBytes = Math.min(splitBytes + mostGrowthBytes(), Limits.SPLIT_BYTES);
+          GROWTH_BYTES.acquireUninterruptibly(heldBytes);
           mirror.fromAnyThread(
               () -> {
-                exchange.grew(madeBytes(), decompressedBytes);
+                int madeBytes = madeBytes();
+                int keptBytes = Math.min(madeBytes, heldBytes);
+                GROWTH_BYTES.release(heldBytes - keptBytes);
+                exchange.whenFinished(() -> GROWTH_BYTES.release(keptBytes));
+                exchange.grew(madeBytes, decompressedBytes);
                 resume.run();
               });
         });
@@ -125,9 +141,13 @@ final class RequestCheck {
     for (int i = 0; i < message.writes.size(); i++) {
       PartitionWrite write = message.writes.get(i);
       if (write.codec != CompressionType.NONE && isToBeRecompressed.test(write)) {
-        return splitBytes + (int) Math.min(decompressedBytes, Recompression.GROWTH_BYTES);
+        return splitBytes + mostGrowthBytes();
       }
     }
     return splitBytes;
+  }
+
+  private int mostGrowthBytes() {
+    return (int) Math.min(decompressedBytes, Recompression.GROWTH_BYTES);
   }
 }

@@ -68,6 +68,8 @@ public final class Exchange implements Sender {
   private @Nullable Runnable whenNext;
   @Nullable Runnable whenWritten;
 
+  private @Nullable Runnable onFinish;
+
   Exchange(Client client, Header header, int requestBytes, NodeRoom room) {
     this.room = room;
     this.client = client;
@@ -171,10 +173,18 @@ public final class Exchange implements Sender {
     finish();
   }
 
+  /** For one action, which runs however the exchange ends. */
+  public void whenFinished(Runnable action) {
+    onFinish = action;
+  }
+
   /** Ends the exchange, with no response unless one was given. */
   public void finish() {
     Invariants.check(!finished, "a request is answered once", header);
     finished = true;
+    if (onFinish != null) {
+      onFinish.run();
+    }
     client.finished(this);
   }
 

@@ -41,6 +41,25 @@ class LastWritesStoriesTest extends Stories {
   }
 
   @Test
+  void soIsOneThatNeedsTheOnlyMemberThatStops() {
+    ScriptedProducer producer = begin();
+    configure("min.insync.replicas", 3);
+    scenario.runFor(5_000);
+    Machine follower = follower(0);
+
+    terminate(follower);
+    write(producer, leader(), 600);
+    scenario.runFor(15_000);
+    assertThat(follower.process()).isNull();
+    follower.start();
+    scenario.runFor(5_000);
+
+    assertThat(replies).hasSize(sent);
+    assertThat(scenario.readAll(partition).size())
+        .isEqualTo(replies.stream().filter(Replies::isOk).count());
+  }
+
+  @Test
   void aLeaderThatStopsTooHoldsNoBatchForThoseThatHaveLeft() {
     ScriptedProducer producer = begin();
     Machine leader = leader();
