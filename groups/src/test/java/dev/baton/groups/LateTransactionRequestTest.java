@@ -225,6 +225,48 @@ class LateTransactionRequestTest extends TransactionFixture {
     assertThat(client.committed()).isEqualTo(100);
   }
 
+  /** It keeps a connection whose request has timed out, so a probe finds nothing wrong. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void kafkajsLateOffsetNeverCommitsWithItsNextTransaction(boolean comesFirst) {
+    var producer = start(false).on(Connection.ofKafkajs(realm.one));
+    var late = producer.on(Connection.ofKafkajs(realm.two));
+    producer.offsetsVersion = 1;
+    late.offsetsVersion = 1;
+    abortAndBegin(producer);
+
+    if (comesFirst) {
+      succeeds(offsetAlone(late, 100));
+      assertThat(offsetAlone(producer, 50)).isEqualTo(Errors.INVALID_TXN_STATE);
+      succeeds(producer.abort());
+      succeeds(producer.addOffsets());
+      succeeds(offsetAlone(producer, 50));
+    } else {
+      succeeds(offsetAlone(producer, 50));
+      realm.shardOf(Connection.GROUP).handOff(realm.three);
+      assertThat(offsetAlone(late, 100)).isEqualTo(Errors.INVALID_TXN_STATE);
+    }
+
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(50);
+  }
+
+  @Test
+  void kafkajsMayRetryItsOffsetsAndSendMoreAfterAnAbort() {
+    var producer = start(false).on(Connection.ofKafkajs(realm.one));
+    producer.offsetsVersion = 1;
+    abortAndBegin(producer);
+
+    succeeds(offsetAlone(producer, 50));
+    succeeds(offsetAlone(producer, 50));
+    shard.handOff(realm.two);
+    succeeds(producer.addOffsets());
+    succeeds(offsetAlone(producer, 60));
+
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(60);
+  }
+
   @Test
   void anAbortCostsTheNextEpochNoRetry() {
     abortAndBegin(start(false));

@@ -31,6 +31,7 @@ final class TransactionalProducer {
 
   final boolean isKip890;
   Connection connection;
+  int offsetsVersion;
   String id = ID;
   int timeoutMs = TIMEOUT_MS;
   long producerId = -1;
@@ -39,6 +40,7 @@ final class TransactionalProducer {
   TransactionalProducer(Connection connection, boolean isKip890) {
     this.connection = connection;
     this.isKip890 = isKip890;
+    offsetsVersion = isKip890 ? 5 : 3;
   }
 
   /** The producer as it is now, on another connection. */
@@ -127,7 +129,7 @@ final class TransactionalProducer {
                         .setName(Connection.TOPIC)
                         .setPartitions(offsets)));
     return connection
-        .send(request, isKip890 ? 5 : 3, TxnOffsetCommitResponseData.class)
+        .send(request, offsetsVersion, TxnOffsetCommitResponseData.class)
         .thenApply(it -> Errors.forCode(it.topics().get(0).partitions().get(0).errorCode()));
   }
 

@@ -1,5 +1,6 @@
 package dev.baton.groups.offsets;
 
+import java.util.HashMap;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
@@ -46,6 +47,9 @@ public final class TransactionalCommits {
    * From this version on the request itself enrols the shard, with no AddOffsetsToTxn before it.
    */
   private static final short ENROLS_VERSION = 5;
+
+  /** That of kafkajs. Libraries with other versions may announce several requests at once. */
+  private static final short KAFKAJS_VERSION = 1;
 
   /** For all that one transactional id has pending in a shard. */
   private static final int MAX_ROW_BYTES = 4 << 20;
@@ -204,9 +208,41 @@ public final class TransactionalCommits {
       pending.answer(pending.failure(answer.error().exception()));
     } else if (needsBarrier(name, answer.abortedSerial())) {
       logBarrier(job, name);
+    } else if (isOneTooMany(job, name, answer)) {
+      log.answerProven(pending, pending.failure(Errors.INVALID_TXN_STATE.exception()));
     } else if ((isStamped && answer.serial() == 0) || stamp(job, name)) {
       log.afterWrites(pending, () -> pending.answer(job.response()));
     }
+  }
+
+  /**
+   * kafkajs keeps the connection of a request that it has given up, so no probe exposes that one.
+   * But it announces each request by an AddOffsetsToTxn. With more requests than those, one is from
+   * before the abort. Either it is this one, or this one's failure makes the application abort.
+   */
+  private boolean isOneTooMany(Job job, Transaction name, Answer enrolment) {
+    OffsetsRow row = rows.get(name.getId());
+    if (row == null
+        || job.pending().version() != KAFKAJS_VERSION
+        || enrolment.abortedSerial() == 0
+        || enrolment.offsetsAnnounced() == 0) {
+      return false;
+    }
+    int index = PendingOffsets.indexOf(row, name);
+    return index >= 0
+        && row.getPending(index).getRequests() >= enrolment.offsetsAnnounced()
+        && !isRetry(job, row.getPending(index));
+  }
+
+  private static boolean isRetry(Job job, Pending pending) {
+    var held = new HashMap<Long, Long>();
+    for (Offset offset : pending.getOffsetsList()) {
+      if (offset.getCommit().getGroup().equals(job.request().groupId())) {
+        held.put(offset.getPartition(), offset.getCommit().getOffset());
+      }
+    }
+    return job.offsets().stream()
+        .allMatch(it -> Objects.equals(held.get(it.partition().packed()), it.offset().committedOffset()));
   }
 
   /** Whether the producer has aborted a transaction, and the row has noted no later one. */
@@ -264,10 +300,12 @@ public final class TransactionalCommits {
     if (index < 0) {
       next.addPendingBuilder()
           .setTransaction(name)
-          .setSinceMs(clock.nowMs())
+          .setSinceMs(clock.nowMs()).setRequests(1)
           .addAllOffsets(offsets);
     } else {
-      replace(next.getPendingBuilder(index), job.request().groupId(), offsets);
+      Pending before = next.getPending(index);
+      int requests = before.getRequests() + (isRetry(job, before) ? 0 : 1);
+      replace(next.getPendingBuilder(index).setRequests(requests), job.request().groupId(), offsets);
     }
     rows.put(name.getId(), next.setLatest(name).setRequest(accepted).build());
     return true;

@@ -23,10 +23,11 @@ public final class TransactionCalls {
    * @param error a fact, unless it is {@code COORDINATOR_NOT_AVAILABLE}
    * @param serial of the transaction, after an enrolment with no error
    * @param abortedSerial of the latest one before it that was aborted in its epoch, or else zero
+   * @param offsetsAnnounced how many AddOffsetsToTxn the transaction has had, or zero if unknown
    */
-  public record Answer(Errors error, long serial, long abortedSerial) {
+  public record Answer(Errors error, long serial, long abortedSerial, int offsetsAnnounced) {
     public Answer(Errors error, long serial) {
-      this(error, serial, 0);
+      this(error, serial, 0, 0);
     }
 
     public Reply toReply() {
@@ -34,7 +35,7 @@ public final class TransactionCalls {
           TransactionAnswer.newBuilder()
               .setErrorCode(error.code())
               .setSerial(serial)
-              .setAbortedSerial(abortedSerial);
+              .setAbortedSerial(abortedSerial).setOffsetsAnnounced(offsetsAnnounced);
       return Reply.newBuilder().setGroup(wire.build().toByteString()).build();
     }
 
@@ -42,7 +43,7 @@ public final class TransactionCalls {
       try {
         var wire = TransactionAnswer.parseFrom(reply.getGroup());
         return new Answer(
-            Errors.forCode((short) wire.getErrorCode()), wire.getSerial(), wire.getAbortedSerial());
+            Errors.forCode((short) wire.getErrorCode()), wire.getSerial(), wire.getAbortedSerial(), wire.getOffsetsAnnounced());
       } catch (InvalidProtocolBufferException e) {
         throw new IllegalStateException("A transaction coordinator's answer is unreadable", e);
       }

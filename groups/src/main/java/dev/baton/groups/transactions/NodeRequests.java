@@ -100,7 +100,7 @@ final class NodeRequests {
   }
 
   private static Reply enrolledIn(TransactionRow row) {
-    return new Answer(Errors.NONE, row.getSerial(), row.getAbortedSerial()).toReply();
+    return new Answer(Errors.NONE, row.getSerial(), row.getAbortedSerial(), row.getOffsetsAnnounced()).toReply();
   }
 
   /**

@@ -274,6 +274,9 @@ final class ProducerRequests {
       return null;
     }
     var next = transactions.enrol(row, transactions.nextSerial(row), missing);
+    if (pending.call().key() == ApiKeys.ADD_OFFSETS_TO_TXN && !RequestOrder.isRepeat(pending, row.getRequest())) {
+      next.setOffsetsAnnounced(next.getOffsetsAnnounced() + 1);
+    }
     rows.put(id, next.setRequest(order.accept(pending)).build());
     return Transactions.nameOf(id, next);
   }

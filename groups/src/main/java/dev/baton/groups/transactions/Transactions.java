@@ -186,7 +186,7 @@ final class Transactions {
   }
 
   private void begin(TransactionRow.Builder row, long serial) {
-    row.setSerial(serial)
+    row.setSerial(serial).clearOffsetsAnnounced()
         .setBeganMs(clock.nowMs())
         .setBeganWallMs(shard.broker().scheduler().wallClockMs());
   }
