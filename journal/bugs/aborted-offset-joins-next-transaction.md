@@ -33,9 +33,15 @@ The pipelines of `scripts/clients moves --transactions` abort before every fifth
 | kafkajs | 1.2 | 2.1, 2.0 | 5.7 | 4.7, 5.7 |
 | Sarama | 0.6 | 1.0, 1.3 | 4.3 | 4.2, 4.3 |
 
+**kafkajs keeps its connection** when a request times out, so a probe proves nothing. But by its source it sends one AddOffsetsToTxn for each TxnOffsetCommit. The coordinator counts the first, and the group's shard
+the second, without retries. After an abort, one too many gets `INVALID_TXN_STATE`. That is either the late one, or the transaction's own, whose failure makes the application abort: that is the cost.
+The rule goes by kafkajs's request version, as other libraries may announce several requests at once.
+
+An abort that waits for the announced request was weighed. kafkajs never sends that if its lookup of the coordinator fails, so such an abort would never end.
+
 **What remains**, by reasoning alone.
 
-- A probe sees only whether the connection is open. kafkajs keeps it when a request times out, so that offset can still join the next transaction.
+- kafkajs's late offset passes if its application commits though `sendOffsets` has failed, or sends the same offsets twice in one transaction.
 - A late Produce has [its own rule](aborted-write-joins-next-transaction.md).
 
 **Tests.** `LateTransactionRequestTest`, from `anOffsetThatWasGivenUpBeforeAnAbortDoesNotJoinTheNext` on.

@@ -29,7 +29,8 @@ it enrols a partition only when it has no request at that leader, and after a ti
 There the next transaction's batch has come first, through another node. So until a transaction has a batch, its partition notes the latest sequence that has come, and refuses an earlier one of kafkajs
 from another node with `INVALID_TXN_STATE`. None of 8 runs then had the late record, and all committed. The cost is an abort if two sends of one transaction overtake each other so, just after an abort.
 
-**What remains.** A library that has no such lock, or kafkajs if the network holds its next batch too. The late request is then byte for byte a new one, and so is [kafkajs's offset](aborted-offset-joins-next-transaction.md), which has no sequence.
+**What remains.** A library that has no such lock, or kafkajs if the network holds its next batch too. The late request is then byte for byte a new one.
+[kafkajs's offsets](aborted-offset-joins-next-transaction.md) can be counted, as each is announced. Batches are not.
 A node's own pause hides in the error of its measure if it is short: a raw client's batch was kept out after pauses of 1.2 and 3 s, and stored after one of 0.3 s.
 
 **Tests.** `LateBatchStoriesTest`, where what remains is expected to fail, and in `TransactionFoldTest`, `afterAnAbortEveryBatchMustHaveBeenAwaitedSince`,

@@ -18,18 +18,46 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How transactions begin and end, whatever becomes of their coordinators. */
 class TransactionTest extends TransactionFixture {
   @Test
-  @ExpectedToFail("its Begin may have arrived, and then only a marker can end it")
-  void aFailedAddPartitionsOpensNoTransaction() {
+  void aFailedAddPartitionsFencesNoIdleProducer() {
     var producer = start(false);
-    realm.downIndex = 0;
+    failToAdd(producer);
 
-    assertThat(producer.add(orders, 0)).isNotEqualTo(Errors.NONE);
-    assertThat(state()).isNotEqualTo("Ongoing");
+    realm.clock.advance(3L * TransactionalProducer.TIMEOUT_MS);
+    succeeds(producer.add(orders, 0));
+    realm.clock.advance(TransactionalProducer.TIMEOUT_MS / 2);
+
+    succeeds(producer.commit());
+    assertThat(outcomes(0)).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"added before", "added after", "written anyway"})
+  void aTransactionThatItsProducerUsesTimesOutDespiteAFailedAdd(String use) {
+    var producer = start(false);
+    if (use.equals("added before")) {
+      succeeds(producer.add(orders, 1));
+    }
+    failToAdd(producer);
+    if (use.equals("added after")) {
+      succeeds(producer.add(orders, 1));
+    } else if (use.equals("written anyway")) {
+      resolve(shard.current(), partition(1).open.get(producer.producerId), 1);
+    }
+
+    realm.clock.advance(TransactionalProducer.TIMEOUT_MS + 2_000);
+
+    assertThat(outcomes(1)).containsExactly(false);
+    assertThat(producer.commit()).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  private void failToAdd(TransactionalProducer producer) {
+    realm.downIndex = 0;
+    assertThat(producer.add(orders, 0, 1)).isNotEqualTo(Errors.NONE);
+    realm.downIndex = -1;
   }
 
   @ParameterizedTest

@@ -102,6 +102,7 @@ final class OpenTransactions {
         Request.Resolve.newBuilder()
             .setTransaction(open)
             .setAbort(abort)
+            .setEmpty(replica.state().data().transactions().isEmpty(open.getProducerId()))
             .setPartition(replica.id().packed())
             .setBeforeLoss(
                 replica.state().data().transactions().isFromBeforeLoss(open.getProducerId()));

@@ -114,6 +114,12 @@ public final class TransactionTable {
     return ongoing != null && ongoing.getBeforeLoss();
   }
 
+  /** Whether the producer's open transaction has neither records nor scheduled messages. */
+  public boolean isEmpty(long producerId) {
+    Ongoing.Builder ongoing = open.get(producerId);
+    return ongoing == null || (!ongoing.hasFirstOffset() && ongoing.getWithheldCount() == 0);
+  }
+
   boolean hasRecords(long producerId) {
     return requireNonNull(open.get(producerId)).hasFirstOffset();
   }

@@ -1,6 +1,5 @@
 package dev.baton.groups.offsets;
 
-import java.util.HashMap;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
@@ -24,6 +23,7 @@ import dev.baton.groups.transactions.RowTable;
 import dev.baton.groups.transactions.ServedClock;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -242,7 +242,8 @@ public final class TransactionalCommits {
       }
     }
     return job.offsets().stream()
-        .allMatch(it -> Objects.equals(held.get(it.partition().packed()), it.offset().committedOffset()));
+        .allMatch(
+            it -> Objects.equals(held.get(it.partition().packed()), it.offset().committedOffset()));
   }
 
   /** Whether the producer has aborted a transaction, and the row has noted no later one. */
@@ -300,12 +301,14 @@ public final class TransactionalCommits {
     if (index < 0) {
       next.addPendingBuilder()
           .setTransaction(name)
-          .setSinceMs(clock.nowMs()).setRequests(1)
+          .setSinceMs(clock.nowMs())
+          .setRequests(1)
           .addAllOffsets(offsets);
     } else {
       Pending before = next.getPending(index);
       int requests = before.getRequests() + (isRetry(job, before) ? 0 : 1);
-      replace(next.getPendingBuilder(index).setRequests(requests), job.request().groupId(), offsets);
+      replace(
+          next.getPendingBuilder(index).setRequests(requests), job.request().groupId(), offsets);
     }
     rows.put(name.getId(), next.setLatest(name).setRequest(accepted).build());
     return true;

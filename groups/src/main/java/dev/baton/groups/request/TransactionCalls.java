@@ -35,7 +35,8 @@ public final class TransactionCalls {
           TransactionAnswer.newBuilder()
               .setErrorCode(error.code())
               .setSerial(serial)
-              .setAbortedSerial(abortedSerial).setOffsetsAnnounced(offsetsAnnounced);
+              .setAbortedSerial(abortedSerial)
+              .setOffsetsAnnounced(offsetsAnnounced);
       return Reply.newBuilder().setGroup(wire.build().toByteString()).build();
     }
 
@@ -43,7 +44,10 @@ public final class TransactionCalls {
       try {
         var wire = TransactionAnswer.parseFrom(reply.getGroup());
         return new Answer(
-            Errors.forCode((short) wire.getErrorCode()), wire.getSerial(), wire.getAbortedSerial(), wire.getOffsetsAnnounced());
+            Errors.forCode((short) wire.getErrorCode()),
+            wire.getSerial(),
+            wire.getAbortedSerial(),
+            wire.getOffsetsAnnounced());
       } catch (InvalidProtocolBufferException e) {
         throw new IllegalStateException("A transaction coordinator's answer is unreadable", e);
       }

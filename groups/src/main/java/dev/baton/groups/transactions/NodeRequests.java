@@ -100,7 +100,9 @@ final class NodeRequests {
   }
 
   private static Reply enrolledIn(TransactionRow row) {
-    return new Answer(Errors.NONE, row.getSerial(), row.getAbortedSerial(), row.getOffsetsAnnounced()).toReply();
+    return new Answer(
+            Errors.NONE, row.getSerial(), row.getAbortedSerial(), row.getOffsetsAnnounced())
+        .toReply();
   }
 
   /**
@@ -119,6 +121,10 @@ final class NodeRequests {
     } else if (row != null && isCurrent(row, name)) {
       Set<Long> missing = Transactions.missing(row, List.of(question.getPartition()));
       if (missing.isEmpty()) {
+        if (Transactions.isUnknownToProducer(row) && !question.getEmpty()) {
+          // It has written in spite of the error, and holds up consumers.
+          rows.put(name.getId(), row.toBuilder().clearFailedOpening().build());
+        }
         answerProven(Replies.OK, done);
         return;
       } else if (!Transactions.areTooMany(row, missing)) {

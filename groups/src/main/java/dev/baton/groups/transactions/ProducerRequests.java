@@ -200,10 +200,14 @@ final class ProducerRequests {
     } else {
       Producer producer =
           Transactions.producer(request.v3AndBelowProducerId(), request.v3AndBelowProducerEpoch());
+      TransactionRow before = rows.get(request.v3AndBelowTransactionalId());
+      boolean opens =
+          before != null
+              && (!Transactions.isOpen(before) || Transactions.isUnknownToProducer(before));
       Transaction transaction =
           add(pending, request.v3AndBelowTransactionalId(), producer, List.copyOf(partitions));
       if (transaction != null) {
-        begin(pending, transaction, partitions, response);
+        begin(pending, transaction, partitions, opens, response);
       }
     }
   }
@@ -213,11 +217,15 @@ final class ProducerRequests {
    * until this one is, or the batch could join the previous one, whose marker is on its way.
    */
   private void begin(
-      PendingRequest pending, Transaction transaction, Set<Long> partitions, ApiMessage response) {
+      PendingRequest pending,
+      Transaction transaction,
+      Set<Long> partitions,
+      boolean opens,
+      ApiMessage response) {
     var gather = new Gather();
     Set<Status> failures = EnumSet.noneOf(Status.class);
-    long abortedSerial = requireNonNull(rows.get(transaction.getId())).getAbortedSerial();
-    Request begin = Requests.begin(transaction, abortedSerial);
+    TransactionRow row = requireNonNull(rows.get(transaction.getId()));
+    Request begin = Requests.begin(transaction, row.getAbortedSerial());
     for (long partition : partitions) {
       broker.call(
           PartitionId.unpack(partition),
@@ -227,6 +235,9 @@ final class ProducerRequests {
     gather.then(
         () -> {
           failures.remove(Status.OK);
+          if (opens && !failures.isEmpty()) {
+            noteFailedOpening(transaction.getId(), row.getRequest());
+          }
           if (failures.isEmpty()) {
             log.afterWrites(pending, () -> pending.answer(response));
           } else if (failures.contains(Status.NOT_FOUND)) {
@@ -239,6 +250,14 @@ final class ProducerRequests {
             pending.tryLater();
           }
         });
+  }
+
+  /** Not if a later request has been accepted, which may have succeeded. */
+  private void noteFailedOpening(String id, AcceptedRequest request) {
+    TransactionRow row = rows.get(id);
+    if (row != null && row.getRequest().equals(request)) {
+      rows.put(id, row.toBuilder().setFailedOpening(request).build());
+    }
   }
 
   /** A partition that has ended the transaction will never take part in it. */
@@ -274,7 +293,8 @@ final class ProducerRequests {
       return null;
     }
     var next = transactions.enrol(row, transactions.nextSerial(row), missing);
-    if (pending.call().key() == ApiKeys.ADD_OFFSETS_TO_TXN && !RequestOrder.isRepeat(pending, row.getRequest())) {
+    if (pending.call().key() == ApiKeys.ADD_OFFSETS_TO_TXN
+        && !RequestOrder.isRepeat(pending, row.getRequest())) {
       next.setOffsetsAnnounced(next.getOffsetsAnnounced() + 1);
     }
     rows.put(id, next.setRequest(order.accept(pending)).build());

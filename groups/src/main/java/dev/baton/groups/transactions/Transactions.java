@@ -128,6 +128,14 @@ final class Transactions {
     return row.getPartitionsCount() > 0;
   }
 
+  /**
+   * Whether its producer has had only errors for the open transaction. It may then never end it, as
+   * kafkajs does not, and its next one takes this one's place. So the timeout does not run.
+   */
+  static boolean isUnknownToProducer(TransactionRow row) {
+    return isOpen(row) && row.hasFailedOpening() && row.getFailedOpening().equals(row.getRequest());
+  }
+
   static Producer producer(long id, int epoch) {
     return Producer.newBuilder().setId(id).setEpoch(epoch).build();
   }
@@ -181,12 +189,16 @@ final class Transactions {
     var next = row.toBuilder();
     if (!isOpen(row)) {
       begin(next, serial);
+    } else if (isUnknownToProducer(row)) {
+      begin(next, row.getSerial());
     }
     return next.addAllPartitions(missing);
   }
 
   private void begin(TransactionRow.Builder row, long serial) {
-    row.setSerial(serial).clearOffsetsAnnounced()
+    row.setSerial(serial)
+        .clearOffsetsAnnounced()
+        .clearFailedOpening()
         .setBeganMs(clock.nowMs())
         .setBeganWallMs(shard.broker().scheduler().wallClockMs());
   }
@@ -300,7 +312,8 @@ final class Transactions {
     rows.busyRows()
         .forEach(
             (id, row) -> {
-              if (isOpen(row) && ageMs(row) > row.getTimeoutMs() && abort(id, row)) {
+              long timeoutMs = isUnknownToProducer(row) ? RowTable.IDLE_MS : row.getTimeoutMs();
+              if (isOpen(row) && ageMs(row) > timeoutMs && abort(id, row)) {
                 shard.count(Event.TRANSACTION_TIMED_OUT);
               }
             });
