@@ -274,20 +274,6 @@ class RejoinTest extends OnFakeRealm {
         .isEmpty();
   }
 
-  @Test
-  void aForwardedFetchWhoseReadHangsIsServedByTheLeader() throws Exception {
-    write(client, 1, batch(1));
-    realm.run(() -> realm.old.heldReads = new ArrayList<>());
-    consumer.send(fetch(1, 0), 11);
-    realm.await(() -> !realm.old.heldReads.isEmpty());
-
-    realm.move(TOPIC, 1);
-
-    var answer = Samples.partitions(consumer.receive(FetchResponseData.class));
-    assertThat(answer).allMatch(it -> it.errorCode() == Errors.NONE.code());
-    assertThat(answer).anyMatch(it -> it.records().sizeInBytes() > 0);
-  }
-
   @ParameterizedTest
   @CsvSource({"RoundRobinAssigner,-1,true", "RoundRobinAssigner,-2,false", "range,-1,false"})
   void itsCoordinatorHearsThatKafkajsStartsAtTheEnd(String assignor, long timestamp, boolean hears)

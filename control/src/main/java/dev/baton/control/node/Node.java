@@ -264,7 +264,7 @@ public final class Node {
     controller =
         new Controller(
             host, replicas, catalog, calls, inquiries::countForGate, inquiries::askForDisk);
-    probes = new PeerLatencyProbes(directory, peers, scheduler, ports.journal());
+    probes = new PeerLatencyProbes(directory, peers, scheduler, ports.journal(), historyPeers::giveUpReads);
     staleRoutes = new StaleRoutes(directory, peers, routes, scheduler, this::leads);
     var slowPeers = new SlowPeers(host, replicas);
     directory.onFitnessChanged(

@@ -68,18 +68,25 @@ public final class PeerLatencyProbes {
   private final Peers peers;
   private final Scheduler scheduler;
   private final Journal journal;
+  private final ReadTimer reads;
   private final SyncTimer disk;
   private final Map<Integer, Peer> probed = new TreeMap<>();
   private Runnable onInterval = () -> {};
   private long activeUntilMs;
 
+  /** {@code giveUpReads} runs a few times a second while this node's reads of its disk hang. */
   public PeerLatencyProbes(
-      NodeDirectory directory, Peers peers, Scheduler scheduler, Journal journal) {
+      NodeDirectory directory,
+      Peers peers,
+      Scheduler scheduler,
+      Journal journal,
+      Runnable giveUpReads) {
     this.directory = directory;
     this.peers = peers;
     this.scheduler = scheduler;
     this.journal = journal;
-    this.disk = new SyncTimer(journal, scheduler);
+    this.reads = new ReadTimer(journal, scheduler, giveUpReads);
+    this.disk = new SyncTimer(journal, scheduler, reads);
   }
 
   /** The listener runs whenever the node's state has fresh figures of its disk and links. */
@@ -90,6 +97,7 @@ public final class PeerLatencyProbes {
   public void start() {
     scheduler.after(INTERVAL_MS, this::start);
     long nowMs = scheduler.nowMs();
+    reads.sample();
     if (disk.sample(ACTIVE_FOR_MS)) {
       activeUntilMs = nowMs + ACTIVE_FOR_MS;
     }
@@ -328,7 +336,7 @@ public final class PeerLatencyProbes {
       peers.send(
           peer.incarnation,
           PeerMessage.newBuilder()
-              .setProbe(Probe.newBuilder().setIsHung(disk.hungMs() > 0).setSentAtMs(nowMs))
+              .setProbe(Probe.newBuilder().setIsHung(reads.hungMs() > 0).setSentAtMs(nowMs))
               .build());
     }
   }

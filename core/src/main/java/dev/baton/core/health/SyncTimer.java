@@ -11,20 +11,17 @@ final class SyncTimer {
   /** Pushing back at the Kafka ports mends a store that is merely overloaded within this time. */
   private static final long STUCK_AFTER_MS = 2_000;
 
-  /** Reads start in order, so under mere load the oldest one changes far more often. */
-  private static final long READ_HUNG_AFTER_MS = 4_000;
-
   private final Journal journal;
   private final Scheduler scheduler;
+  private final ReadTimer reads;
   private long position;
   private long wroteAtMs;
   private long syncingSinceMs = Long.MAX_VALUE;
   private long lastSyncMs;
   private long keptUpAtMs;
-  private long oldestRead;
-  private long oldestSinceMs;
 
-  SyncTimer(Journal journal, Scheduler scheduler) {
+  SyncTimer(Journal journal, Scheduler scheduler, ReadTimer reads) {
+    this.reads = reads;
     this.journal = journal;
     this.scheduler = scheduler;
   }
@@ -36,13 +33,9 @@ final class SyncTimer {
   boolean sample(long forgetAfterMs) {
     long nowMs = scheduler.nowMs();
     keptUpAtMs = journal.backlog() < STUCK_BACKLOG ? nowMs : keptUpAtMs;
-    if (oldestRead != journal.oldestRead()) {
-      oldestRead = journal.oldestRead();
-      oldestSinceMs = nowMs;
-    }
     if (position == journal.position()) {
       lastSyncMs = nowMs - wroteAtMs > forgetAfterMs ? 0 : lastSyncMs;
-      return hungMs() > 0;
+      return reads.hungMs() > 0;
     }
     position = journal.position();
     wroteAtMs = nowMs;
@@ -68,13 +61,7 @@ final class SyncTimer {
    */
   int waitMs() {
     long stuckMs = journal.backlog() < STUCK_BACKLOG ? 0 : scheduler.nowMs() - keptUpAtMs;
-    return Math.max(Math.max(syncMs(), hungMs()), stuckMs < STUCK_AFTER_MS ? 0 : (int) stuckMs);
-  }
-
-  int hungMs() {
-    long ageMs = scheduler.nowMs() - oldestSinceMs;
-    return oldestRead != 0 && oldestRead == journal.oldestRead() && ageMs >= READ_HUNG_AFTER_MS
-        ? (int) ageMs
-        : 0;
+    return Math.max(
+        Math.max(syncMs(), reads.hungMs()), stuckMs < STUCK_AFTER_MS ? 0 : (int) stuckMs);
   }
 }

@@ -47,9 +47,12 @@ public final class HistoryPeers {
     void ask(int node, Consumer<T> answer);
   }
 
+  private record AskedDigest(Member by, long id) {}
+
   private final Host host;
   private final Transfers transfers;
   private final PeerReads reads;
+  private final Set<AskedDigest> digests = new LinkedHashSet<>();
 
   /** The host bounds the transfers that it asks to have served. */
   private final PacedQueue served;
@@ -282,12 +285,18 @@ public final class HistoryPeers {
     if (request.getIfWhole()) {
       send(from, reply.setWhole(isWhole.test(key)));
     } else if (request.hasDigestTo()) {
+      var asked = new AskedDigest(from, request.getId());
+      digests.add(asked);
       host.store()
           .digest(
               key,
               request.getOffset(),
               request.getDigestTo(),
-              digest -> send(from, reply.setDigest(digest)));
+              digest -> {
+                if (digests.remove(asked)) {
+                  send(from, reply.setDigest(digest));
+                }
+              });
     } else {
       boolean needsState =
           request.hasTimestamp()
@@ -327,6 +336,13 @@ public final class HistoryPeers {
   public void passOverStarved() {
     SlowNodes slow = host.directory().slowNodes();
     slow.all().stream().filter(slow::isStarved).forEach(this::stopAsking);
+  }
+
+  /** This node's disk hangs. Whoever waits for it, here or on a peer, asks the next holder. */
+  public void giveUpReads() {
+    host.store().giveUpReads();
+    digests.forEach(asked -> send(asked.by(), HistoryReply.newBuilder().setId(asked.id())));
+    digests.clear();
   }
 
   private void readStore(

@@ -84,6 +84,14 @@ public interface RecordStore extends BatchSink {
   void skipOlder(PartitionId partition, long offset, long timestamp, LongConsumer done);
 
   /**
+   * Says that the disk hangs. Each {@link #readIntact}, read for another store and {@link
+   * #skipOlder} that has waited for it since the last call ends as if nothing were held, and lets
+   * go of its memory. So their callers ask another holder, and never take nothing for proof of a
+   * loss.
+   */
+  default void giveUpReads() {}
+
+  /**
    * Adds up {@link Digests#of} for the held batches in a range, off the protocol loop. Checksums
    * are computed afresh from the files, for all batches that have been flushed.
    */

@@ -99,7 +99,7 @@ final class FetchRouting {
       return false;
     }
     FollowerLease.State lease =
-        zone.isEmpty() || redirects.isLedHere(route) || tail.abandonedReads > 0
+        zone.isEmpty() || redirects.isLedHere(route)
             ? FollowerLease.State.NONE
             : context.readReplicas().leaseHere(zone, tail, route);
     if (lease == FollowerLease.State.AWAITED) {
@@ -176,10 +176,10 @@ final class FetchRouting {
     if (offset >= tail.readableEnd(readCommitted) || leads(tail)) {
       return FollowerLease.State.HELD;
     }
-    return tail.abandonedReads > 0 ? FollowerLease.State.NONE : tail.lease().state();
+    return tail.lease().state();
   }
 
-  boolean leads(Tail tail) {
+  private boolean leads(Tail tail) {
     Route route = tail.route();
     return route != null
         && redirects.isLedHere(route)

@@ -18,7 +18,6 @@ import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.wire.Exchange;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -47,8 +46,6 @@ final class LongPoll {
 
   private record Leased(Broker.Reading reading, ReadLease lease) {}
 
-  private record PendingRead(Share share, Tail tail, long bytes, boolean atLeader, long sinceMs) {}
-
   private interface Read {
     void start(
         Broker core,
@@ -62,9 +59,6 @@ final class LongPoll {
   /** How often a poll that holds room, and waits for more records, looks whether others need it. */
   private static final long HOLDING_CHECK_MS = 100;
 
-  /** How long it waits for this node's store, if another node leads the partition. */
-  private static final long HUNG_READ_MS = 1_000;
-
   /** What a waiting poll may keep of batches that the client loop shares, without counting it. */
   private static final int FREE_BYTES = 16 << 10;
 
@@ -77,7 +71,6 @@ final class LongPoll {
   private final FetchRouting routing;
   private final Consumer<Loan> onGranted = this::onGranted;
   private final FetchAnswer answer = new FetchAnswer();
-  private final List<PendingRead> reads = new ArrayList<>(0);
   private final boolean readCommitted;
   private final int maxWaitMs;
   private final long startedAtMs;
@@ -86,6 +79,7 @@ final class LongPoll {
 
   private Scheduler.@Nullable Timer deadline;
   private Scheduler.@Nullable Timer nextCheck;
+  private int reads;
   private long bytesBeingRead;
   private int largestBatchBytes;
 
@@ -227,9 +221,6 @@ final class LongPoll {
     }
     advancing = true;
     wantedBytes = 0;
-    if (!reads.isEmpty()) {
-      abandonHungReads();
-    }
     while (wantedBytes == 0 && isWorthReadingMore()) {
       Cursor cursor = session.nextChanged();
       if (cursor == null) {
@@ -238,10 +229,7 @@ final class LongPoll {
       examine(cursor);
     }
     advancing = false;
-    if (!reads.isEmpty()) {
-      checkAgainIn(HUNG_READ_MS);
-    }
-    if (reads.isEmpty() && !waitsOn()) {
+    if (reads == 0 && !waitsOn()) {
       respond();
     } else if (deadline == null) {
       long leftMs = startedAtMs + maxWaitMs - mirror.scheduler().nowMs();
@@ -384,12 +372,10 @@ final class LongPoll {
       return;
     }
     Share share = beginRead(cursor, tail);
-    var pending =
-        new PendingRead(
-            share, tail, Math.max(limit, tail.batchCost / 2), atLeader, mirror.scheduler().nowMs());
+    long expectedBytes = Math.max(limit, tail.batchCost / 2);
     share.reading = true;
-    reads.add(pending);
-    bytesBeingRead += pending.bytes();
+    reads++;
+    bytesBeingRead += expectedBytes;
     Read read =
         atLeader
             ? (readCommitted ? Broker::readCommittedAtLeader : Broker::readAtLeader)
@@ -404,44 +390,15 @@ final class LongPoll {
                 loan,
                 got -> done.accept(new Leased(got, core.readLease(tail.partition)))),
         leased -> {
-          if (!stopAwaiting(pending)) {
-            tail.abandonedReads--;
-            loan.release();
-            return;
-          }
+          share.reading = false;
+          reads--;
+          bytesBeingRead -= expectedBytes;
           Broker.Reading reading = leased.reading();
           tail.readLease = leased.lease();
           cursor.failedAtLeader |= atLeader && reading.status() != Status.OK;
           onRead(share, tail, reading, loan);
           wake();
         });
-  }
-
-  /** False if it was abandoned before. */
-  private boolean stopAwaiting(PendingRead read) {
-    boolean wasAwaited = reads.remove(read);
-    if (wasAwaited) {
-      read.share().reading = false;
-      bytesBeingRead -= read.bytes();
-    }
-    return wasAwaited;
-  }
-
-  /** A node whose disk hangs loses its leads, and must not keep their consumers. */
-  private void abandonHungReads() {
-    long nowMs = mirror.scheduler().nowMs();
-    if (nowMs - startedAtMs < HUNG_READ_MS) {
-      return;
-    }
-    for (PendingRead read : List.copyOf(reads)) {
-      if (nowMs - read.sinceMs() >= HUNG_READ_MS
-          && !read.atLeader()
-          && !routing.leads(read.tail())) {
-        stopAwaiting(read);
-        read.tail().abandonedReads++;
-        session.queueFirst(read.share().cursor);
-      }
-    }
   }
 
   private @Nullable Loan borrow(long bytes) {

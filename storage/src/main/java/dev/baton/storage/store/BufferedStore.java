@@ -42,6 +42,7 @@ public final class BufferedStore implements RecordStore {
   }
 
   private final PartitionMap<BufferedPartition> partitions = new PartitionMap<>();
+  private final AwaitedReads awaitedReads = new AwaitedReads();
   private final RecordFiles files;
 
   private final Workers workers;
@@ -285,7 +286,7 @@ public final class BufferedStore implements RecordStore {
       ReadMemory memory,
       Consumer<List<Batch>> done) {
     var answer = new ReadAnswer.Listed(maxBytes, memory, /* checks= */ false);
-    read(partition, offset, answer, () -> done.accept(answer.batches));
+    read(partition, offset, answer, /* mayGiveUp= */ false, () -> done.accept(answer.batches));
   }
 
   @Override
@@ -296,16 +297,18 @@ public final class BufferedStore implements RecordStore {
         partition,
         offset,
         answer,
+        /* mayGiveUp= */ true,
         () -> done.accept(new Intact(answer.batches, answer.corruptOffset)));
   }
 
   @Override
   public void read(
       PartitionId partition, long offset, int maxBytes, PackedBatches answer, Runnable done) {
-    read(partition, offset, new ReadAnswer.Packed(maxBytes, answer), done);
+    read(partition, offset, new ReadAnswer.Packed(maxBytes, answer), /* mayGiveUp= */ true, done);
   }
 
-  private void read(PartitionId partition, long offset, ReadAnswer answer, Runnable done) {
+  private void read(
+      PartitionId partition, long offset, ReadAnswer answer, boolean mayGiveUp, Runnable done) {
     BufferedPartition state = partitions.get(partition);
     if (state != null) {
       visitMemory(state, offset, answer::offerFromMemory);
@@ -315,17 +318,29 @@ public final class BufferedStore implements RecordStore {
       return;
     }
     long end = state.endInFiles(offset);
-    query(
-        state,
+    FileQuery<ReadAnswer> blocks =
         () -> {
-          files.readBlocks(partition, offset, end, answer::offerFromFile);
+          files.readBlocks(partition, offset, end, answer::offerUnlessGivenUp);
           return answer;
-        },
-        _ -> done.run(),
+        };
+    Runnable startAgain =
         () -> {
           answer.clear();
-          read(partition, offset, answer, done);
-        });
+          read(partition, offset, answer, mayGiveUp, done);
+        };
+    if (mayGiveUp) {
+      queryOrGiveUp(
+          state,
+          blocks,
+          _ -> done.run(),
+          startAgain,
+          () -> {
+            answer.giveUp();
+            done.run();
+          });
+    } else {
+      query(state, blocks, _ -> done.run(), startAgain);
+    }
   }
 
   @Override
@@ -342,7 +357,7 @@ public final class BufferedStore implements RecordStore {
       done.accept(from);
       return;
     }
-    query(
+    queryOrGiveUp(
         state,
         () -> files.skipOlder(partition, from, end, timestamp),
         reached -> {
@@ -352,7 +367,13 @@ public final class BufferedStore implements RecordStore {
             skipOlder(partition, end, timestamp, done);
           }
         },
-        () -> skipOlder(partition, from, timestamp, done));
+        () -> skipOlder(partition, from, timestamp, done),
+        () -> done.accept(from));
+  }
+
+  @Override
+  public void giveUpReads() {
+    awaitedReads.giveUp();
   }
 
   @Override
@@ -505,6 +526,20 @@ public final class BufferedStore implements RecordStore {
       batch.next();
     }
     return batch.offset();
+  }
+
+  private <T> void queryOrGiveUp(
+      BufferedPartition state,
+      FileQuery<T> query,
+      Consumer<T> done,
+      Runnable startAgain,
+      Runnable giveNothing) {
+    if (awaitedReads.isFull()) {
+      workers.onLoop(giveNothing);
+      return;
+    }
+    AwaitedReads.Read read = awaitedReads.begin(giveNothing);
+    query(state, query, result -> read.end(() -> done.accept(result)), () -> read.end(startAgain));
   }
 
   /** Asks the files on a reader's thread, and starts again after a removal or damage. */

@@ -17,6 +17,7 @@ abstract class ReadAnswer {
   private final int maxBytes;
   private long bytesLeft;
   private int lastBytes = -1;
+  private boolean givenUp;
 
   private ReadAnswer(int maxBytes) {
     this.maxBytes = maxBytes;
@@ -29,6 +30,17 @@ abstract class ReadAnswer {
   void clear() {
     bytesLeft = maxBytes;
     lastBytes = -1;
+  }
+
+  /** Empties it for good. The reader's thread never touches the caller's memory afterwards. */
+  final synchronized void giveUp() {
+    givenUp = true;
+    clear();
+  }
+
+  /** The block has been read by now, so the lock is never held across a wait for the disk. */
+  final synchronized boolean offerUnlessGivenUp(BlockPart part) {
+    return !givenUp && offerFromFile(part);
   }
 
   final boolean wasOffered() {

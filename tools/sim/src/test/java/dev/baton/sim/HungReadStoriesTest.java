@@ -6,35 +6,84 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A disk whose writes work, and whose reads do not return. */
 class HungReadStoriesTest extends Stories {
+  private static final int FOR_GOOD_MS = 600_000;
+
+  private final List<Broker.Reading> answers = new ArrayList<>();
+
   @Test
-  void itsNodeGivesUpItsLeadsSoThatConsumersReadElsewhere() {
-    start(3, 0, 6);
+  void itsNodeGivesUpItsLeadsAndAnotherHolderServesTheRead() {
+    storeInFiles(3, 0);
+    Machine hung = leader();
+
+    hung.drive().slowDownReads(FOR_GOOD_MS);
+    read(hung);
+    scenario.runFor(10_000);
+
+    assertThat(answers).singleElement().matches(it -> !it.batches().isEmpty());
+    assertThat(leader()).isNotEqualTo(hung);
+    assertThat(readFrom(leader())).hasSize(5);
+  }
+
+  @Test
+  void aSearchByTimeIsAnswered() {
+    storeInFiles(3, 0);
+    var hung = leader().process();
+
+    leader().drive().slowDownReads(FOR_GOOD_MS);
+    hung.run(() -> hung.broker().readByTime(partition, 0, 0, ReadMemory.unlimited(), answers::add));
+    scenario.runFor(10_000);
+
+    assertThat(answers).singleElement().matches(it -> it.batches().size() == 1);
+  }
+
+  @Test
+  void aMoveCopiesFromTheOtherHolders() {
+    storeInFiles(3, 3);
+    leader().drive().slowDownReads(FOR_GOOD_MS);
+    follower(0).drive().slowDownReads(FOR_GOOD_MS);
+
+    scenario.startMove("old", "new");
+    scenario.runFor(40_000);
+
+    assertThat(isOn("new")).isTrue();
+    assertThat(members()).allMatch(it -> it.process().store().firstMissing(partition, 0) > 0);
+  }
+
+  @Test
+  void aSlowDiskWithTheOnlyCopyIsWaitedForTheSecondTime() {
+    storeInFiles(1, 0);
+    leader().drive().slowDownReads(6_000);
+
+    ReadMemory givenUp = read(leader());
+    scenario.runFor(8_000);
+    read(leader());
+    scenario.runFor(8_000);
+
+    assertThat(answers).map(it -> it.batches().isEmpty()).containsExactly(true, false);
+    assertThat(givenUp.usedBytes()).as("taken after its loan had ended").isZero();
+  }
+
+  /** Only records that have left the store's buffer are read from files. */
+  private void storeInFiles(int oldNodes, int newNodes) {
+    start(oldNodes, newNodes, 6);
     scenario.write(partition, 5);
-    // Only records that have left the store's buffer are read from files.
     scenario.runFor(10_000);
     realm.machines().forEach(it -> it.process().run(() -> it.process().store().flush(() -> {})));
     scenario.runFor(1_000);
     realm.machines().forEach(Machine::kill);
     realm.machines().forEach(Machine::start);
     scenario.runFor(60_000);
-    Machine hung = leader();
-    var answers = new ArrayList<Broker.Reading>();
+  }
 
-    hung.drive().slowDownReads(600_000);
-    hung.process()
-        .run(
-            () ->
-                hung.process()
-                    .broker()
-                    .read(partition, 0, 1_000, ReadMemory.unlimited(), answers::add));
-    scenario.runFor(10_000);
-
-    assertThat(answers).isEmpty();
-    assertThat(leader()).isNotEqualTo(hung);
-    assertThat(readFrom(leader())).hasSize(5);
+  private ReadMemory read(Machine node) {
+    var memory = ReadMemory.unlimited();
+    node.process()
+        .run(() -> node.process().broker().read(partition, 0, 1_000, memory, answers::add));
+    return memory;
   }
 }

@@ -188,6 +188,11 @@ final class TappedStore implements RecordStore {
   }
 
   @Override
+  public void giveUpReads() {
+    store.giveUpReads();
+  }
+
+  @Override
   public void digest(PartitionId key, long fromOffset, long toOffset, LongConsumer done) {
     store.digest(key, fromOffset, toOffset, done);
   }
