@@ -264,7 +264,9 @@ public final class Node {
     controller =
         new Controller(
             host, replicas, catalog, calls, inquiries::countForGate, inquiries::askForDisk);
-    probes = new PeerLatencyProbes(directory, peers, scheduler, ports.journal(), historyPeers::giveUpReads);
+    probes =
+        new PeerLatencyProbes(
+            directory, peers, scheduler, ports.journal(), historyPeers::giveUpReads);
     staleRoutes = new StaleRoutes(directory, peers, routes, scheduler, this::leads);
     var slowPeers = new SlowPeers(host, replicas);
     directory.onFitnessChanged(

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class DiskProblems {
   private static final String REMEDY = "shorten retention, delete a topic, or enlarge the disk";
 
+  private static final String MEND = "mend or replace its disk";
+
   private DiskProblems() {}
 
   /** The full disks, which come first, as they may be why partitions refuse writes. */
@@ -33,6 +35,14 @@ final class DiskProblems {
 
   static List<Problem> warnings(NodeDirectory directory) {
     return find(directory, false);
+  }
+
+  /** Such a node has cut its own links, and must not report that the others are down. */
+  static Problem aside(int node) {
+    return new Problem(
+        "node " + node,
+        "its disk has stalled, so it stands aside, and cannot tell whether the others are up",
+        "ask another node, and " + MEND);
   }
 
   /** Why the partition refuses records, if full disks are the reason. */
@@ -96,6 +106,9 @@ final class DiskProblems {
           && (nodeState.getDiskFilling() || nodeState.getDiskLow())
           && nodeState.getDiskFull() == full) {
         problems.add(new Problem("node " + node.getId(), cause(nodeState), REMEDY));
+      }
+      if (nodeState != null && nodeState.getReadsHang() && !full) {
+        problems.add(new Problem("node " + node.getId(), "reads of its disk hang", MEND));
       }
       if (nodeState != null && nodeState.getRetentionWaits() && !full) {
         problems.add(

@@ -35,6 +35,16 @@ record LostHistory(String cause, String remedy) {
             ? "compacted records"
             : "scheduled messages";
     String part = records ? "records before offset " + shortfall.getEndOffset() : others;
+    List<Integer> hung =
+        holders.stream()
+            .filter(
+                node ->
+                    Stream.ofNullable(directory.nodeState(node)).anyMatch(NodeState::getReadsHang))
+            .toList();
+    if (!hung.isEmpty()) {
+      return new LostHistory(
+          "no node whose disk answers has some of its " + part, "mend the disks of nodes " + hung);
+    }
     List<Integer> down = holders.stream().filter(node -> !directory.isUp(node)).toList();
     String lastResort =
         route.getFormerList().stream()

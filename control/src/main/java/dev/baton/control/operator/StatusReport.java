@@ -47,6 +47,7 @@ public final class StatusReport {
   private final List<RealmStatus.Problem> lacking = new ArrayList<>();
   private final List<RealmStatus.Problem> degraded = new ArrayList<>();
   private final List<RealmStatus.Problem> tooFew = new ArrayList<>();
+  private final List<RealmStatus.Problem> heldUp = new ArrayList<>();
   private int moving;
 
   public StatusReport(Host host, CatalogCopy catalog) {
@@ -118,7 +119,8 @@ public final class StatusReport {
         moving,
         Stream.of(
                 DiskProblems.full(host.directory()),
-                unavailable,
+                host.peers().isAside() ? List.of(DiskProblems.aside(host.node())) : unavailable,
+                heldUp,
                 stranded(stores.keySet()),
                 DiskProblems.unplaced(host, stores.keySet()),
                 lacking,
@@ -155,6 +157,7 @@ public final class StatusReport {
     Collections.sort(down);
     Collections.sort(restarted);
     String name = item.name();
+    TransactionProblems.of(host.directory(), item).ifPresent(heldUp::add);
     LostHistory lost = LostHistory.of(route, host.directory());
     boolean isLedOutOfReach =
         route.getOpen() && down.contains(route.getLeader()) && host.directory().isLed(route);

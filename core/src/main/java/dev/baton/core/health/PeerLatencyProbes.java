@@ -98,6 +98,10 @@ public final class PeerLatencyProbes {
     scheduler.after(INTERVAL_MS, this::start);
     long nowMs = scheduler.nowMs();
     reads.sample();
+    boolean readsHang = reads.hungMs() > 0;
+    if (readsHang != directory.nodeState().getReadsHang()) {
+      directory.setNodeState(directory.nodeState().toBuilder().setReadsHang(readsHang));
+    }
     if (disk.sample(ACTIVE_FOR_MS)) {
       activeUntilMs = nowMs + ACTIVE_FOR_MS;
     }

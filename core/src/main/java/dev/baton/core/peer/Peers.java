@@ -211,6 +211,10 @@ public final class Peers {
     onEarlierPosition = action;
   }
 
+  public boolean isAside() {
+    return aside;
+  }
+
   /** While a node stands aside, all its links are down at both ends. */
   public void setAside(boolean aside) {
     if (this.aside != aside) {

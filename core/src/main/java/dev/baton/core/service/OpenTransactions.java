@@ -33,6 +33,7 @@ final class OpenTransactions {
   private final Replica replica;
   private final Leadership term;
   private final Calls calls;
+  private final StuckTransactions stuck;
 
   /** For those that were open at the last sweep. */
   private Map<Transaction, Long> askAtMs = new HashMap<>();
@@ -44,6 +45,7 @@ final class OpenTransactions {
     this.replica = replica;
     this.term = term;
     this.calls = calls;
+    this.stuck = new StuckTransactions(host, replica.id());
     term.whenOpen(this::watch);
   }
 
@@ -76,8 +78,10 @@ final class OpenTransactions {
   private void sweep() {
     isSweepDue = false;
     if (!term.takesWrites()) {
+      stuck.withdraw();
       return;
     }
+    stuck.review(replica.state().data());
     long nowMs = host.scheduler().nowMs();
     Map<Transaction, Long> before = askAtMs;
     askAtMs = new HashMap<>();
@@ -98,6 +102,7 @@ final class OpenTransactions {
     }
     host.observer().on(Observer.Event.COORDINATOR_ASKED, replica.id());
     askAtMs.put(open, AWAITS_ANSWER);
+    stuck.onAsked(open);
     var question =
         Request.Resolve.newBuilder()
             .setTransaction(open)
@@ -110,6 +115,9 @@ final class OpenTransactions {
         PartitionId.shardOf(open.getId()),
         Request.newBuilder().setResolve(question).build(),
         reply -> {
+          if (Replies.isOk(reply)) {
+            stuck.onAnswered(open);
+          }
           boolean goesOn = Replies.isOk(reply) && !reply.hasMarker();
           askAtMs.replace(open, host.scheduler().nowMs() + (goesOn ? WHILE_ENROLLED_MS : 0));
           if (Replies.isOk(reply) && reply.hasMarker()) {

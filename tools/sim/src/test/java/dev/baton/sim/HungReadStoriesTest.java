@@ -27,6 +27,8 @@ class HungReadStoriesTest extends Stories {
     assertThat(answers).singleElement().matches(it -> !it.batches().isEmpty());
     assertThat(leader()).isNotEqualTo(hung);
     assertThat(readFrom(leader())).hasSize(5);
+    assertThat(leader().process().status().problems())
+        .anyMatch(it -> it.partition().equals("node " + hung.id()) && it.cause().contains("hang"));
   }
 
   @Test
@@ -66,6 +68,20 @@ class HungReadStoriesTest extends Stories {
 
     assertThat(answers).map(it -> it.batches().isEmpty()).containsExactly(true, false);
     assertThat(givenUp.usedBytes()).as("taken after its loan had ended").isZero();
+  }
+
+  @Test
+  void aNodeThatStandsAsideDoesNotBlameTheOthers() {
+    start(3, 0);
+    Machine stalled = follower(0);
+
+    stalled.drive().slowDownEvenly(FOR_GOOD_MS);
+    scenario.write(partition, 1);
+    scenario.runFor(15_000);
+
+    assertThat(stalled.process().status().problems())
+        .singleElement()
+        .matches(it -> it.cause().startsWith("its disk has stalled"));
   }
 
   /** Only records that have left the store's buffer are read from files. */
