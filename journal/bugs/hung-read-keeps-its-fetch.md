@@ -6,11 +6,6 @@
 
 **Cause.** `LongPoll` did not answer while a read was in progress, and nothing ended that fetch when the lead went.
 
-**Fix.** A poll waits for its node's store for only 1 s if that node does not lead the partition. The consumer is then sent to the leader. Until the read ends, the replica
-is not read again by that client loop (`Tail.abandonedReads`).
+**Fix.** At first a poll waited only 1 s for a node that did not lead. That left every other reader waiting, so [one rule in the store](hung-read-stops-searches-and-copies.md) has replaced it.
 
-A refusal alone was suggested. It would make kafkajs rejoin, and a stranded consumer come back, so their records are read at the leader.
-
-**Cost.** A follower whose read takes over 1 s sends its zone's consumers to the leader. An abandoned read keeps its memory until it ends.
-
-**Tests.** `FetchTest.aFetchWhoseReadHangsIsRefusedOnceTheLeadHasGone` and `RejoinTest.aForwardedFetchWhoseReadHangsIsServedByTheLeader`.
+**Test.** `HungReadStoriesTest.itsNodeGivesUpItsLeadsAndAnotherHolderServesTheRead`.

@@ -80,8 +80,8 @@ class HungReadStoriesTest extends Stories {
     scenario.runFor(15_000);
 
     assertThat(stalled.process().status().problems())
-        .singleElement()
-        .matches(it -> it.cause().startsWith("its disk has stalled"));
+        .allMatch(it -> it.partition().equals("node " + stalled.id()))
+        .anyMatch(it -> it.cause().startsWith("its disk has stalled"));
   }
 
   /** Only records that have left the store's buffer are read from files. */
