@@ -499,6 +499,29 @@ class StoreTest {
   }
 
   @Test
+  void theFirstCheckOfTheLayoutFindsOneThatWasCutShortAndKeepsItsRest() throws IOException {
+    start(StoreFormat.SEGMENTS);
+    addAndFlush(0, 3_000);
+    node.disk.crash();
+    String first =
+        recordFiles().stream().filter(it -> it.matches("\\d+-\\d+-0-.*")).findAny().orElseThrow();
+    try (var file = folder.open(first)) {
+      file.truncate(file.size() - 1);
+      file.sync();
+    }
+    restart();
+
+    node.store().checkLayout(() -> {});
+    node.settle();
+
+    assertThat(damaged).containsExactly(PARTITION);
+    long missing = node.store().firstMissing(PARTITION, 0);
+    assertThat(missing).isStrictlyBetween(0L, 100L);
+    assertThat(digest(0, missing)).isEqualTo(Samples.digest(batches(0, missing)));
+    assertThat(node.store().firstMissing(PARTITION, 100)).isEqualTo(3_000);
+  }
+
+  @Test
   void theListOfFullSegmentsNeverSpeaksOfALaterSegmentWithTheSameName() throws IOException {
     start(StoreFormat.SEGMENTS);
     addAndFlush(0, 200);

@@ -87,7 +87,7 @@ public abstract class RecordFiles {
     erasures.mend();
   }
 
-  /** Whether {@link #tidy} has yet to rewrite something that {@link #checkLayout} has found. */
+  /** Whether {@link #tidy} has yet to follow up on something that {@link #checkLayout} found. */
   public boolean hasDamagedLayout() {
     return false;
   }
@@ -100,6 +100,10 @@ public abstract class RecordFiles {
   /** The next of the losses that writes, syncs and merges have come upon. They go on without it. */
   public final @Nullable DamagedRecordsException pollLoss() {
     return losses.poll();
+  }
+
+  protected final boolean hasUnreportedLosses() {
+    return !losses.isEmpty();
   }
 
   /** Stops using a run whose file has been taken away. */
@@ -188,12 +192,28 @@ public abstract class RecordFiles {
   /** Reads all that is held of a partition from an offset on. */
   public final List<DamagedRecordsException> findDamage(PartitionId partition, long from)
       throws IOException {
+    return findDamage(extents.within(partition, from, Long.MAX_VALUE));
+  }
+
+  /** Reads all that is used of a run, and stops using what cannot be read. */
+  protected final void loseDamageOf(Run run) throws IOException {
+    for (DamagedRecordsException damage : findDamage(extents.of(run))) {
+      synchronized (this) {
+        // A read may have found it first, and a repair have replaced it.
+        if (extents.uses(run, damage.from())) {
+          lose(damage);
+        }
+      }
+    }
+  }
+
+  private List<DamagedRecordsException> findDamage(List<Range<Run>> among) throws IOException {
     var found = new ArrayList<DamagedRecordsException>();
-    for (Range<Run> extent : extents.within(partition, from, Long.MAX_VALUE)) {
+    for (Range<Run> extent : among) {
       long offset = extent.from();
       while (offset < extent.to()) {
         try {
-          readBlocks(partition, offset, extent.to(), _ -> true);
+          readBlocks(extent.value().partition(), offset, extent.to(), _ -> true);
           break;
         } catch (DamagedRecordsException damage) {
           found.add(damage);

@@ -142,6 +142,7 @@ public final class SegmentFiles extends Segments {
   @Override
   public void checkLayout() throws IOException {
     super.checkLayout();
+    measureListedSegments();
     for (RunFile file : tailFiles().keySet()) {
       Optional<String> damage = Pack.findDamage(folder, file);
       if (damage.isPresent() && extents.liveBytes(file) > 0 && damaged.add(file)) {
@@ -153,7 +154,7 @@ public final class SegmentFiles extends Segments {
   @Override
   public boolean hasDamagedLayout() {
     damaged.retainAll(tailFiles().keySet());
-    return !damaged.isEmpty();
+    return !damaged.isEmpty() || hasUnreportedLosses();
   }
 
   private boolean suitsATail(List<Unwritten> batches) {

@@ -47,6 +47,10 @@ abstract class Segments extends RecordFiles {
   private final SortedMap<Long, Segment> unsynced = new TreeMap<>();
   private final SortedMap<Long, Segment> byNumber = new TreeMap<>();
   private final Queue<RunFile> unused;
+
+  /** The runs that the start took from the list of full segments, with no look at their files. */
+  private final Queue<Run> unmeasured = new ConcurrentLinkedQueue<>();
+
   private boolean namesUnsynced;
   private int listedSegments;
   private int changesSinceListed;
@@ -97,6 +101,23 @@ abstract class Segments extends RecordFiles {
       changesSinceListed = 0;
     }
     FullSegments.save(folder, full);
+  }
+
+  /** Finds what listed segments have lost by being cut short while the node was down. */
+  final void measureListedSegments() throws IOException {
+    for (Run run = unmeasured.poll(); run != null; run = unmeasured.poll()) {
+      if (isCutShort(run)) {
+        loseDamageOf(run);
+      }
+    }
+  }
+
+  private boolean isCutShort(Run run) throws IOException {
+    try (DiskFile file = folder.open(run.file().name())) {
+      return file.size() < run.end().position();
+    } catch (NoSuchFileException _) {
+      return true;
+    }
   }
 
   final void syncSegments(Predicate<PartitionId> partitions) throws IOException {
@@ -183,6 +204,7 @@ abstract class Segments extends RecordFiles {
         boolean hasIndex = present.contains(file.indexName());
         if (entry != null && hasIndex) {
           segment.recover(entry);
+          unmeasured.add(segment.run());
         } else {
           listIsStale |= entry != null;
           segment.recover(hasIndex);
