@@ -12,15 +12,26 @@ import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /** One node's {@link Audit}. */
 public final class NodeAudit implements Audit {
+  private static final long RETRY_MS = 5_000;
+
+  /** Any more that wait for the catalog are only in the node's log. */
+  private static final int MAX_UNSAVED = 100;
+
   private final Host host;
   private final Calls calls;
   private final CatalogCopy catalog;
+
+  /** Actions that were carried out, and that the catalog has yet to take. Oldest first. */
+  private final Queue<Request> unsaved = new ArrayDeque<>();
 
   public NodeAudit(Host host, Calls calls, CatalogCopy catalog) {
     this.host = host;
@@ -33,8 +44,43 @@ public final class NodeAudit implements Audit {
     var stamped = action.toBuilder().setNode(host.node()).setTimeMs(host.scheduler().wallClockMs());
     var entry = Entry.newBuilder().setCatalogChange(CatalogChange.newBuilder().setAction(stamped));
     entry.setFeatureLevel(action.getByClient() ? FeatureLevel.FENCES : 0);
+    Request write = Requests.write(entry);
     // This does not wait for the node's own copy, which stops following once its cluster retires.
-    calls.call(PartitionId.CATALOG, Requests.write(entry), done);
+    calls.call(
+        PartitionId.CATALOG,
+        write,
+        reply -> {
+          if (!Replies.isOk(reply) && action.getOutcome() == OperatorAction.Outcome.DONE) {
+            saveLater(write);
+          }
+          done.accept(reply);
+        });
+  }
+
+  private void saveLater(Request write) {
+    if (unsaved.isEmpty()) {
+      host.scheduler().after(RETRY_MS, this::saveOldest);
+    }
+    if (unsaved.size() < MAX_UNSAVED) {
+      unsaved.add(write);
+    }
+  }
+
+  /** The trail knows an action by its id, so a copy that did arrive is not listed twice. */
+  private void saveOldest() {
+    calls.call(
+        PartitionId.CATALOG,
+        unsaved.element(),
+        reply -> {
+          if (!Replies.isOk(reply)) {
+            host.scheduler().after(RETRY_MS, this::saveOldest);
+            return;
+          }
+          unsaved.remove();
+          if (!unsaved.isEmpty()) {
+            saveOldest();
+          }
+        });
   }
 
   public void saveForClient(OperatorAction action, Consumer<Reply> done) {
