@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member commits a lower offset than its last, just after its coordinator has changed. */
 final class SeekBackTest extends RealmFixture {
@@ -90,6 +91,20 @@ final class SeekBackTest extends RealmFixture {
     assertThat(repeat).isCompletedWithValue(Errors.REBALANCE_IN_PROGRESS);
     assertThat(next.commit(member, 49)).isEqualTo(OffsetWriter.REFUSED);
     assertThat(next.committed()).isEqualTo(51);
+  }
+
+  @Test
+  @ExpectedToFail(value = "It is byte for byte a seek", withExceptions = AssertionError.class)
+  void aRepeatThatNoCommitFollowsLowersNoOffset() {
+    Connection next = follow(Connection::ofKafkajs);
+    realm.partitionsDown = true;
+    next.commit(member, 60);
+    realm.partitionsDown = false;
+    next.commit(member, 70);
+
+    next.commit(member, 60);
+
+    assertThat(next.committed()).isEqualTo(70);
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches without sequence numbers, between an old leader and a new one whose link fails. */
 class PlainBatchesTest {
@@ -117,20 +118,24 @@ class PlainBatchesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norIsACloseOfAllItsConnectionsIfItIsSeenToRun(boolean runs) {
-    TestNode witness = start(3);
-    realm.settle();
-    write("first");
-
-    realm.setWeather((from, to) -> from == 2 || to == 2 ? List.of() : List.of(1));
-    realm.scheduler.runFor(5);
-    old.host.peers().connectionLost(fresh.host.self());
-    witness.host.peers().connectionLost(fresh.host.self());
+    closeAllConnectionsOfTheLeaderUnderABatch();
     if (runs) {
       old.host.peers().stillRuns(fresh.host.self());
     }
     realm.scheduler.runFor(5_000);
 
     assertThat(answers).hasSize(runs ? 0 : 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With no answer at its admin address, the others see just what a crash shows",
+      withExceptions = AssertionError.class)
+  void norIfItRunsUnseen() {
+    closeAllConnectionsOfTheLeaderUnderABatch();
+    realm.scheduler.runFor(5_000);
+
+    assertThat(answers).isEmpty();
   }
 
   @Test
@@ -265,6 +270,17 @@ class PlainBatchesTest {
 
   private TestNode start(int id) {
     return realm.start(Samples.node(id, "zone").setMaxFeatureLevel(FeatureLevel.LATEST));
+  }
+
+  private void closeAllConnectionsOfTheLeaderUnderABatch() {
+    TestNode witness = start(3);
+    realm.settle();
+    write("first");
+
+    realm.setWeather((from, to) -> from == 2 || to == 2 ? List.of() : List.of(1));
+    realm.scheduler.runFor(5);
+    old.host.peers().connectionLost(fresh.host.self());
+    witness.host.peers().connectionLost(fresh.host.self());
   }
 
   private void heal() {

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A story for each of the rules of compaction in docs/architecture.md. */
 class CompactionSafetyStoriesTest extends CompactionStories {
@@ -414,7 +415,19 @@ class CompactionSafetyStoriesTest extends CompactionStories {
 
   @Test
   void norOnceTheTopicIsNoLongerCompacted() {
-    begin(3, 3);
+    demandNoDeletedValueOnceNoLongerCompacted(FeatureLevel.LATEST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "At that level the catalog does not note that a topic was compacted",
+      withExceptions = AssertionError.class)
+  void norIfThatChangedAtLevel7() {
+    demandNoDeletedValueOnceNoLongerCompacted(FeatureLevel.COMPACTION);
+  }
+
+  private void demandNoDeletedValueOnceNoLongerCompacted(int level) {
+    begin(3, 3, booting -> booting.foundAt(level));
     write("a,b");
     move(true);
     scenario.runFor(3_000);

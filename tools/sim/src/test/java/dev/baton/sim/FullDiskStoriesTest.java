@@ -212,6 +212,20 @@ class FullDiskStoriesTest extends Stories {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A node halts at any write that its journal cannot make",
+      withExceptions = AssertionError.class)
+  void norDoesItHalt() {
+    start(3, 0);
+    Machine full = follower(0);
+    full.drive().fill(1);
+
+    scenario.write(partition, 200);
+
+    assertThat(full.process()).isNotNull();
+  }
+
+  @Test
   void aFullMemberCatchesUpWithoutStoringAndCopiesOnceItHasRoom() {
     start(3, 0);
     Machine full = follower(0);

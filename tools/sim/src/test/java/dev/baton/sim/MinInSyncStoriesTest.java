@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Topics that are created with a min.insync.replicas above a majority. */
 class MinInSyncStoriesTest extends OperatorStories {
@@ -118,6 +119,26 @@ class MinInSyncStoriesTest extends OperatorStories {
     Collection<Reply> replies = writePlainBatches(1, 11_000);
 
     assertThat(replies).extracting(Reply::getStatus).containsExactly(Status.TOO_FEW_COPIES);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first copy has committed, and its retry has no sequence",
+      withExceptions = AssertionError.class)
+  void norIsItStoredTwiceWhenItsProducerRetries() {
+    start(3, 0);
+    create(scenario.anyServer(), 3, 3);
+    Machine stalled = follower(0);
+    stalled.pause();
+    Collection<Reply> replies = writePlainBatches(1, 11_000);
+    stalled.resume();
+    scenario.runFor(5_000);
+
+    if (!replies.stream().allMatch(Replies::isOk)) {
+      writePlainBatches(1, 3_000);
+    }
+
+    assertThat(bounds(leader()).orElseThrow().getOffset()).isOne();
   }
 
   /** Gives the replies as they come, in the order of their batches. */

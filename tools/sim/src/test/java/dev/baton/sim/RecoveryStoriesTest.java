@@ -52,7 +52,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -305,22 +304,38 @@ class RecoveryStoriesTest extends Stories {
   @Test
   void aRetryInALentEpochIsKnownThoughOnlyTheStoreHasItsBatch() {
     begin(3, 0);
-    IntFunction<Reply> send =
-        sequence -> {
-          ByteString payload = header(7, sequence);
-          var records =
-              Records.newBuilder().setProducerId(7).setProducerEpoch(1).setFirstSequence(sequence);
-          records.setCount(1).setPayload(payload).setChecksum(Digests.checksum(payload));
-          return insistOn(Entry.newBuilder().setRecords(records), Replies::isOk);
-        };
-    assertThat(send.apply(0).getOffset()).isZero();
+    assertThat(sendInEpoch(1, 0).getOffset()).isZero();
+    demandThatARetryInEpoch1IsKnownFromTheStore(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the lost part of the log knew of that epoch",
+      withExceptions = AssertionError.class)
+  void andThoughTheEpochWasLentForThatBatch() {
+    begin(3, 0);
+    sendInEpoch(0, 0);
+    sendInEpoch(0, 1);
+    demandThatARetryInEpoch1IsKnownFromTheStore(0);
+  }
+
+  private void demandThatARetryInEpoch1IsKnownFromTheStore(int sequence) {
     scenario.runFor(1_000);
     Machine survivor = follower(0);
     isolate(survivor);
-    long offset = send.apply(1).getOffset();
+    long offset = sendInEpoch(1, sequence).getOffset();
     loseAllBut(survivor, clients.readFrom(partition, offset));
 
-    assertThat(send.apply(1).getOffset()).isEqualTo(offset);
+    assertThat(sendInEpoch(1, sequence).getOffset()).isEqualTo(offset);
+  }
+
+  /** The batch's own header says epoch 0, as does one to which the port has lent another. */
+  private Reply sendInEpoch(int epoch, int sequence) {
+    ByteString payload = header(7, sequence);
+    var records =
+        Records.newBuilder().setProducerId(7).setProducerEpoch(epoch).setFirstSequence(sequence);
+    records.setCount(1).setPayload(payload).setChecksum(Digests.checksum(payload));
+    return insistOn(Entry.newBuilder().setRecords(records), Replies::isOk);
   }
 
   @Test
@@ -1244,16 +1259,27 @@ class RecoveryStoriesTest extends Stories {
 
   @Test
   void aBackupThatIsRestoredTwiceUsesNoOffsetAgainAfterManyRecoveries() throws IOException {
+    begin(3, 0);
     demandAPassAfterManyRecoveries(0);
   }
 
   @Test
   void norIfItHasMissedTwo() throws IOException {
+    begin(3, 0);
+    demandAPassAfterManyRecoveries(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An earlier release may have made the second, and adds to what the clock gave",
+      withExceptions = AssertionError.class)
+  void norIfItHasMissedTwoBelowLevel10() throws IOException {
+    begin(Layout.of(3, 0), it -> it.foundAt(FeatureLevel.TIMED_LEAPS - 1));
     demandAPassAfterManyRecoveries(1);
   }
 
   private void demandAPassAfterManyRecoveries(int moreMissed) throws IOException {
-    MemoryDisk backup = beginWithABackup(30);
+    MemoryDisk backup = backUpAfter(30);
     goBackTo(backup);
     recoverRepeatedly(moreMissed);
     long offset = produce(0).getOffset();
@@ -1304,6 +1330,10 @@ class RecoveryStoriesTest extends Stories {
 
   private MemoryDisk beginWithABackup(int earlierRecoveries) throws IOException {
     begin(3, 0);
+    return backUpAfter(earlierRecoveries);
+  }
+
+  private MemoryDisk backUpAfter(int earlierRecoveries) throws IOException {
     write(2);
     scenario.runFor(1_000);
     // They would stop the run at the first leg that is led twice.

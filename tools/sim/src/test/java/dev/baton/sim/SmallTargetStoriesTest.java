@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves to a cluster with fewer nodes or smaller heaps than the source. */
 class SmallTargetStoriesTest extends OperatorStories {
@@ -147,6 +148,27 @@ class SmallTargetStoriesTest extends OperatorStories {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Only its count tells a node's heap",
+      withExceptions = AssertionError.class)
+  void andWhileTheTargetsSmallNodeHasGivenNone() {
+    start(Layout.roomy(3, 3), 1);
+    scenario.clients().padBatches(1);
+    scenario.schedule(partition, Collections.nCopies(20_000, 86_400_000L));
+    Machine small = scenario.followers(PartitionId.control(NEW)).getFirst();
+    withholdCounts(small);
+    realm.limitHeap(MIB);
+    small.kill();
+    small.start();
+    scenario.runFor(5_000);
+
+    start(moveOf());
+    scenario.runFor(40_000);
+
+    assertThat(isOn(OLD)).isTrue();
+  }
+
+  @Test
   void aMoveIsRefusedIfAStoredScheduledMessageIsTooLargeForTheTarget() {
     start(Layout.roomy(3, 3), 1);
     shrinkTarget(64 * MIB);
@@ -157,6 +179,21 @@ class SmallTargetStoriesTest extends OperatorStories {
 
     scenario.runFor(11_000);
     assertThat(start(moveOf())).matches(Replies::isOk);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the topic's limit is weighed, and not the batches that an earlier one let in",
+      withExceptions = AssertionError.class)
+  void orAStoredBatch() {
+    start(Layout.roomy(3, 3), 1);
+    configure("max.message.bytes", 8 * MIB);
+    scenario.clients().padBatches(3 * MIB);
+    scenario.write(partition, 1);
+    configure("max.message.bytes", MIB);
+    shrinkTarget(64 * MIB);
+
+    assertThat(start(moveOf()).getReason()).contains("too small for more than");
   }
 
   private void withholdCounts(Machine machine) {
