@@ -173,9 +173,12 @@ class SheddingTest extends OnFakeRealm {
     }
   }
 
-  @Test
-  void givesFranzGoEveryNodesAddressWithAHint() throws Exception {
-    client.call(Samples.hello("kgo"), 3, ApiVersionsResponseData.class);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void givesFranzGoEveryNodesAddressWithAHint(boolean isItsFirstConnection) throws Exception {
+    if (isItsFirstConnection) {
+      client.call(Samples.hello("kgo"), 3, ApiVersionsResponseData.class);
+    }
     realm.stopClock();
     realm.move(TOPIC, 0);
     realm.skipMs(2_100);

@@ -65,6 +65,8 @@ final class ClientIdentity {
               UNKNOWN,
               it -> it.apiVersionsVersion < 0 && !it.hasOldSaramasVersions,
               Trait.HANGS_AT_OFFSETS_ERROR),
+          mayBeFranzGo(UNKNOWN),
+          mayBeFranzGo(KAFKA_PYTHON),
           rule(UNKNOWN, it -> it.apiVersionsVersion == 0, Trait.GREETS_IN_OLDEST_VERSION),
           // Too weak a sign of old Sarama to decide how a producer is sent on. These harm no other.
           rule(
@@ -90,6 +92,7 @@ final class ClientIdentity {
   private short apiVersionsVersion = -1;
   private boolean hadEarlierRequests;
   private boolean hasOldSaramasVersions;
+  private boolean readsHints;
   private short produceVersion = -1;
   private boolean withoutIdempotence;
   private boolean hasShownBatch;
@@ -127,7 +130,11 @@ final class ClientIdentity {
   void sent(ApiKeys key, short version) {
     boolean oldSarama = apiVersionsVersion < 0 && ClientLibrary.isDefaultOfOldSarama(key, version);
     JavaRelease release = javaRelease.atLeast(JavaRelease.provedBy(key, version));
-    if ((oldSarama && !hasOldSaramasVersions) || release != javaRelease) {
+    boolean hints =
+        (key == ApiKeys.PRODUCE && version >= ClientProfile.FIRST_PRODUCE_WITH_HINTS)
+            || (key == ApiKeys.FETCH && version >= ClientProfile.FIRST_FETCH_WITH_HINTS);
+    if ((oldSarama && !hasOldSaramasVersions) || release != javaRelease || (hints && !readsHints)) {
+      readsHints |= hints;
       hasOldSaramasVersions |= oldSarama;
       javaRelease = release;
       revise();
@@ -235,6 +242,15 @@ final class ClientIdentity {
   /** It has produced as kafkajs and kafka-python 2.0 do. */
   private boolean isOldProducer() {
     return produceVersion >= 0 && produceVersion < ClientLibrary.FIRST_RECENT_PRODUCE;
+  }
+
+  /** It greets only on its first connection to a node. These traits harm no other library. */
+  private static Rule mayBeFranzGo(ClientLibrary takenFor) {
+    return rule(
+        takenFor,
+        it -> it.apiVersionsVersion < 0 && it.readsHints,
+        Trait.CLOSES_UNHINTED_BROKERS,
+        Trait.RETRIES_SLOWLY_UNHINTED);
   }
 
   private static Rule rule(

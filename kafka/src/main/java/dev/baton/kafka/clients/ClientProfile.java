@@ -26,6 +26,8 @@ public final class ClientProfile {
   /** From this version, a refusal can name the new leader. */
   public static final short FIRST_PRODUCE_WITH_HINTS = 10;
 
+  public static final short FIRST_FETCH_WITH_HINTS = 16;
+
   private static final Set<ApiKeys> SETTING_UP =
       Set.of(
           ApiKeys.SASL_HANDSHAKE,

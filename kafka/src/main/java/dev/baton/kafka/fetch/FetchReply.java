@@ -1,5 +1,6 @@
 package dev.baton.kafka.fetch;
 
+import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.fetch.FetchAnswer.Share;
 import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.mirror.ReadRoom.Loan;
@@ -21,7 +22,6 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
   static final short FIRST_VERSION_WITH_LOG_START = 5;
   static final short FIRST_VERSION_WITH_SESSIONS = 7;
   private static final short FIRST_VERSION_WITH_READ_REPLICA = 11;
-  private static final short FIRST_VERSION_WITH_HINTS = 16;
   private static final int CURRENT_LEADER_TAG = 1;
 
   /** All but the strings and records of a partition alone in its topic, or of the response. */
@@ -130,7 +130,7 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
     for (int i = 0; i < share.batches.size(); i++) {
       OutgoingRecords.write(share.batches.get(i), out.buffer());
     }
-    if (share.redirect == null || version < FIRST_VERSION_WITH_HINTS) {
+    if (share.redirect == null || version < ClientProfile.FIRST_FETCH_WITH_HINTS) {
       out.endStruct();
     } else if (share.omitsEndpoint) {
       out.endWithLeaderId(

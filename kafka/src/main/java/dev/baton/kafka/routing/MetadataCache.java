@@ -135,9 +135,8 @@ public final class MetadataCache {
   /** Every node at which such a client may be awaiting an answer. */
   public List<Endpoint> inUse(ListenerInfo used) {
     Endpoints addresses = endpoints(used);
-    return Stream.of(servingNodes, shedding, mirror.stalledBrokers())
-        .flatMap(List::stream)
-        .map(addresses::of)
+    var leaving = Stream.concat(shedding.stream(), mirror.stalledBrokers().stream());
+    return Stream.concat(addresses.serving().values().stream(), leaving.map(addresses::of))
         .toList();
   }
 
