@@ -7,7 +7,7 @@
 **Cause.** Before 1.21, franz-go takes the addresses in an answer with a hint for the whole list of brokers. It closes the others, and sends again
 what was in flight there.
 
-**Fix.** Its answers with a hint name every node that is serving, shedding or stalled. The tester's move then doubled none of 62,614 (one run).
+**Fix.** Its answers with a hint name every node that is serving, shedding or stalled. The tester's move then doubled none, in 3 runs of 3.
 
 **Cost.** Such an answer grows by about 30 bytes a node.
 
