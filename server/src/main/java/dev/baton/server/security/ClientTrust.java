@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.kafka.login.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,13 +42,45 @@ public final class ClientTrust implements X509TrustManager {
 
   private ClientTrust(Source source, Map<Path, String> texts) throws IOException {
     this.source = source;
-    authorities =
-        new Pem(source.authorities, requireNonNull(texts.get(source.authorities))).trust();
     Path lists = source.revocations.orElse(null);
     revocations =
         lists == null
             ? List.of()
             : new Pem(lists, requireNonNull(texts.get(lists))).revocationLists();
+    var file = new Pem(source.authorities, requireNonNull(texts.get(source.authorities)));
+    authorities = file.trust(standing(file.certificates()));
+  }
+
+  /**
+   * Leaves out those that are revoked, and those whose every signer is left out. A client need not
+   * send a certificate that the file has, so its chain may show none of them.
+   */
+  private List<X509Certificate> standing(List<X509Certificate> all) {
+    var standing = new ArrayList<>(all);
+    List<X509Certificate> fallen = all.stream().filter(this::isRevoked).toList();
+    while (standing.removeAll(fallen)) {
+      List<X509Certificate> signers = fallen;
+      fallen =
+          standing.stream()
+              .filter(it -> isSignedByAny(it, signers) && !isSignedByAny(it, standing))
+              .toList();
+    }
+    return standing;
+  }
+
+  private static boolean isSignedByAny(X509Certificate certificate, List<X509Certificate> signers) {
+    return signers.stream()
+        .filter(it -> it.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()))
+        .anyMatch(it -> isSignedBy(certificate, it));
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate signer) {
+    try {
+      certificate.verify(signer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 
   String userOf(X509Certificate certificate) throws CertificateException {
@@ -69,7 +103,7 @@ public final class ClientTrust implements X509TrustManager {
     try {
       checkNotRevoked(chain);
       if (!List.of(getAcceptedIssuers()).containsAll(List.of(earlier.getAcceptedIssuers()))) {
-        authorities.checkClientTrusted(chain, "UNKNOWN");
+        checkSigned(chain, "UNKNOWN");
       }
       return true;
     } catch (CertificateException _) {
@@ -80,7 +114,7 @@ public final class ClientTrust implements X509TrustManager {
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    authorities.checkClientTrusted(chain, authType);
+    checkSigned(chain, authType);
     checkNotRevoked(chain);
     var _ = userOf(chain[0]);
   }
@@ -96,9 +130,21 @@ public final class ClientTrust implements X509TrustManager {
     return authorities.getAcceptedIssuers();
   }
 
+  private void checkSigned(X509Certificate[] chain, String authType) throws CertificateException {
+    // With no authority the JDK throws an unchecked exception.
+    if (getAcceptedIssuers().length == 0) {
+      throw new CertificateException("every authority in " + source.authorities + " is revoked");
+    }
+    authorities.checkClientTrusted(chain, authType);
+  }
+
+  private boolean isRevoked(X509Certificate certificate) {
+    return revocations.stream().anyMatch(list -> list.isRevoked(certificate));
+  }
+
   private void checkNotRevoked(X509Certificate[] chain) throws CertificateException {
     for (X509Certificate certificate : chain) {
-      if (revocations.stream().anyMatch(list -> list.isRevoked(certificate))) {
+      if (isRevoked(certificate)) {
         throw new CertificateException(
             "the certificate of %s with serial %x is revoked"
                 .formatted(certificate.getSubjectX500Principal(), certificate.getSerialNumber()));

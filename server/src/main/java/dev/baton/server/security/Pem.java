@@ -111,10 +111,15 @@ public final class Pem {
 
   /** Trusts what this file's certificates have signed, and nothing else. */
   public X509TrustManager trust() throws IOException {
+    return trust(certificates());
+  }
+
+  /** The same for some of them. */
+  X509TrustManager trust(List<X509Certificate> authorities) throws IOException {
     try {
       var anchors = KeyStore.getInstance(KeyStore.getDefaultType());
       anchors.load(null, null);
-      for (X509Certificate authority : certificates()) {
+      for (X509Certificate authority : authorities) {
         anchors.setCertificateEntry("authority-" + anchors.size(), authority);
       }
       var factory = TrustManagerFactory.getInstance("PKIX");
