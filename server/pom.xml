@@ -114,7 +114,6 @@
     <dependency>
       <groupId>org.bitbucket.b_c</groupId>
       <artifactId>jose4j</artifactId>
-      <version>0.9.6</version>
       <scope>test</scope>
     </dependency>
     <dependency>

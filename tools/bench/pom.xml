@@ -21,6 +21,12 @@
       <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
+      <!-- Kafka's client needs it for OAUTHBEARER, and does not declare it. -->
+      <groupId>org.bitbucket.b_c</groupId>
+      <artifactId>jose4j</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
