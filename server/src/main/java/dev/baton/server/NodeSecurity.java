@@ -11,6 +11,7 @@ import dev.baton.server.net.Secret;
 import dev.baton.server.security.Caller;
 import dev.baton.server.security.Caller.Role;
 import dev.baton.server.security.Certificates;
+import dev.baton.server.security.IssuerTrust;
 import dev.baton.server.security.JwtVerifier;
 import dev.baton.server.security.MutualTls;
 import dev.baton.server.security.Operators;
@@ -132,12 +133,20 @@ final class NodeSecurity implements AutoCloseable {
     } else if (config.encrypted()) {
       tls = new Tls(Port.KAFKA, requireNonNull(certificates));
     }
-    JwtVerifier tokens = config.issuer().isEmpty() ? null : new JwtVerifier(config.issuer().get());
+    JwtVerifier tokens = config.issuer().isEmpty() ? null : verifier(config.issuer().get());
     if (tokens != null && strict) {
       tokens.checkKeys();
     }
     return new Listener(
         config.info(), config.endpoint().listen(), config.authentication(), tls, tokens);
+  }
+
+  private JwtVerifier verifier(JwtVerifier.Issuer issuer) throws IOException {
+    return new JwtVerifier(
+        issuer,
+        issuer.authorities().isEmpty()
+            ? Optional.empty()
+            : Optional.of(keepWatching(IssuerTrust.watch(issuer.authorities().get()))));
   }
 
   /** Those that others are told to dial with TLS. */

@@ -3,6 +3,7 @@ package dev.baton.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.RSASSASigner;
@@ -12,12 +13,14 @@ import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** An OAuth issuer on loopback, which gives a token to anyone. */
 final class MockIssuer implements AutoCloseable {
@@ -26,10 +29,16 @@ final class MockIssuer implements AutoCloseable {
 
   final AtomicInteger keyFetches = new AtomicInteger();
   volatile Supplier<JWTClaimsSet.Builder> nextClaims = () -> claims("ann", Duration.ofHours(1));
-  private final HttpServer server = HttpServer.create(Loopback.ANY_PORT, 0);
+  private final HttpServer server;
+  volatile @Nullable JOSEObjectType type;
   private volatile RSAKey key;
 
   MockIssuer() throws IOException, JOSEException {
+    this(HttpServer.create(Loopback.ANY_PORT, 0));
+  }
+
+  MockIssuer(HttpServer server) throws JOSEException {
+    this.server = server;
     replaceKey("first");
     serve(
         "/keys",
@@ -51,7 +60,9 @@ final class MockIssuer implements AutoCloseable {
   }
 
   String url(String path) {
-    return "http://" + Loopback.address(server.getAddress().getPort()) + path;
+    return (server instanceof HttpsServer ? "https://" : "http://")
+        + Loopback.address(server.getAddress().getPort())
+        + path;
   }
 
   void replaceKey(String id) throws JOSEException {
@@ -59,7 +70,7 @@ final class MockIssuer implements AutoCloseable {
   }
 
   String sign(JWTClaimsSet.Builder claims) {
-    var header = new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(key.getKeyID());
+    var header = new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(key.getKeyID()).type(type);
     var token = new SignedJWT(header.build(), claims.build());
     try {
       token.sign(new RSASSASigner(key));

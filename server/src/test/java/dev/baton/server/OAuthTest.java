@@ -9,17 +9,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import dev.baton.kafka.listener.TokenVerifier.Accepted;
 import dev.baton.kafka.listener.TokenVerifier.Refused;
 import dev.baton.kafka.listener.TokenVerifier.Undecided;
 import dev.baton.server.net.Address;
+import dev.baton.server.security.Authority;
 import dev.baton.server.security.JwtVerifier;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -27,6 +34,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -98,6 +106,44 @@ class OAuthTest {
         .hasOnlyElementsOfType(Refused.class);
     issuer.replaceKey("first");
     assertThat(verifier.verify(issuer.sign(ann()))).asString().contains("Invalid signature");
+  }
+
+  @Test
+  void takesBothSpellingsOfAnAccessTokensType() throws Exception {
+    JwtVerifier verifier = verifier();
+    for (String type : List.of("at+jwt", "application/at+jwt", "application/jwt")) {
+      issuer.type = new JOSEObjectType(type);
+      assertThat(verifier.verify(issuer.sign(ann()))).isInstanceOf(Accepted.class);
+    }
+    issuer.type = new JOSEObjectType("logout+jwt");
+    assertThat(verifier.verify(issuer.sign(ann()))).isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void aRunningNodeTakesUpTheIssuersNewAuthority(@TempDir Path dir) throws Exception {
+    Authority renewed = Authority.create("renewed");
+    var own = renewed.issue("issuer", List.of("127.0.0.1"), HOUR);
+    var tls =
+        SslContextBuilder.forServer(own.key(), own.certificate()).sslProvider(SslProvider.JDK);
+    var server = HttpsServer.create(Loopback.ANY_PORT, 0);
+    server.setHttpsConfigurator(new HttpsConfigurator(((JdkSslContext) tls.build()).context()));
+    issuer.close();
+    issuer = new MockIssuer(server);
+    Path file = dir.resolve("issuer.pem");
+    Files.writeString(file, Authority.create("former").identity().certificatePem());
+    start("kafka.oauth.ca.file=" + file);
+
+    Files.writeString(file, renewed.identity().certificatePem());
+
+    TestNodes.await(
+        () -> {
+          try (Socket socket = Loopback.connect(Address.parse(address).port())) {
+            return logIn(socket, issuer.sign(ann())).error() == Errors.NONE;
+          } catch (IOException _) {
+            return false;
+          }
+        });
+    assertThat(issuer.keyFetches).hasPositiveValue();
   }
 
   @Test
@@ -174,10 +220,11 @@ class OAuthTest {
             URI.create(issuer.url("/keys")),
             Optional.empty(),
             List.of(MockIssuer.AUDIENCE),
-            "sub"));
+            "sub"),
+        Optional.empty());
   }
 
-  private AdminClient start() throws Exception {
+  private AdminClient start(String... more) throws Exception {
     String settings =
         """
         kafka.listen=%s
@@ -187,7 +234,7 @@ class OAuthTest {
         kafka.oauth.jwks.url=%s
         """
             .formatted(address, MockIssuer.NAME, MockIssuer.AUDIENCE, issuer.url("/keys"));
-    return nodes.start(1, "main", nodes.freeAddress(), settings);
+    return nodes.start(1, "main", nodes.freeAddress(), settings + String.join("\n", more));
   }
 
   private Map<String, Object> client() {

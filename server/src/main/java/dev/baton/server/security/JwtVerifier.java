@@ -14,6 +14,7 @@ import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.ResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
@@ -61,11 +62,14 @@ public final class JwtVerifier implements TokenVerifier {
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
 
   /** It fetches nothing yet, so a node starts while the issuer is down. */
-  public JwtVerifier(Issuer issuer) throws IOException {
+  public JwtVerifier(Issuer issuer, Optional<Watched<IssuerTrust>> trust) throws IOException {
     this.issuer = issuer;
-    SSLSocketFactory tls =
-        issuer.authorities.isEmpty() ? null : Pem.read(issuer.authorities.get()).sockets();
-    var retriever = new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_KEYS_BYTES, true, tls);
+    ResourceRetriever retriever =
+        url -> {
+          SSLSocketFactory tls = trust.map(it -> it.get().sockets()).orElse(null);
+          return new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_KEYS_BYTES, true, tls)
+              .retrieveResource(url);
+        };
     keys =
         JWKSourceBuilder.<SecurityContext>create(issuer.keys.toURL(), retriever)
             .cache(KEYS_KEPT_MS, 2 * TIMEOUT_MS)
@@ -78,7 +82,11 @@ public final class JwtVerifier implements TokenVerifier {
     processor.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, keys));
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+            JOSEObjectType.JWT,
+            new JOSEObjectType("application/jwt"),
+            new JOSEObjectType("at+jwt"),
+            new JOSEObjectType("application/at+jwt"),
+            null));
     processor.setJWTClaimsSetVerifier(
         new DefaultJWTClaimsVerifier<>(
             new HashSet<>(issuer.audiences),
