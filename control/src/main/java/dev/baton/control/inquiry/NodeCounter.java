@@ -98,6 +98,8 @@ public final class NodeCounter {
     Move move = asked.getMove();
     NodeCount.Builder count =
         NodeCount.newBuilder().setDiskFreeBytes(disk.freeBytes()).setDiskBytes(disk.totalBytes());
+    Optional.ofNullable(replicas.control())
+        .ifPresent(it -> count.setBlockedUsers(it.blockedUsers()));
     // After a move back, the source may still be copying for the move before.
     if (host.cluster().equals(move.getTo())) {
       count

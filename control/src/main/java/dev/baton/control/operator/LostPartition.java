@@ -136,7 +136,7 @@ record LostPartition(
     long end = best.getCommittedOffset();
     String atRisk =
         switch (id().topic()) {
-          case PartitionId.CONTROL_TOPIC -> "nothing that clients see";
+          case PartitionId.CONTROL_TOPIC -> "the latest blocks and unblocks of users";
           case PartitionId.CATALOG_TOPIC -> "the latest changes of topics, users and ACLs";
           case PartitionId.GROUPS_TOPIC ->
               hasCopy ? "its groups' latest changes" : "its groups' members";

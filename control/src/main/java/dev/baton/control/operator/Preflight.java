@@ -146,7 +146,7 @@ final class Preflight {
                     disk(),
                     heap(),
                     clients.check(accepted)),
-                missingListener().stream())
+                Stream.concat(missingListener().stream(), blockedUsers().stream()))
             .toList(),
         clients.kinds(),
         move.getHold(),
@@ -219,6 +219,14 @@ final class Preflight {
                                     node.getId(), Listeners.describe(listener), move.getFrom())))
         .findFirst()
         .map(detail -> new Check("listeners", Result.WARNING, detail));
+  }
+
+  /** The way back may be urgent, so there it only warns. The retirement asks again. */
+  private Optional<Check> blockedUsers() {
+    Result result = move.getBack() ? Result.WARNING : Result.BLOCKED;
+    return new BlocksLeftBehind(host.directory(), move, counts)
+        .describe()
+        .map(detail -> new Check("users", result, detail));
   }
 
   private Set<String> buildsOf(String cluster) {

@@ -35,6 +35,7 @@ final class Retirement {
       Replies.refused("the move is held; once its report is clean, run baton move release");
 
   private static final long POLL_MS = 50;
+  private static final long COUNT_PATIENCE_MS = 1_000;
   private static final int POLLS = 40;
   private static final int DATA_CHECKS = 6;
   private static final long BETWEEN_DATA_CHECKS_MS = 250;
@@ -68,14 +69,14 @@ final class Retirement {
         CatalogChange.Retire.newBuilder().setCluster(cluster).setCheckedVersion(catalog.version());
     Consumer<Reply> recorded = Replies.then(_ -> awaitNodes(cluster, POLLS, done), done);
     Runnable record = () -> catalog.change(CatalogChange.newBuilder().setRetire(retire), recorded);
+    Runnable askClients =
+        () -> unlessHarmful(cluster, accept, () -> checkClients(cluster, record, done), done);
     checkData(
         cluster,
         accept,
         Survey.existing(catalog.content()),
         DATA_CHECKS,
-        Replies.then(
-            _ -> unlessHarmful(cluster, accept, () -> checkClients(cluster, record, done), done),
-            done));
+        Replies.then(_ -> checkBlocks(askClients, done), done));
   }
 
   private Reply checkMove(String cluster) {
@@ -173,6 +174,20 @@ final class Retirement {
                   replication.lostByMoving(first).orElseThrow(),
                   scope.move().getTo()));
     }
+  }
+
+  /** A user may have been blocked since the move began. */
+  private void checkBlocks(Runnable passed, Consumer<Reply> failed) {
+    Move move = catalog.content().move();
+    inquiries.count(
+        move,
+        false,
+        COUNT_PATIENCE_MS,
+        counts ->
+            new BlocksLeftBehind(host.directory(), move, counts)
+                .describe()
+                .map(Replies::refused)
+                .ifPresentOrElse(failed, passed));
   }
 
   /** This comes first, since nodes send their last clients away once they are asked for those. */

@@ -198,6 +198,33 @@ class LeaseStoriesTest extends OperatorStories {
     assertThat(realm.machines()).noneMatch(it -> blocks(it, "ann"));
   }
 
+  @Test
+  void neitherAMoveNorARetirementLeavesABlockBehind() {
+    start(3, 3);
+    addUser("ann");
+    addUser("bob");
+    var everything = new MoveRequest(OLD, NEW, List.of(), 0, 0);
+    setBlock(OLD, "ann", true);
+
+    assertThat(start(everything).getReason()).contains("baton user block ann --cluster " + NEW);
+    setBlock(NEW, "ann", true);
+    finish(start(everything));
+
+    setBlock(OLD, "bob", true);
+    assertThat(retire(OLD).getReason()).contains("baton user block bob --cluster " + NEW);
+    setBlock(OLD, "bob", false);
+    Incarnation staying = requireNonNull(realm.cluster(NEW).getFirst().process());
+    List<Reply> replies = new ArrayList<>();
+    staying.run(() -> staying.operator().retire(OLD, List.of(), replies::add));
+    scenario.runUntil("an answer", () -> !replies.isEmpty());
+    assertThat(replies.getFirst().getStatus()).isEqualTo(Status.OK);
+  }
+
+  private void setBlock(String cluster, String user, boolean blocked) {
+    Reply reply = block(realm.cluster(cluster).getFirst(), cluster, user, blocked);
+    assertThat(reply.getStatus()).isEqualTo(Status.OK);
+  }
+
   private void addUser(String name) {
     var change = AccessChange.newBuilder();
     change.addUsersBuilder().setName(name).addSetCredentialsBuilder().setMechanism(1);
@@ -207,10 +234,14 @@ class LeaseStoriesTest extends OperatorStories {
   }
 
   private Reply block(Machine via, String user, boolean blocked) {
+    return block(via, NEW, user, blocked);
+  }
+
+  private Reply block(Machine via, String cluster, String user, boolean blocked) {
     return ask(
         via,
         (_, done) ->
-            requireNonNull(via.process()).maintenance().blockUser(NEW, user, blocked, done));
+            requireNonNull(via.process()).maintenance().blockUser(cluster, user, blocked, done));
   }
 
   private static boolean blocks(Machine machine, String user) {
