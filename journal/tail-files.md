@@ -65,4 +65,4 @@ A forged store of 4 TB had 120,000 files, on a freshly mounted loop device with 
 start to its first ListOffsets took 39.2 and 33.4 s before, and 4.4, 4.0 and 3.9 s now. An empty node takes 2.1 to 2.5 s. The first start
 after the upgrade has no list, and took 34.5 s.
 
-**Cost.** A full segment that was cut short while the node was down is found by a read or the scrub, and no longer by the start.
+**Cost.** A full segment that was cut short while the node was down is no longer found by the start, but by [a check 10 s after it](bugs/cut-segment-counts-as-a-copy.md).

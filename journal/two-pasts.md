@@ -68,13 +68,15 @@ Each patch `revival-*` in `tools/sim/mutants` removes one. Of the 15 stories in 
 ## What is left
 
 - Snapshots from below level 6 note no restart. A source of those that is neither retired nor lacks a node can still overwrite the target's records.
-  A route with a later version and an earlier move would prove that fork. It was not built, as it is a second mechanism for a passing case.
+  A route with a later version and an earlier move would prove that fork. Ignoring such routes was tried, and is not enough: in `RevivalStoriesTest.norDoesASourceThatIsNotRetiredBelowLevel6`,
+  a target node then halted on an entry that did not belong to its open leg. The proof must bar the peer before any message, as a lineage does, and that was not built.
 - Below level 6, the filter for departed nodes protects only a node that knows of the retirement. On real processes, a target node missed `retire`, and then heard
   only the revived source, which had restarted three more times. After the source was superseded, that node still counted 23 partitions as unavailable and named no leader
   for one that had one, until the trial ended a minute later. The other two served all 320 acknowledged records. At level 6 it ignored the source at once.
 - Until the sides meet, both take writes. No witness was built.
 - A side that restarts [over 500 times](bugs/many-restarts-hide-a-fork.md) before they meet may go unnoticed, and so may a snapshot that has lost only the last second.
-- If each side has abandoned or retired the other, neither stops. They ignore each other, and `status` says so.
+- If each side has abandoned or retired the other, neither stops. They ignore each other, and `status` says so. A tie-break was rejected on paper: both sides can have acknowledged writes,
+  and each has an operator's word that it is the one to go on.
 - A replica whose floor was lost with a recovered control stays on its disk, unused.
 
 ## The design as built

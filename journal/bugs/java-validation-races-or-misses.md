@@ -17,4 +17,4 @@ With the day set to nothing in a patched build, 16 Java 4.4 consumers with `assi
 Its requests come by any connection, and do not show that their consumer has validated.
 Showing every epoch, and giving batches without them, were [both built](../leader-epochs.md#the-options), and each skipped records.
 
-**Tests.** `LeaderEpochsTest.java4IsSparedTheRaceOnceItHasValidated` is expected to fail. `java4MustValidateAfterABreak` and `afterADayItIsPromptedAgainOnlyIfItHasBegunToValidate` show the fix.
+**Tests.** `LeaderEpochsTest.java4IsSparedTheRaceOnceItHasValidated` is expected to fail. `java4MustValidateAfterABreak` and `afterADayItIsPromptedAgainOnlyIfItHasBegunToValidate` show the fix. `EpochHintsTest` is expected to fail at its limit.

@@ -9,4 +9,7 @@
 | A node that was upgraded while its cluster was cut from the catalog did not serve until the cut ended | Its copy had to name its very build | It serves unless its feature level has fallen, and enlists later (`CatalogContent.vouchesFor`) | `aNodeThatIsUpgradedInACutServesAndEnlistsLater` |
 
 **What remains.** A node whose address has changed, or that restarts while the catalog has no quorum in its own cluster, waits for the
-catalog. It votes and acknowledges meanwhile.
+catalog. It votes and acknowledges meanwhile, if control has a quorum.
+
+**Tried.** Letting a restarted node use its own copy in the catalog's cluster too (`Lifecycle.mayUseOwnCopy`). With three of the catalog's five members down among 11 nodes, it still did not serve.
+Control had the same five members, and a node must read its floors through that quorum first, or an old disk could serve an ended leg.

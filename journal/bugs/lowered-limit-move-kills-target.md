@@ -14,6 +14,6 @@ target node ran out of memory.
 **Cost.** Such a move waits for larger heaps, or until the message and all before it in its lane are delivered.
 
 **What remains.** A message that is less than 4 MiB over the target's limit can pass. Plain records are not looked at: 24 readers of 16 MB records
-did not harm that target.
+did not harm that target. A chunk does not say how large its largest batch is, and noting that would change the fold.
 
-**Test.** `SmallTargetStoriesTest.aMoveIsRefusedIfAStoredScheduledMessageIsTooLargeForTheTarget`.
+**Test.** `SmallTargetStoriesTest.aMoveIsRefusedIfAStoredScheduledMessageIsTooLargeForTheTarget`. `orAStoredBatch` is expected to fail.

@@ -17,4 +17,4 @@ runs at level 10. So a realm that gets there with at most 20 leaps counts no mor
 **What is left.** A realm that made over 20 leaps below level 10 keeps the bound. Freezing it there too was rejected on paper: offsets would then rise by only
 500,000 a second, which a partition that loses every copy can have outrun.
 
-**Tests.** `RecoveryStoriesTest.aBackupThatIsRestoredTwiceUsesNoOffsetAgainAfterManyRecoveries` and `norIfItHasMissedTwo`.
+**Tests.** `RecoveryStoriesTest.aBackupThatIsRestoredTwiceUsesNoOffsetAgainAfterManyRecoveries` and `norIfItHasMissedTwo`. `norIfItHasMissedTwoBelowLevel10` is expected to fail.

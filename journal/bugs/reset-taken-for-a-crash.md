@@ -22,4 +22,4 @@ Each crash now costs every peer one refused connection.
 
 **What remains.** The same cut, if that address gives no answer within 500 ms, or is another machine's loopback. Nothing then tells it from a crash.
 
-**Tests.** `PeerTransportTest.aConnectionThatIsResetDoesNot`, and in `PlainBatchesTest`, `andAcrossACutAtAProxyThatClosesItsConnectionsInOrder`, `aCloseIsNoCrashWhileAnotherMemberReachesTheLeader` and `norIsACloseOfAllItsConnectionsIfItIsSeenToRun`. `LivenessProbeTest` has the question.
+**Tests.** `PeerTransportTest.aConnectionThatIsResetDoesNot`, and in `PlainBatchesTest`, `andAcrossACutAtAProxyThatClosesItsConnectionsInOrder`, `aCloseIsNoCrashWhileAnotherMemberReachesTheLeader` and `norIsACloseOfAllItsConnectionsIfItIsSeenToRun`. `LivenessProbeTest` has the question. `norIfItRunsUnseen` is expected to fail.

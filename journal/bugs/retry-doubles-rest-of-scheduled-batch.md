@@ -38,4 +38,4 @@ earlier release. These were tried on paper:
 | Leave the epoch out of the name | A new batch with the same records, at the same sequence of a later epoch, would lose its rest |
 
 **Tests.** `RecoveryStoriesTest.aRetryAddsOnlyWhatTheStoreLacksOfABatchWithScheduledMessages`, and `ScheduledTest` for the name.
-`andBehindMoreThanARecoveryNotes` covers the search, and `aRetryInALentEpochIsKnownThoughOnlyTheStoreHasItsBatch` the epoch. `aRestThatAnEarlierReleaseBuiltIsNotStoredAgain` is expected to fail.
+`andBehindMoreThanARecoveryNotes` covers the search, and `aRetryInALentEpochIsKnownThoughOnlyTheStoreHasItsBatch` the epoch. `aRestThatAnEarlierReleaseBuiltIsNotStoredAgain` is expected to fail. So is `andThoughTheEpochWasLentForThatBatch`.

@@ -17,4 +17,4 @@ count for as long as that is up, and asks again for 10 s if no source has answer
 
 **What remains.** A partition is not weighed if the controller reaches none of its members, nor for a target that has never answered.
 
-**Tests.** `SmallTargetStoriesTest.aLeaderThatGivesNoCountDoesNotHideItsPartition` and the two after it.
+**Tests.** `SmallTargetStoriesTest.aLeaderThatGivesNoCountDoesNotHideItsPartition` and the two after it. `andWhileTheTargetsSmallNodeHasGivenNone` is expected to fail.

@@ -17,5 +17,5 @@ the history that has the batch. A leader of an earlier release counts for no oth
 
 **What remains.** After that wait the batch is stored and short of copies. Only that error is true then, and the producer repeats the batch.
 
-**Tests.** `MinInSyncStoriesTest.aSlowMemberFailsNoPlainBatchThatIsStored`, `norDoesAShortStall` and `aPlainBatchThatAMemberNeverGetsIsNotAcknowledged`.
+**Tests.** `MinInSyncStoriesTest.aSlowMemberFailsNoPlainBatchThatIsStored`, `norDoesAShortStall` and `aPlainBatchThatAMemberNeverGetsIsNotAcknowledged`. `norIsItStoredTwiceWhenItsProducerRetries` is expected to fail.
 The tester's three rounds doubled 27, 19 and 36 records before the fix, and none after it (one run each).
