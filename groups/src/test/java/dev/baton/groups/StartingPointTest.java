@@ -161,7 +161,54 @@ final class StartingPointTest extends RealmFixture {
   }
 
   @Test
-  void aCommitOfAnEarlierGenerationShowsThatItHasNotReadALongLog() {
+  void aCommitOfAnEarlierGenerationShowsThatItHasNotReadALogThatWasEmpty() {
+    client.commit(member, 9);
+    client.leave(member);
+    realm.startOffset = 9;
+    member = client.join();
+    client.committed(0);
+    client.committed(1);
+    realm.endOffset = 1_000;
+    shard.handOff(realm.two);
+
+    assertThat(rejoin(realm.two).committed(1)).isEqualTo(9);
+  }
+
+  @Test
+  void aThousandGroupsThatStartWithItChangeNothing() {
+    beToldOfNoCommit();
+    start(1, 9);
+    for (int other = 2; other <= 1_000; other++) {
+      show(Step.TOLD, other, 0);
+      start(other, 9);
+    }
+
+    assertThat(positionAfterRejoin()).isEqualTo(9);
+  }
+
+  @Test
+  void aLaterConsumerOfNoGroupDoesNotVouchForOneThatIsSlowToBegin() {
+    beToldOfNoCommit();
+    realm.clock.advance(6_000);
+    start(2, 9);
+
+    assertThat(positionAfterRejoin()).isEqualTo(NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the two have sent what one member that starts at the end sends",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatStartsJustAsTheMemberIsTold() {
+    beToldOfNoCommit();
+    start(2, 9);
+
+    assertThat(positionAfterRejoin()).isEqualTo(NONE);
+  }
+
+  /** kafkajs's admin client sets offsets by joining the group. */
+  @Test
+  void aCommitOfAnEarlierGenerationDoesNotSendItFarBackToAnEnd() {
     client.commit(member, 9);
     client.leave(member);
     member = client.join();
@@ -172,7 +219,7 @@ final class StartingPointTest extends RealmFixture {
     realm.endOffset = 1_000;
     shard.handOff(realm.two);
 
-    assertThat(rejoin(realm.two).committed(1)).isEqualTo(9);
+    assertThat(rejoin(realm.two).committed(1)).isEqualTo(NONE);
   }
 
   @Test

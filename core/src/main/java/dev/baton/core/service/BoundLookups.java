@@ -17,13 +17,18 @@ import org.jspecify.annotations.Nullable;
  * If every consumer of a round started at the end, each of its members did. A member that has yet
  * to ask keeps its round open, and one that asks and does not fetch keeps it in doubt.
  *
- * <p>A consumer outside any group can take a slow member's place. That member's own look-up then
- * falls into no round, and casts doubt on the earlier ones.
+ * <p>A consumer outside any group can take a slow member's place, if it starts just then. That
+ * member's own look-up then falls into no round, and casts doubt on the earlier ones.
  */
 public final class BoundLookups {
   private static final long KEPT_MS = 60_000;
   private static final long SWEEP_MS = 1_000;
-  private static final int MAX_EVENTS = 64;
+
+  /** A member takes two, and they must last until its coordinator has asked. */
+  private static final int MAX_EVENTS = 4_096;
+
+  /** A later look-up may as well be another consumer's, while the member has yet to begin. */
+  private static final long PROMPT_MS = 5_000;
 
   /** A member was told, or a connection looked bounds up and then perhaps fetched. */
   private static final class Event {
@@ -115,16 +120,22 @@ public final class BoundLookups {
     boolean isKnown = false;
     boolean inOwnRound = false;
     int awaited = 0;
+    long toldAtMs = 0;
     long lowest = Long.MAX_VALUE;
     for (Event event : eventsOf(step)) {
       if (event.isTold) {
         awaited++;
+        toldAtMs = event.atMs;
         inOwnRound |= event.sender == step.getSender();
         isKnown |= inOwnRound;
         continue;
       }
-      if (inOwnRound || (isKnown && awaited == 0)) {
-        boolean atEnd = event.startsAtEnd(step.getAsksForOneBound());
+      // kafkajs cannot be slow to begin, and only its admin client asks for both bounds.
+      boolean isKafkajs = step.getAsksForOneBound();
+      boolean isAdmin = isKafkajs && event.askedForStart && event.end >= 0 && event.fetchedFrom < 0;
+      if (inOwnRound || (isKnown && awaited == 0 && !isAdmin)) {
+        boolean isLate = inOwnRound && !isKafkajs && event.atMs - toldAtMs > PROMPT_MS;
+        boolean atEnd = !isLate && event.startsAtEnd(isKafkajs);
         lowest = Math.min(lowest, atEnd ? event.end : ConsumerStarts.IN_DOUBT);
       }
       awaited = Math.max(0, awaited - 1);

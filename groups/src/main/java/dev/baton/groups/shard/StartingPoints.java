@@ -218,7 +218,10 @@ public final class StartingPoints {
       gather.then(() -> announce(() -> done.accept(positions)));
     }
 
-    /** A group that commits what it reads has read nothing where it has no commit. */
+    /**
+     * A group that commits what it reads has read nothing where it has no commit. An earlier
+     * generation's commit is a weak sign of that, as kafkajs's admin client joins to set offsets.
+     */
     private void resume(PartitionId partition, TopicEnds entry, Reply bounds) {
       if (!Replies.isOk(bounds)) {
         silent.add(partition);
@@ -226,8 +229,9 @@ public final class StartingPoints {
       }
       long end = LoggedEnds.endOf(entry, partition.index());
       boolean wasEmpty = end <= bounds.getStartOffset();
-      boolean commits =
-          entry.getCommitted() || isRecent(consumedAtMs, nameOf(group, partition.topic()));
+      boolean wasConsumed =
+          entry.getConsumed() || isRecent(consumedAtMs, nameOf(group, partition.topic()));
+      boolean commits = entry.getCommitted() || (wasEmpty && wasConsumed);
       if ((wasEmpty || LoggedEnds.isStart(entry, partition.index()))
           && (commits || bounds.getOffset() - end <= MAX_REPLAYED_RECORDS)) {
         positions.put(partition, Math.max(end, bounds.getStartOffset()));
@@ -255,16 +259,22 @@ public final class StartingPoints {
           watches.watch(members.apply(partition), partition, gather);
         }
       }
-      found.consumedTopics().forEach(topic -> onFirstCommit(group, topic));
+      found.consumedTopics().forEach(this::logConsumed);
       gather.then(done);
     }
 
     /** The member that has read the topic's commits may have asked before there was an entry. */
     private TopicEnds withCommits(EndsKey key) {
       if (isRecent(consumedAtMs, nameOf(group, key.topic()))) {
-        onFirstCommit(group, key.topic());
+        logConsumed(key.topic());
       }
       return ends.of(key);
+    }
+
+    private void logConsumed(int topic) {
+      if (ends.hasAny(topic, group)) {
+        ends.update(new EndsKey(topic, group, generation), it -> it.setConsumed(true));
+      }
     }
 
     /**
