@@ -55,7 +55,7 @@ final class AdminApis {
       Redirects redirects,
       Detours detours,
       Optional<KafkaSide> adopted) {
-    var topics = new TopicsApi(mirror, metadataCache, adopted);
+    var topics = new TopicsApi(mirror, metadataCache, adopted.map(kafka -> kafka::awaitTopics));
     var records = new DeleteRecordsApi(mirror, metadataCache, redirects);
     var configs = new ConfigsApi(mirror, metadataCache);
     apis.put(ApiKeys.CREATE_TOPICS, Api.of(2, 7, CreateTopicsRequestData.class, topics::create));

@@ -131,8 +131,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     this(false, PortSettings.of(Listener.open(ANY_PORT)), Optional.of(adopted));
   }
 
-  private FakeRealm(
-      boolean protocolLoopServesClients, PortSettings settings, Optional<KafkaSide> adopted) {
+  FakeRealm(boolean protocolLoopServesClients, PortSettings settings, Optional<KafkaSide> adopted) {
     loop = protocolLoopServesClients ? clientLoops.next() : new HaltingLoop();
 
     for (FakeBroker broker : List.of(old, fresh)) {

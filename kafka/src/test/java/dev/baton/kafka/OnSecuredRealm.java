@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Timeout;
 abstract class OnSecuredRealm {
   static final String PASSWORD = "correct horse";
 
-  private static final AccessChange ROOT = Credentials.setting("root", PASSWORD, true);
+  static final AccessChange ROOT = Credentials.setting("root", PASSWORD, true);
   private static final AccessChange ANN = Credentials.setting("ann", PASSWORD, false);
 
   @AutoClose final FakeRealm realm;
@@ -37,20 +37,22 @@ abstract class OnSecuredRealm {
   }
 
   OnSecuredRealm(long leaseMs) {
-    realm =
-        new FakeRealm(
-            new PortSettings(
-                List.of(
-                    new Listener(
-                        ListenerInfo.newBuilder()
-                            .setName(Listeners.DEFAULT)
-                            .addAllMechanisms(List.of("SCRAM-SHA-256", "SCRAM-SHA-512", "PLAIN"))
-                            .build(),
-                        FakeRealm.ANY_PORT,
-                        Listener.Authentication.SASL,
-                        null,
-                        null)),
-                leaseMs));
+    realm = new FakeRealm(withLogins(leaseMs));
+  }
+
+  static PortSettings withLogins(long leaseMs) {
+    return new PortSettings(
+        List.of(
+            new Listener(
+                ListenerInfo.newBuilder()
+                    .setName(Listeners.DEFAULT)
+                    .addAllMechanisms(List.of("SCRAM-SHA-256", "SCRAM-SHA-512", "PLAIN"))
+                    .build(),
+                FakeRealm.ANY_PORT,
+                Listener.Authentication.SASL,
+                null,
+                null)),
+        leaseMs);
   }
 
   @BeforeEach

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.Sender;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Status;
+import dev.baton.kafka.listener.PortSettings;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,10 +26,15 @@ import org.junit.jupiter.api.Test;
 class RelayedChangesTest {
   private final List<Sender> senders = new CopyOnWriteArrayList<>();
   private final CompletableFuture<ApiMessage> kafkasAnswer = new CompletableFuture<>();
-  private final FakeRealm realm = new FakeRealm(new Kafka());
+  private final FakeRealm realm =
+      new FakeRealm(
+          false,
+          OnSecuredRealm.withLogins(PortSettings.DEFAULT_LEASE_MS),
+          Optional.of(new Kafka()));
 
   @BeforeEach
   void adopt() {
+    realm.run(() -> realm.access.apply(OnSecuredRealm.ROOT));
     realm.beginAdoption();
   }
 
@@ -38,7 +45,7 @@ class RelayedChangesTest {
 
   @Test
   void theRelayCanTellThatItsClientHasHungUp() throws Exception {
-    try (var client = new RawClient(realm.old)) {
+    try (var client = logIn()) {
       client.send(new DeleteTopicsRequestData().setTopicNames(List.of("orders")), 5);
       realm.await(() -> !senders.isEmpty());
       assertThat(senders.getFirst().isWaiting()).isTrue();
@@ -68,8 +75,15 @@ class RelayedChangesTest {
     }
   }
 
-  private RawClient revokeWhileTheCatalogIsBehind() throws Exception {
+  private RawClient logIn() throws Exception {
     var client = new RawClient(realm.old);
+    var login = OnSecuredRealm.tryPlain(client, "\0root\0" + OnSecuredRealm.PASSWORD);
+    assertThat(login.errorCode()).isZero();
+    return client;
+  }
+
+  private RawClient revokeWhileTheCatalogIsBehind() throws Exception {
+    var client = logIn();
     var asked = new AtomicBoolean();
     client.send(
         new DeleteAclsRequestData()

@@ -5,7 +5,6 @@ import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
-import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.ReplicationFactor;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -51,11 +51,16 @@ public final class TopicsApi {
   /** Placing is done on the protocol loop, before the catalog can refuse anything. */
   private static final int MAX_REQUEST_PARTITIONS = 100_000;
 
+  /** An adopted Kafka, which must hear of new topics. */
+  public interface FormerCluster {
+    CompletableFuture<Boolean> awaitTopics(List<String> names);
+  }
+
   private final Mirror mirror;
   private final MetadataCache metadataCache;
-  private final Optional<KafkaSide> adopted;
+  private final Optional<FormerCluster> adopted;
 
-  public TopicsApi(Mirror mirror, MetadataCache metadataCache, Optional<KafkaSide> adopted) {
+  public TopicsApi(Mirror mirror, MetadataCache metadataCache, Optional<FormerCluster> adopted) {
     this.mirror = mirror;
     this.metadataCache = metadataCache;
     this.adopted = adopted;
