@@ -21,4 +21,4 @@ The simulator's stand-in does, and 4 of 60 seeds failed until it took the new co
 
 **What remains.** A retriable error that crosses an abort, as when a leader changes, can still hang it.
 
-**Test.** `SequenceGapsTest.librdkafkaRetriesNoBatchBehindAGapInATransaction` and `ProducerStoriesTest.aRefusalWaitsOutAParkedCopyOfItsBatch`.
+**Test.** `SequenceGapsTest.librdkafkaRetriesNoBatchBehindAGapInATransaction` and `ProducerStoriesTest.onlyAParkedCopyOfTheSameBatchPutsItsRefusalOff`.

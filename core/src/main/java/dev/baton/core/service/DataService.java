@@ -14,7 +14,6 @@ import dev.baton.core.model.AppendTimes;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Hot;
-import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.SplitBatches;
@@ -36,7 +35,6 @@ import dev.baton.core.state.DataContent;
 import dev.baton.core.state.ProducerTable;
 import dev.baton.core.state.StampedAhead;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Serves a user's partition: records, offsets and groups' commits. */
 final class DataService implements Service {
@@ -68,11 +66,7 @@ final class DataService implements Service {
   private final TransactionService transactions;
   private final OtherReaders otherReaders;
   private final BoundLookups lookups;
-
-  /** The catalog knows of a deleted topic of this name only by its idempotent producers. */
-  private boolean isKnownAsRecreated;
-
-  private int firstEpoch;
+  private final CommitEpochs epochs;
 
   private long maxMessageBytes = Long.MAX_VALUE;
 
@@ -117,6 +111,7 @@ final class DataService implements Service {
     this.retention = retention;
     this.otherReaders = new OtherReaders(host.scheduler());
     this.lookups = new BoundLookups(host.scheduler().nowMs());
+    this.epochs = new CommitEpochs(host, replica, clocks);
     this.log = new LogService(term);
     this.loadMeter = new LoadMeter(host, replica, term);
     this.outOfOrder =
@@ -131,8 +126,7 @@ final class DataService implements Service {
 
   void configure(Topic topic) {
     minInSync.configure(TopicSetting.minInSyncReplicas(topic));
-    isKnownAsRecreated = topic.getFormerProducersCount() > 0;
-    firstEpoch = topic.getFirstEpoch();
+    epochs.configure(topic);
     maxMessageBytes = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
   }
 
@@ -284,13 +278,10 @@ final class DataService implements Service {
 
   /** The batch's first copy may still be waiting for room, so the question waits behind it. */
   private void findRetry(Records records, Reply ifAbsent, Consumer<Reply> done) {
-    outOfOrder.afterCopiesOf(
-        records,
-        () ->
-            writes.whenRoomFor(
-                0,
-                () -> findRetry(records, term.lastIndex(), ifAbsent, done),
-                () -> done.accept(Replies.of(Status.NO_LEADER))));
+    writes.whenRoomFor(
+        0,
+        () -> findRetry(records, term.lastIndex(), ifAbsent, done),
+        () -> done.accept(Replies.of(Status.NO_LEADER)));
   }
 
   /** The batch may be among the entries that have yet to commit, up to that index. */
@@ -502,7 +493,7 @@ final class DataService implements Service {
 
   private void commit(Request request, Consumer<Reply> done) {
     Commit commit = request.getWrite().getCommit();
-    if (!commit.getDecided() && isOfDeletedTopic(commit)) {
+    if (!commit.getDecided() && epochs.isOfDeletedTopic(commit)) {
       refuseAsOfDeletedTopic(done);
       return;
     }
@@ -510,16 +501,20 @@ final class DataService implements Service {
         term.uncommittedBytes() - writes.bytesHeld() > MAX_UNCOMMITTED_BYTES
             ? CANNOT_KEEP_UP
             : groupBudget.admit(replica, commit);
-    if (refusal == null) {
-      log.handle(request, done);
-    } else {
+    if (refusal != null) {
       done.accept(refusal);
+    } else if (epochs.isCopied(commit)) {
+      Entry.Builder bare =
+          request.getWrite().toBuilder().setCommit(commit.toBuilder().setLeaderEpoch(-1));
+      log.handle(request.toBuilder().setWrite(bare).build(), done);
+    } else {
+      log.handle(request, done);
     }
   }
 
   /** A transaction's offset is judged now, as nothing may refuse it after the decision. */
   private void promise(Commit pending, Consumer<Reply> done) {
-    if (isOfDeletedTopic(pending)) {
+    if (epochs.isOfDeletedTopic(pending)) {
       refuseAsOfDeletedTopic(done);
     } else {
       done.accept(groupBudget.promise(replica, pending));
@@ -530,40 +525,6 @@ final class DataService implements Service {
   private void refuseAsOfDeletedTopic(Consumer<Reply> done) {
     Reply refusal = Replies.refused("the offset was read from a deleted topic of this name");
     term.barrier(Replies.then(_ -> done.accept(refusal), done));
-  }
-
-  /**
-   * A consumer that runs while its topic is created anew commits the old topic's position, with an
-   * epoch that this partition has not reached. So does an admin who copies offsets from elsewhere,
-   * but never as a member. Where the catalog knows the old topic's epochs, this one's start above.
-   */
-  private boolean isOfDeletedTopic(Commit commit) {
-    if (firstEpoch > 0) {
-      return hasPastEpoch(commit) && commit.getOffset() > 0;
-    }
-    return hasFutureEpoch(commit)
-        && (commit.getGeneration() > 0 || isKnownAsRecreated)
-        && IntStream.range(PartitionId.FIRST_USER_TOPIC, replica.id().topic())
-            .anyMatch(topic -> host.routes().isPurged(new PartitionId(topic, 0)));
-  }
-
-  private boolean hasPastEpoch(Commit commit) {
-    return commit.getLeaderEpoch() >= 0 && commit.getLeaderEpoch() < firstEpoch;
-  }
-
-  private boolean hasFutureEpoch(Commit commit) {
-    return commit.getLeaderEpoch() > replica.route().getLeaderEpoch();
-  }
-
-  /**
-   * An offset that was copied from another cluster comes with that cluster's epoch. Only a restart
-   * can have cut an epoch short, so otherwise a position past its epoch's end is such a copy.
-   */
-  private boolean hasForeignEpoch(Commit commit) {
-    EpochStart next = replica.state().data().epochStarts().after(commit.getLeaderEpoch());
-    return next != null
-        && commit.getOffset() > next.getOffset()
-        && commit.getLeaderEpoch() >= replica.route().getRestart().getLeaderEpoch();
   }
 
   private Reply withBounds(Reply reply, Request.Barrier asked) {
@@ -598,9 +559,7 @@ final class DataService implements Service {
             done.accept(reply);
           } else if (commits.fence(fence.getShard()) > fence.getShardEpoch()) {
             done.accept(Replies.of(Status.FENCED));
-          } else if (commit != null
-              && (hasFutureEpoch(commit) || hasPastEpoch(commit) || hasForeignEpoch(commit))) {
-            // Given that epoch, Java would drop all Metadata as out of date, or go back.
+          } else if (commit != null && epochs.misleads(commit)) {
             done.accept(
                 Reply.newBuilder().setCommit(commit.toBuilder().setLeaderEpoch(-1)).build());
           } else {

@@ -101,15 +101,6 @@ final class OutOfOrderBatches {
             .anyMatch(it -> it.records().getFirstSequence() == batch.getFirstSequence());
   }
 
-  /** Runs the step once the copies that are parked now have been appended or answered. */
-  void afterCopiesOf(Records batch, Runnable step) {
-    if (holdsCopyOf(batch)) {
-      host.scheduler().after(PARK_MS, step);
-    } else {
-      step.run();
-    }
-  }
-
   void answerOrPark(Records records, Reply reply, Consumer<Reply> done) {
     if (reply.getStatus() == Status.SEQUENCE_GAP) {
       park(records, reply, done);

@@ -273,7 +273,7 @@ class ProducerStoriesTest extends Stories {
 
   /** A retriable answer in its place hangs a transactional librdkafka. */
   @Test
-  void aRefusalWaitsOutAParkedCopyOfItsBatch() {
+  void onlyAParkedCopyOfTheSameBatchPutsItsRefusalOff() {
     start(Layout.of(3, 0), 1, _ -> {});
     var producer = new ScriptedProducer(scenario, partition);
     producer.store(0);
@@ -281,10 +281,7 @@ class ProducerStoriesTest extends Stories {
     scenario.runFor(20);
 
     assertThat(producer.findRetry(3).orElseThrow().getStatus()).isEqualTo(Status.REFUSED);
-    assertThat(producer.findRetry(2).orElseThrow().getStatus()).isEqualTo(Status.REFUSED);
-    producer.store(1);
-    scenario.runFor(500);
-    assertThat(scenario.readAll(partition)).hasSize(2);
+    assertThat(producer.findRetry(2).orElseThrow().getStatus()).isEqualTo(Status.NOT_YET);
   }
 
   @Test

@@ -17,8 +17,11 @@ import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -89,13 +92,35 @@ class RecreatedTopicStoriesTest extends Stories {
 
     assertThat(commit(NON_MEMBER, 7)).isEqualTo(Status.OK);
 
+    assertThat(stored().getOffset()).isEqualTo(100);
+    assertThat(stored().getLeaderEpoch()).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 26, -1", "0, 0, 0", "1, 26, 0"})
+  void soIsOneLongAfterARestartUnlessAConsumerMayHaveReadIt(int generation, int hours, int epoch) {
+    start(3, 0);
+    var producer = new ScriptedProducer(scenario, partition);
+    producer.store(0);
+    List<Machine> all = members();
+    all.forEach(Machine::kill);
+    all.forEach(Machine::start);
+    scenario.runFor(10_000);
+    producer.store(1);
+    all.forEach(it -> it.skewWallClock(hours * 3_600_000L));
+    scenario.runFor(3_000);
+
+    assertThat(commit(generation, 0)).isEqualTo(Status.OK);
+
+    assertThat(stored().getLeaderEpoch()).isEqualTo(epoch);
+  }
+
+  private Commit stored() {
     var read =
         Request.ReadCommit.newBuilder()
             .setGroup("billing")
             .setFence(Fence.newBuilder().setShardEpoch(1));
-    Commit stored = callLeader(Request.newBuilder().setReadCommit(read).build()).getCommit();
-    assertThat(stored.getOffset()).isEqualTo(100);
-    assertThat(stored.getLeaderEpoch()).isEqualTo(-1);
+    return callLeader(Request.newBuilder().setReadCommit(read).build()).getCommit();
   }
 
   private void replaceTopicBy(String name) {
