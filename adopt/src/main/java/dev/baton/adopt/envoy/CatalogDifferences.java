@@ -282,8 +282,10 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
     List<Credential> present = ours.getCredentialsList();
     boolean isNamed =
         KafkaSettings.superUsers(catalog.adoptedKafka().getPropertiesMap()).contains(name);
+    // Without ACLs the name means nothing, and a user would close every node that has no logins.
+    boolean hasAcls = configs.brokers().isEmpty() ? ours.getExternal() : configs.hasAuthorizer();
     // A user without a password exists only as an external one.
-    boolean isExternal = isNamed && name.equals(KafkaPrincipal.ANONYMOUS.getName());
+    boolean isExternal = hasAcls && isNamed && name.equals(KafkaPrincipal.ANONYMOUS.getName());
     boolean isSuper = isExternal || (isNamed && !wanted.isEmpty());
     if (Set.copyOf(present).equals(Set.copyOf(wanted)) && ours.getSuperUser() == isSuper) {
       return Optional.empty();

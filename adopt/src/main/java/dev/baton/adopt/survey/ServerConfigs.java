@@ -26,6 +26,10 @@ public record ServerConfigs(
     return !brokers.isEmpty() && !controllers.isEmpty();
   }
 
+  public boolean hasAuthorizer() {
+    return valuesOf("authorizer.class.name").stream().anyMatch(it -> !it.isBlank());
+  }
+
   /** Whether it is a default for topics that can be changed without a restart. */
   static boolean isDynamicDefault(String name) {
     return TOPIC_CONFIG_SYNONYMS.containsValue(name);

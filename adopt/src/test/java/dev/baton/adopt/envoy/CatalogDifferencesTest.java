@@ -181,11 +181,23 @@ class CatalogDifferencesTest {
   }
 
   @Test
+  void anonymousIsNoUserIfKafkaHasNoAuthorizer() {
+    sides.brokerConfigs.put("authorizer.class.name", "");
+    sides.adopted.putProperties("super.users", "User:admin;User:ANONYMOUS");
+
+    assertThat(next()).isEmpty();
+  }
+
+  @Test
   void anonymousIsASuperUserWhileKafkaSaysSo() {
+    sides.brokerConfigs.put(
+        "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
     sides.adopted.putProperties("super.users", "User:ANONYMOUS");
     changeAccess();
     assertThat(sides.access.user("ANONYMOUS").getSuperUser()).isTrue();
     assertThat(next()).isEmpty();
+    assertThat(new CatalogDifferences(sides.view(), ServerConfigs.UNKNOWN, sides, 3).next())
+        .isEmpty();
 
     sides.adopted.putProperties("super.users", "User:other");
     changeAccess();
