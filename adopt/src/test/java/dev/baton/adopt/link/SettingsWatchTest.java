@@ -78,6 +78,19 @@ class SettingsWatchTest {
   }
 
   @Test
+  void aFileWithNoLoginTakesSuperUsersAwayToo() throws IOException {
+    String kept =
+        "bootstrap.servers=127.0.0.1:1\nbootstrap.controllers=127.0.0.1:2\nsuper.users=User:broker";
+    Files.writeString(file(), kept + ";User:root");
+    Map<String, String> ofCatalog = publicPart();
+    Files.writeString(file(), kept);
+
+    assertThat(watch.poll(ofCatalog)).isPresent();
+
+    assertThat(watch.withoutDemoted(ofCatalog)).containsEntry("super.users", "User:broker");
+  }
+
+  @Test
   void aMissingFileIsNamed() throws IOException {
     Map<String, String> ofCatalog = write("password=\"first\";");
     Files.delete(file());
@@ -100,6 +113,10 @@ class SettingsWatchTest {
         sasl.jaas.config=%s required username="broker" %s
         """
             .formatted(ScramLoginModule.class.getName(), endOfLogin));
+    return publicPart();
+  }
+
+  private Map<String, String> publicPart() throws IOException {
     return AdoptedProperties.publicPart(
         Utils.propsToStringMap(Utils.loadProps(file().toString())), file().toString());
   }

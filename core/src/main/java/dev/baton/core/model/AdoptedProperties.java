@@ -11,18 +11,19 @@ import java.util.TreeSet;
  * in the operator's file, which each node reads for itself.
  */
 public final class AdoptedProperties {
-  /** Names the file that has the other properties, if there are any. */
+  /** Names the file, if it has other properties, or super users that it may later take away. */
   public static final String FILE = "properties.file";
 
+  private static final String SUPER_USERS = "super.users";
   private static final Set<String> PUBLIC =
-      Set.of(FILE, "bootstrap.servers", "bootstrap.controllers", "super.users");
+      Set.of(FILE, "bootstrap.servers", "bootstrap.controllers", SUPER_USERS);
 
   private AdoptedProperties() {}
 
   /** {@code all} are the properties in the file. */
   public static Map<String, String> publicPart(Map<String, String> all, String file) {
     var part = new TreeMap<>(all);
-    if (part.keySet().retainAll(PUBLIC)) {
+    if (part.keySet().retainAll(PUBLIC) || part.containsKey(SUPER_USERS)) {
       part.put(FILE, file);
     }
     return part;
