@@ -252,6 +252,19 @@ class LateTransactionRequestTest extends TransactionFixture {
   }
 
   @Test
+  void aPartOfItsLateOffsetsIsNoRetryOfThem() {
+    var producer = start(false).on(Connection.ofKafkajs(realm.one));
+    var late = producer.on(Connection.ofKafkajs(realm.two));
+    producer.offsetsVersion = 1;
+    late.offsetsVersion = 1;
+    abortAndBegin(producer);
+
+    succeeds(client.await(late.sendOffsets(Connection.Member.NONE, 10, 2)));
+
+    assertThat(offsetAlone(producer, 10)).isEqualTo(Errors.INVALID_TXN_STATE);
+  }
+
+  @Test
   void kafkajsMayRetryItsOffsetsAndSendMoreAfterAnAbort() {
     var producer = start(false).on(Connection.ofKafkajs(realm.one));
     producer.offsetsVersion = 1;

@@ -6,6 +6,7 @@ import dev.baton.core.proto.Transaction;
 import dev.baton.groups.request.TransactionCalls;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
@@ -114,7 +115,18 @@ final class TransactionalProducer {
 
   /** Only the TxnOffsetCommit. */
   CompletableFuture<Errors> sendOffset(Connection.Member member, long offset) {
-    var offsets = List.of(new TxnOffsetCommitRequestPartition().setCommittedOffset(offset));
+    return sendOffsets(member, offset, 1);
+  }
+
+  CompletableFuture<Errors> sendOffsets(Connection.Member member, long offset, int partitions) {
+    var offsets =
+        IntStream.range(0, partitions)
+            .mapToObj(
+                it ->
+                    new TxnOffsetCommitRequestPartition()
+                        .setPartitionIndex(it)
+                        .setCommittedOffset(offset))
+            .toList();
     var request =
         new TxnOffsetCommitRequestData()
             .setTransactionalId(id)

@@ -8,8 +8,11 @@ final class ReadTimer {
   /** Reads start in order, so under mere load the oldest one changes far more often. */
   private static final long HUNG_AFTER_MS = 4_000;
 
-  /** A disk that has answered within this time is slow, and may have the only copy. */
-  private static final long SLOWEST_READ_MS = 15_000;
+  /**
+   * A disk that has answered within this time is slow, and may have the only copy. It is twice as
+   * long as any client waits for a fetch by default.
+   */
+  private static final long SLOWEST_READ_MS = 120_000;
 
   /** Covers the pause before a reader that got nothing asks again. */
   private static final long PATIENT_FOR_MS = 30_000;

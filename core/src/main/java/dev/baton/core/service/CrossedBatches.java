@@ -34,6 +34,9 @@ final class CrossedBatches {
     /** Bounded by the requests that connections may have in flight. */
     final List<Held> held = new ArrayList<>();
 
+    /** Another producer has the same client id, and the retries wait for its answers. */
+    boolean isShared;
+
     int arrived;
     Scheduler.Timer limit = () -> {};
 
@@ -74,15 +77,15 @@ final class CrossedBatches {
   void admit(Request batch, Runnable write) {
     int id = batch.getWriter();
     Writer writer = batch.hasWriter() ? writers.get(id) : null;
-    if (writer == null) {
+    int checksum = batch.getWrite().getRecords().getChecksum();
+    if (writer == null || (writer.isShared && !writer.expected.contains(checksum))) {
       write.run();
       return;
     }
     if (writer.held.isEmpty()) {
       writer.limit.cancel();
-      writer.limit = scheduler.after(LONGEST_HOLD_MS, () -> release(id));
+      writer.limit = scheduler.after(LONGEST_HOLD_MS, () -> endHold(id, writer));
     }
-    int checksum = batch.getWrite().getRecords().getChecksum();
     writer.held.add(new Held(checksum, write));
     if (writer.expected.contains(checksum) && ++writer.arrived == writer.expected.size()) {
       release(id);
@@ -91,6 +94,18 @@ final class CrossedBatches {
 
   void releaseAll() {
     List.copyOf(writers.keySet()).forEach(this::release);
+  }
+
+  private void endHold(int id, Writer writer) {
+    if (writer.arrived > 0) {
+      release(id);
+      return;
+    }
+    List<Held> others = List.copyOf(writer.held);
+    writer.held.clear();
+    writer.isShared = true;
+    writer.limit = scheduler.after(EXPECTED_FOR_MS, () -> release(id));
+    others.forEach(batch -> batch.write().run());
   }
 
   private void release(int id) {

@@ -241,9 +241,13 @@ public final class TransactionalCommits {
         held.put(offset.getPartition(), offset.getCommit().getOffset());
       }
     }
-    return job.offsets().stream()
-        .allMatch(
-            it -> Objects.equals(held.get(it.partition().packed()), it.offset().committedOffset()));
+    // A part of them may be all that this transaction has done again of the aborted one's work.
+    return job.offsets().size() == held.size()
+        && job.offsets().stream()
+            .allMatch(
+                it ->
+                    Objects.equals(
+                        held.get(it.partition().packed()), it.offset().committedOffset()));
   }
 
   /** Whether the producer has aborted a transaction, and the row has noted no later one. */

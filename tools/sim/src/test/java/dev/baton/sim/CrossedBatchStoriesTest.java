@@ -38,6 +38,21 @@ class CrossedBatchStoriesTest extends Stories {
     assertThat(offsets.values()).containsExactly(1L, 2L, 0L);
   }
 
+  /** A port lets the retries through only once their namesake's batches have been answered. */
+  @Test
+  void aNamesakeThatComesFirstDoesNotMakeTheLeaderForgetTheOrder() {
+    ScriptedProducer producer = crossAClose();
+    var namesake = new ScriptedProducer(scenario, partition);
+
+    send(namesake, WRITER, 8);
+    scenario.runFor(1_500);
+    send(producer, WRITER, 2, 1);
+    send(namesake, WRITER, 9);
+    send(producer, WRITER, 0);
+
+    assertThat(offsets.values()).containsExactly(2L, 3L, 4L, 0L, 1L);
+  }
+
   private ScriptedProducer crossAClose() {
     start(3, 0);
     var producer = new ScriptedProducer(scenario, partition);

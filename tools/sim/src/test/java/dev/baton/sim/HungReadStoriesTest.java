@@ -8,6 +8,8 @@ import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk whose writes work, and whose reads do not return. */
 class HungReadStoriesTest extends Stories {
@@ -56,15 +58,16 @@ class HungReadStoriesTest extends Stories {
     assertThat(members()).allMatch(it -> it.process().store().firstMissing(partition, 0) > 0);
   }
 
-  @Test
-  void aSlowDiskWithTheOnlyCopyIsWaitedForTheSecondTime() {
+  @ParameterizedTest
+  @ValueSource(ints = {6_000, 25_000})
+  void aSlowDiskWithTheOnlyCopyIsWaitedForTheSecondTime(int readMs) {
     storeInFiles(1, 0);
-    leader().drive().slowDownReads(6_000);
+    leader().drive().slowDownReads(readMs);
 
     ReadMemory givenUp = read(leader());
-    scenario.runFor(8_000);
+    scenario.runFor(readMs + 2_000);
     read(leader());
-    scenario.runFor(8_000);
+    scenario.runFor(readMs + 2_000);
 
     assertThat(answers).map(it -> it.batches().isEmpty()).containsExactly(true, false);
     assertThat(givenUp.usedBytes()).as("taken after its loan had ended").isZero();
