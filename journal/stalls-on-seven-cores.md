@@ -91,3 +91,14 @@ explains the worst of them (`AdminFindingsTest`). The widest range of any readin
 At first one clock's drift was enough, though one wrong clock must make no message early. Now two must show it (`NodeClocksTest`).
 
 No message was early in the runs above, which had one clock. That fits drift as the cause of the 92 in [the large run](../docs/performance.md#northwind), but only a repeat can show it.
+
+## `stress-kill` on 32 quiet cores
+
+Six nodes moved to nine at `--scale 0.1 --rate 60000`, with heaps of 2 GB and `LIMIT_SECONDS=130`. The commits took turns, each with its own load. No run had a violation.
+
+| Commit | Worst wait, s | Released after, s |
+|---|---|---|
+| 7a67c960 | 16.2, 8.8, 19.1 | 62, 56, 59 |
+| 659b7cb5 | 19.7, 4.5, 14.2 | Not in 130, 78, 106 |
+
+So the long wait repeats, and the limit on waits did not end it. In five of these runs the slowest write waited at sources.

@@ -12,7 +12,7 @@ Fetch's own rule is gone. `status` names the node, and suggests no write-off mea
 
 A timeout at the asker was suggested. It would double the copies on a full link, and leave the node's own readers waiting.
 
-**Cost.** A follower's consumers wait 4 s for a hung read, not 1 s. On a disk that is merely slow, the first read of over 4 s is lost, and later ones get 15 s. One that is slower still serves nothing.
+**Cost.** A follower's consumers wait 4 s for a hung read, not 1 s. On a disk that is merely slow, the first read of over 4 s is lost, and later ones get [2 minutes](slow-disk-never-served.md). One that is slower still serves nothing.
 A node's own checks and compaction still wait for its disk, and its peers wait for a node of an earlier release.
 
 **Test.** `HungReadStoriesTest`.

@@ -5,16 +5,13 @@
 **How it showed.** With one record in 40 over the limit, the good records of idempotent franz-go 1.18.1 waited 4 to 10 s, in 4 runs of 4. On Kafka 4.4
 none did.
 
-**Cause.** After a refusal it gives up the batches behind, and uses their sequences again. A new batch that meets a bar or a parked copy must be
-retried, and franz-go does so only after a refresh, of which it allows one in 5 s.
+**Cause.** After a refusal it gives up the batches behind, and uses their sequences again. A new batch that meets a bar must be retried, and franz-go
+does so only after a refresh, of which it allows one in 5 s.
 
-**Fix.** Such an answer has a hint to the same node, which makes it retry at once. A refusal waits out a parked copy of its batch. The tester's load
-then had no stall (one run).
+**Fix.** Such an answer has a hint to the same node, which makes it retry at once. The tester's load then had no stall, in 2 runs of 2.
 
-**Cost.** That refusal can take 100 ms longer.
+**Test.** `SheddingTest.pointsFranzGoBackHereWithABatchThatIsOutOfTurn`.
 
-**Test.** `SheddingTest.pointsFranzGoBackHereWithABatchThatIsOutOfTurn`, and `ProducerStoriesTest.aRefusalWaitsOutAParkedCopyOfItsBatch`, which
-replaces a test that expected the retriable answer.
-
-**Wrong guesses.** Each half of the fix changed nothing at first. A trace of the answers showed a third with no hint: franz-go greets only on its
-first connection to a node, and the others are taken for kafka-python. Whether the second half is needed by itself was not measured.
+**Wrong guesses.** The hint changed nothing at first, so a refusal was made to wait out a parked copy of its batch. That did not help, failed a story,
+and was taken back. A trace of the answers then showed a quarter with no hint: franz-go greets only on its first connection to a node, and the others
+are taken for kafka-python.

@@ -57,7 +57,9 @@ public final class ClientTrust implements X509TrustManager {
    */
   private List<X509Certificate> standing(List<X509Certificate> all) {
     var standing = new ArrayList<>(all);
-    List<X509Certificate> fallen = all.stream().filter(this::isRevoked).toList();
+    // A root is withdrawn from the file. An entry with its number may mean one of its clients.
+    List<X509Certificate> fallen =
+        all.stream().filter(it -> isRevoked(it) && !isSignedBy(it, it)).toList();
     while (standing.removeAll(fallen)) {
       List<X509Certificate> signers = fallen;
       fallen =

@@ -61,6 +61,12 @@ class ClientTrustTest {
     assertAdmitted(List.of(crossed, next), crossed, List.of(crossed, next));
   }
 
+  /** openssl can give a client the serial number of its root. */
+  @Test
+  void aRootOutlivesAnEntryWithItsOwnSerialNumber() throws Exception {
+    assertAdmitted(List.of(root), root, List.of(root));
+  }
+
   @Test
   void theOnlyAuthorityCanBeRevoked() throws Exception {
     assertAdmitted(List.of(team), team, List.of());
