@@ -14,4 +14,4 @@ kafka-go's `Client` does not name itself. Java's and librdkafka's 0 is a real ep
 **Cost.** A Go consumer that runs while its topic is recreated can commit its old position if that had epoch 0, as on Kafka.
 An optional field between nodes.
 
-**Test.** `CommitTest.anEpochOfZeroIsNoneIfItMayBeADefault`.
+**Test.** `CommitTest.inARecreatedTopicAnEpochOfZeroIsNoneIfItMayBeADefault`.

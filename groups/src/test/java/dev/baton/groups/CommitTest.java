@@ -351,9 +351,13 @@ final class CommitTest extends RealmFixture {
     assertThat(client.committed()).isEqualTo(-1);
   }
 
-  /** It would pass for the epoch of a deleted topic, or for one that a restart has cut short. */
+  /** The partition would refuse that epoch, as one of the deleted topic. */
   @Test
-  void anEpochOfZeroIsNoneIfItMayBeADefault() {
+  void inARecreatedTopicAnEpochOfZeroIsNoneIfItMayBeADefault() {
+    assertThat(storedForZero(Connection.ofSarama(realm.one), 1)).isZero();
+    realm.topics.put(TOPIC, orders.toBuilder().setFirstEpoch(1).build());
+    realm.topic("other", 1);
+
     assertThat(storedForZero(Connection.ofSarama(realm.one), 2)).isEqualTo(-1);
     assertThat(storedForZero(new Connection(realm.one), 3)).isEqualTo(-1);
     assertThat(storedForZero(Connection.ofLibrdkafka(realm.one), 4)).isZero();

@@ -95,7 +95,7 @@ public final class OffsetWriter {
           batch
               .add(topic, offset.partitionIndex(), result::setErrorCode)
               .setOffset(offset.committedOffset())
-              .setLeaderEpoch(meantEpoch(pending.origin(), offset.committedLeaderEpoch()))
+              .setLeaderEpoch(meantEpoch(pending.origin(), topic, offset.committedLeaderEpoch()))
               .setMetadata(metadata);
         }
       }
@@ -148,9 +148,9 @@ public final class OffsetWriter {
         : broker.catalog().topic(asked.name());
   }
 
-  /** A 0 would pass for a position in a deleted topic, or from before a restart. */
-  static int meantEpoch(Origin origin, int epoch) {
-    return epoch == 0 && origin.getEpochDefaultsToZero() ? -1 : epoch;
+  /** A recreated topic's partitions would take a 0 for a position in the deleted topic. */
+  static int meantEpoch(Origin origin, Topic topic, int epoch) {
+    return epoch == 0 && topic.getFirstEpoch() > 0 && origin.getEpochDefaultsToZero() ? -1 : epoch;
   }
 
   static Errors unknown(PendingRequest pending, @Nullable Topic topic) {

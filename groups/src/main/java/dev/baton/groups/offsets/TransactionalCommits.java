@@ -378,7 +378,7 @@ public final class TransactionalCommits {
         .setGroup(job.request().groupId())
         .setGeneration(Math.max(0, job.request().generationIdOrMemberEpoch()))
         .setOffset(asked.offset().committedOffset())
-        .setLeaderEpoch(OffsetWriter.meantEpoch(job.pending().origin(), epoch))
+        .setLeaderEpoch(OffsetWriter.meantEpoch(job.pending().origin(), asked.topic(), epoch))
         .setMetadata(metadataOf(asked.offset()));
   }
 
