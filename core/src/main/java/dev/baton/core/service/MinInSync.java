@@ -54,7 +54,9 @@ final class MinInSync {
     } else if (batch.hasProducerId()) {
       copies.await(wanted(), false, answer(outcome, done));
     } else {
-      var plain = new UnconfirmedBatch(host.scheduler(), calls, partition, answer(outcome, done));
+      Consumer<Boolean> counted =
+          met -> done.accept(met ? outcome : shortfall(Status.MAY_BE_STORED));
+      var plain = new UnconfirmedBatch(host.scheduler(), calls, partition, counted);
       copies.await(wanted(), false, plain::onCounted);
     }
   }

@@ -26,7 +26,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Topics that are created with a min.insync.replicas above a majority. */
 class MinInSyncStoriesTest extends OperatorStories {
@@ -116,15 +115,12 @@ class MinInSyncStoriesTest extends OperatorStories {
     create(scenario.anyServer(), 3, 3);
 
     follower(0).pause();
-    Collection<Reply> replies = writePlainBatches(1, 11_000);
+    Collection<Reply> replies = writePlainBatches(1, 21_000);
 
-    assertThat(replies).extracting(Reply::getStatus).containsExactly(Status.TOO_FEW_COPIES);
+    assertThat(replies).extracting(Reply::getStatus).containsExactly(Status.MAY_BE_STORED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first copy has committed, and its retry has no sequence",
-      withExceptions = AssertionError.class)
   void norIsItStoredTwiceWhenItsProducerRetries() {
     start(3, 0);
     create(scenario.anyServer(), 3, 3);
