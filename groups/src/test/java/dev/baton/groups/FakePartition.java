@@ -26,7 +26,7 @@ final class FakePartition {
     } else if (request.getWrite().hasBegin()) {
       return Replies.of(transactions.begin(request.getWrite().getBegin().getTransaction()));
     } else if (request.getWrite().hasMarker()) {
-      return Replies.of(transactions.mark(request.getWrite().getMarker()));
+      return transactions.mark(request.getWrite().getMarker());
     }
     return request.hasReadCommit()
         ? read(request.getReadCommit())

@@ -1,6 +1,7 @@
 package dev.baton.groups;
 
 import dev.baton.core.proto.Marker;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Transaction;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ final class FakeTransactions {
   /** The first marker of each transaction. */
   final List<Marker> markers = new ArrayList<>();
 
+  boolean hasRecords;
+
   Status begin(Transaction transaction) {
     if (hasEnded(transaction)) {
       return Status.NOT_IN_TRANSACTION;
@@ -24,12 +27,13 @@ final class FakeTransactions {
     return current.equals(transaction) ? Status.OK : Status.AWAITS_MARKER;
   }
 
-  Status mark(Marker marker) {
+  Reply mark(Marker marker) {
     open.remove(marker.getTransaction().getProducerId(), marker.getTransaction());
-    if (!hasEnded(marker.getTransaction())) {
+    boolean isFirst = !hasEnded(marker.getTransaction());
+    if (isFirst) {
       markers.add(marker);
     }
-    return Status.OK;
+    return Reply.newBuilder().setEndedEmpty(isFirst && !hasRecords).build();
   }
 
   /** Whether each committed. */

@@ -2,7 +2,11 @@ package dev.baton.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.baton.core.model.TransactionRows;
 import dev.baton.core.proto.Request;
+import dev.baton.groups.proto.TransactionRow;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -272,6 +276,25 @@ class LateTransactionRequestTest extends TransactionFixture {
 
     succeeds(offsetAlone(producer, 50));
     succeeds(offsetAlone(producer, 50));
+    shard.handOff(realm.two);
+    succeeds(producer.addOffsets());
+    succeeds(offsetAlone(producer, 60));
+
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(60);
+  }
+
+  @Test
+  void itsOffsetsAreNotRefusedByACountThatAnEarlierReleaseLeftShort()
+      throws InvalidProtocolBufferException {
+    var producer = start(false).on(Connection.ofKafkajs(realm.one));
+    producer.offsetsVersion = 1;
+    abortAndBegin(producer);
+    succeeds(offsetAlone(producer, 50));
+    ByteString key = TransactionRows.IDS_PREFIX.concat(ByteString.copyFromUtf8(producer.id));
+    var row = TransactionRow.parseFrom(shard.state.get(key)).toBuilder();
+    shard.state.put(key, row.clearOffsetsAnnounced().clearCountedRequest().build().toByteString());
+
     shard.handOff(realm.two);
     succeeds(producer.addOffsets());
     succeeds(offsetAlone(producer, 60));

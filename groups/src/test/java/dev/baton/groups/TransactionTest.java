@@ -26,12 +26,50 @@ class TransactionTest extends TransactionFixture {
     var producer = start(false);
     failToAdd(producer);
 
-    realm.clock.advance(3L * TransactionalProducer.TIMEOUT_MS);
+    realm.clock.advance(TransactionalProducer.TIMEOUT_MS + 2_000);
+    assertThat(state()).isEqualTo("CompleteAbort");
+    assertThat(partition(1).open).isEmpty();
+
+    realm.clock.advance(2L * TransactionalProducer.TIMEOUT_MS);
+    shard.handOff(realm.two);
     succeeds(producer.add(orders, 0));
     realm.clock.advance(TransactionalProducer.TIMEOUT_MS / 2);
 
     succeeds(producer.commit());
+    assertThat(outcomes(0)).containsExactly(false, true);
+  }
+
+  @Test
+  void theNextTransactionHasItsWholeTimeout() {
+    var producer = start(false);
+    failToAdd(producer);
+
+    realm.clock.advance(TransactionalProducer.TIMEOUT_MS * 3L / 4);
+    succeeds(producer.add(orders, 0));
+    realm.clock.advance(TransactionalProducer.TIMEOUT_MS * 3L / 4);
+
+    succeeds(producer.commit());
     assertThat(outcomes(0)).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProducerThatHasWrittenUnnoticedAfterAFailedAddCommitsNoRest(boolean handsOff) {
+    var producer = start(false);
+    failToAdd(producer);
+    partition(1).hasRecords = true;
+    realm.downIndex = 1;
+
+    realm.clock.advance(TransactionalProducer.TIMEOUT_MS + 2_000);
+    if (handsOff) {
+      shard.handOff(realm.two);
+    }
+    assertThat(producer.add(orders, 0)).isNotEqualTo(Errors.NONE);
+    realm.downIndex = -1;
+
+    assertThat(outcomes(1)).containsExactly(false);
+    assertThat(producer.add(orders, 0)).isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(producer.commit()).isEqualTo(Errors.PRODUCER_FENCED);
   }
 
   @ParameterizedTest

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a transaction's batches and markers do to a partition's records and its schedule. */
 public record TransactionFold(DataContent data) {
+  private static final Reply ENDED_EMPTY = Reply.newBuilder().setEndedEmpty(true).build();
+
   /**
    * Folds in a batch that has its offset already, and no entry, by its Kafka header alone. Such
    * batches must come in order: a marker just after it is added to the records, and any other just
@@ -96,6 +98,7 @@ public record TransactionFold(DataContent data) {
   }
 
   Reply mark(Marker marker, int leaderEpoch, BatchSink store) {
+    boolean isEmpty = data.transactions().hasWrittenNothing(marker.getTransaction());
     Ongoing ended = data.transactions().end(marker);
     if (ended != null) {
       long offset =
@@ -110,7 +113,7 @@ public record TransactionFold(DataContent data) {
     if (marker.hasTableBytes()) {
       data.transactions().shrinkTo(marker.getTableBytes());
     }
-    return Replies.OK;
+    return isEmpty ? ENDED_EMPTY : Replies.OK;
   }
 
   private long append(Marker marker, int leaderEpoch, BatchSink store) {

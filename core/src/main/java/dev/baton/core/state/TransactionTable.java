@@ -120,6 +120,12 @@ public final class TransactionTable {
     return ongoing == null || (!ongoing.hasFirstOffset() && ongoing.getWithheldCount() == 0);
   }
 
+  /** False once it has ended, as nothing then shows what it had written. */
+  boolean hasWrittenNothing(Transaction name) {
+    long id = name.getProducerId();
+    return !hasEnded(name, ended.get(id)) && isEmpty(id);
+  }
+
   boolean hasRecords(long producerId) {
     return requireNonNull(open.get(producerId)).hasFirstOffset();
   }

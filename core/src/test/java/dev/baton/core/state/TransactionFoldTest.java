@@ -68,6 +68,22 @@ class TransactionFoldTest {
   }
 
   @Test
+  void onlyItsFirstMarkerCanSayThatATransactionWasEmpty() {
+    begin(name(1, 0, 1));
+    write(batch(name(2, 0, 0), 0));
+    write(scheduling(name(3, 0, 0), 0, 5_000));
+
+    assertThat(List.of(name(1, 0, 1), name(4, 0, 1))).allMatch(this::endsEmpty);
+    assertThat(List.of(name(2, 0, 0), name(2, 0, 0), name(3, 0, 0))).noneMatch(this::endsEmpty);
+  }
+
+  private boolean endsEmpty(Transaction name) {
+    return new TransactionFold(state.data())
+        .mark(marker(name, false), 0, (_, _) -> {})
+        .getEndedEmpty();
+  }
+
+  @Test
   void aMarkerTakesNoOffsetWhereItsTransactionHasNoRecords() {
     begin(name(1, 0, 1));
     end(name(1, 0, 1), false);

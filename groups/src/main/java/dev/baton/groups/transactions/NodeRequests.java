@@ -100,9 +100,8 @@ final class NodeRequests {
   }
 
   private static Reply enrolledIn(TransactionRow row) {
-    return new Answer(
-            Errors.NONE, row.getSerial(), row.getAbortedSerial(), row.getOffsetsAnnounced())
-        .toReply();
+    int announced = Transactions.isCounted(row) ? row.getOffsetsAnnounced() : 0;
+    return new Answer(Errors.NONE, row.getSerial(), row.getAbortedSerial(), announced).toReply();
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.baton.groups.transactions;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
@@ -30,42 +31,46 @@ public final class OwedCalls {
   }
 
   /** Repeats the call until it is owed no longer, or the term ends and leaves it to the next. */
-  void send(PartitionId partition, Request request, Runnable done) {
+  void send(PartitionId partition, Request request, Consumer<Reply> done) {
     send(partition, request, FIRST_PAUSE_MS, done);
   }
 
-  private void send(PartitionId partition, Request request, long pauseMs, Runnable done) {
+  private void send(PartitionId partition, Request request, long pauseMs, Consumer<Reply> done) {
     if (log.isEnded()) {
       return;
     }
-    attempt(
+    long nextMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
+    Runnable again = () -> send(partition, request, nextMs, done);
+    broker.call(
         partition,
         request,
-        isSettled -> {
-          if (isSettled) {
-            done.run();
-          } else {
-            long nextMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
-            broker.scheduler().after(pauseMs, () -> send(partition, request, nextMs, done));
-          }
-        });
+        reply ->
+            judge(
+                partition,
+                reply,
+                isSettled -> {
+                  if (isSettled) {
+                    done.accept(reply);
+                  } else {
+                    broker.scheduler().after(pauseMs, again);
+                  }
+                }));
   }
 
   /** Makes the call once, and says whether it is owed no longer. */
   public void attempt(PartitionId partition, Request request, Consumer<Boolean> done) {
-    broker.call(
-        partition,
-        request,
-        reply -> {
-          switch (reply.getStatus()) {
-            case OK, SUPERSEDED -> done.accept(true);
-            case REFUSED -> {
-              warn(partition, reply.getReason());
-              done.accept(false);
-            }
-            default -> confirmAbsence(partition, done);
-          }
-        });
+    broker.call(partition, request, reply -> judge(partition, reply, done));
+  }
+
+  private void judge(PartitionId partition, Reply reply, Consumer<Boolean> done) {
+    switch (reply.getStatus()) {
+      case OK, SUPERSEDED -> done.accept(true);
+      case REFUSED -> {
+        warn(partition, reply.getReason());
+        done.accept(false);
+      }
+      default -> confirmAbsence(partition, done);
+    }
   }
 
   private void warn(PartitionId partition, String reason) {

@@ -297,7 +297,11 @@ final class ProducerRequests {
         && !RequestOrder.isRepeat(pending, row.getRequest())) {
       next.setOffsetsAnnounced(next.getOffsetsAnnounced() + 1);
     }
-    rows.put(id, next.setRequest(order.accept(pending)).build());
+    next.setRequest(order.accept(pending));
+    if (!Transactions.isOpen(row) || Transactions.isCounted(row)) {
+      next.setCountedRequest(next.getRequest());
+    }
+    rows.put(id, next.build());
     return Transactions.nameOf(id, next);
   }
 

@@ -12,6 +12,7 @@ import dev.baton.core.model.TransactionRows;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Marker;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Transaction;
 import dev.baton.groups.proto.ServedTime;
@@ -22,6 +23,7 @@ import dev.baton.groups.proto.TransactionRow.Producer;
 import dev.baton.groups.proto.TransactionRowOrBuilder;
 import dev.baton.groups.request.TransactionCalls;
 import dev.baton.groups.shard.ShardLog;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -50,6 +52,9 @@ final class Transactions {
 
   /** A producer with this many transactions that await their markers can begin no more. */
   private static final int MAX_OWED = 16;
+
+  /** How long an abort waits for this node to have a producer id to give. */
+  private static final long ID_RETRY_MS = 1_000;
 
   private static final RowTable.Kind<TransactionRow> ROWS =
       new RowTable.Kind<>(
@@ -130,10 +135,31 @@ final class Transactions {
 
   /**
    * Whether its producer has had only errors for the open transaction. It may then never end it, as
-   * kafkajs does not, and its next one takes this one's place. So the timeout does not run.
+   * kafkajs does not, and its next one takes this one's place.
    */
   static boolean isUnknownToProducer(TransactionRow row) {
-    return isOpen(row) && row.hasFailedOpening() && row.getFailedOpening().equals(row.getRequest());
+    return isOpen(row) && hasOnlyFailed(row);
+  }
+
+  private static boolean hasOnlyFailed(TransactionRow row) {
+    return row.hasFailedOpening() && row.getFailedOpening().equals(row.getRequest());
+  }
+
+  /**
+   * Whether such a transaction has timed out, and awaits its markers. Its producer keeps its epoch
+   * only if they all find it empty. One that had written in spite of the error would otherwise
+   * commit the rest, so it can begin nothing meanwhile.
+   */
+  private static boolean isBeingWithdrawn(TransactionRow row) {
+    return !isOpen(row)
+        && hasOnlyFailed(row)
+        && row.getProducer().equals(producerOf(row.getLast().getTransaction()))
+        && row.getOwedList().stream().anyMatch(it -> it.getMarker().equals(row.getLast()));
+  }
+
+  /** Whether no earlier release has taken a request of the open transaction, uncounted. */
+  static boolean isCounted(TransactionRow row) {
+    return row.hasCountedRequest() && row.getCountedRequest().equals(row.getRequest());
   }
 
   static Producer producer(long id, int epoch) {
@@ -172,7 +198,7 @@ final class Transactions {
 
   /** Whether new participants must wait for markers to commit, or for the shard to have room. */
   boolean mustWait(TransactionRow row) {
-    return row.getOwedCount() >= MAX_OWED || !rows.hasRoomToGrow();
+    return row.getOwedCount() >= MAX_OWED || isBeingWithdrawn(row) || !rows.hasRoomToGrow();
   }
 
   /**
@@ -312,11 +338,18 @@ final class Transactions {
     rows.busyRows()
         .forEach(
             (id, row) -> {
-              long timeoutMs = isUnknownToProducer(row) ? RowTable.IDLE_MS : row.getTimeoutMs();
-              if (isOpen(row) && ageMs(row) > timeoutMs && abort(id, row)) {
+              if (isOpen(row) && ageMs(row) > row.getTimeoutMs() && timeOut(id, row)) {
                 shard.count(Event.TRANSACTION_TIMED_OUT);
               }
             });
+  }
+
+  private boolean timeOut(String id, TransactionRow row) {
+    if (!isUnknownToProducer(row)) {
+      return abort(id, row);
+    }
+    decide(id, row.toBuilder(), /* commit= */ false, row.getProducer());
+    return true;
   }
 
   static Request markerFor(PartitionId participant, Marker marker) {
@@ -327,16 +360,24 @@ final class Transactions {
 
   private void sendMarkers(Owed owed) {
     var gather = new Gather();
+    var replies = new ArrayList<Reply>();
     for (long packed : owed.getPartitionsList()) {
       PartitionId participant = PartitionId.unpack(packed);
-      gather.partStarted();
-      calls.send(participant, markerFor(participant, owed.getMarker()), gather::partDone);
+      calls.send(participant, markerFor(participant, owed.getMarker()), gather.part(replies::add));
     }
-    gather.then(
-        () -> {
-          String id = owed.getMarker().getTransaction().getId();
-          TransactionRow row = requireNonNull(rows.get(id));
-          rows.putLazily(id, row.toBuilder().removeOwed(row.getOwedList().indexOf(owed)).build());
-        });
+    gather.then(() -> onMarked(owed, replies.stream().allMatch(Reply::getEndedEmpty)));
+  }
+
+  private void onMarked(Owed owed, boolean wasEmpty) {
+    String id = owed.getMarker().getTransaction().getId();
+    TransactionRow row = requireNonNull(rows.get(id));
+    TransactionRow next = row.toBuilder().removeOwed(row.getOwedList().indexOf(owed)).build();
+    if (!isBeingWithdrawn(row) || isBeingWithdrawn(next)) {
+      rows.putLazily(id, next);
+    } else if (wasEmpty) {
+      rows.put(id, next);
+    } else if (!abort(id, next)) {
+      shard.broker().scheduler().after(ID_RETRY_MS, () -> sendMarkers(owed));
+    }
   }
 }
