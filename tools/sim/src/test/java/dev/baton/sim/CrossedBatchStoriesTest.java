@@ -6,10 +6,12 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Machine;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A producer's first three batches have crossed a close, and it sends them again in reverse. */
 class CrossedBatchStoriesTest extends Stories {
@@ -24,6 +26,20 @@ class CrossedBatchStoriesTest extends Stories {
     send(producer, WRITER, 3, 2, 1, 0, 4);
 
     assertThat(offsets.values()).containsExactly(0L, 1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the former leader's memory had their order",
+      withExceptions = AssertionError.class)
+  void andSoByTheNextLeader() {
+    ScriptedProducer producer = crossAClose();
+    depose(Machine::pause).resume();
+    scenario.runFor(1_000);
+
+    send(producer, WRITER, 2, 1, 0);
+
+    assertThat(offsets.values()).containsExactly(0L, 1L, 2L);
   }
 
   @Test

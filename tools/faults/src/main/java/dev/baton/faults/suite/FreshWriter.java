@@ -52,6 +52,11 @@ final class FreshWriter {
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+  /** A batch, and the client id by which nodes tell what its library needs. */
+  record Probe(String clientId, MemoryRecords batch) {}
+
+  private static final String CLIENT_ID = "fresh-writer";
+
   private final Realm realm;
 
   FreshWriter(Realm realm) throws ExecutionException, InterruptedException {
@@ -70,12 +75,26 @@ final class FreshWriter {
             .collect(Collectors.toMap(each -> each.partition(), each -> each.leaderId.orElse(-1)));
   }
 
-  static MemoryRecords plainBatch() {
+  /** Its library may have earlier batches in flight to the silent node. */
+  static Probe pipelining() {
+    return new Probe(CLIENT_ID, plainBatch());
+  }
+
+  /** Its library has one batch of a partition in flight. */
+  static Probe plain() {
+    return new Probe(CLIENT_ID + " (github.com/segmentio/kafka-go)", plainBatch());
+  }
+
+  static Probe idempotent(Node toAsk) throws IOException {
+    return new Probe(CLIENT_ID, idempotentBatch(toAsk));
+  }
+
+  private static MemoryRecords plainBatch() {
     return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[100]));
   }
 
   /** The first batch of a new idempotent producer. */
-  static MemoryRecords idempotentBatch(Node toAsk) throws IOException {
+  private static MemoryRecords idempotentBatch(Node toAsk) throws IOException {
     var init = new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(1);
     var producer =
         ((InitProducerIdResponse)
@@ -93,7 +112,7 @@ final class FreshWriter {
    * Returns once each of the partitions has taken a write on a node other than the silent one. They
    * are tried side by side, since a plain batch is first held for its producer's earlier ones.
    */
-  void writeAround(Node silent, Set<Integer> partitions, Node toAsk, MemoryRecords batch)
+  void writeAround(Node silent, Set<Integer> partitions, Node toAsk, Probe probe)
       throws IOException, InterruptedException, ExecutionException {
     long endNanos = System.nanoTime() + PATIENCE.toNanos();
     Map<Integer, Integer> waiting = new HashMap<>();
@@ -113,7 +132,7 @@ final class FreshWriter {
                       && leader != silent.id()) {
                     writes.put(
                         partition,
-                        writers.submit(() -> write(realm.node(leader), partition, batch)));
+                        writers.submit(() -> write(realm.node(leader), partition, probe)));
                   }
                 });
         for (var write : writes.entrySet()) {
@@ -125,20 +144,26 @@ final class FreshWriter {
     }
   }
 
-  static boolean write(Node leader, int partition, MemoryRecords records) throws IOException {
+  static boolean write(Node leader, int partition, Probe probe) throws IOException {
     var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(TIMEOUT_MS);
     data.topicData()
         .add(
             new TopicProduceData()
                 .setName(TOPIC)
                 .setPartitionData(
-                    List.of(new PartitionProduceData().setIndex(partition).setRecords(records))));
-    AbstractResponse response = send(leader, new ProduceRequest(data, VERSION));
+                    List.of(
+                        new PartitionProduceData().setIndex(partition).setRecords(probe.batch()))));
+    AbstractResponse response = send(leader, probe.clientId(), new ProduceRequest(data, VERSION));
     return response.errorCounts().keySet().equals(Set.of(Errors.NONE));
   }
 
   private static AbstractResponse send(Node node, AbstractRequest request) throws IOException {
-    var header = new RequestHeader(request.apiKey(), request.version(), "fresh-writer", 1);
+    return send(node, CLIENT_ID, request);
+  }
+
+  private static AbstractResponse send(Node node, String clientId, AbstractRequest request)
+      throws IOException {
+    var header = new RequestHeader(request.apiKey(), request.version(), clientId, 1);
     byte[] bytes = Utils.toArray(request.serializeWithHeader(header));
     try (var socket = new Socket(Utils.getHost(node.kafka()), Utils.getPort(node.kafka()))) {
       socket.setSoTimeout(TIMEOUT_MS);

@@ -16,10 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** Measures what faults cost in time, one after another on one realm. */
 public final class Waits {
@@ -28,8 +30,8 @@ public final class Waits {
   /** A stock client may wait out its request timeout on a silent node. */
   private static final int SILENT_MS = 30_000 + PROMISED_MS;
 
-  /** A batch without idempotence waits 10 s for earlier ones that a silent node may have. */
-  private static final int PLAIN_MS = 10_000 + PROMISED_MS;
+  /** A pipelined plain batch waits 10 s for earlier ones that a silent node may have. */
+  private static final int PIPELINED_MS = 10_000 + PROMISED_MS;
 
   private static final int MOVE_SECONDS = 10;
   private static final Duration STEADY = Duration.ofSeconds(30);
@@ -163,23 +165,34 @@ public final class Waits {
             .filter(route -> route.getValue() == victim.id())
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
-    MemoryRecords idempotent = FreshWriter.idempotentBatch(witness);
+    var probes =
+        List.of(FreshWriter.idempotent(witness), FreshWriter.plain(), FreshWriter.pipelining());
     // Loads the classes before the clock starts.
-    FreshWriter.write(victim, led.iterator().next(), FreshWriter.plainBatch());
+    FreshWriter.write(victim, led.iterator().next(), FreshWriter.pipelining());
 
     long startNanos = System.nanoTime();
     trial.strike.at(fault, victim);
-    writer.writeAround(victim, led, witness, idempotent);
-    long tookMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-    writer.writeAround(victim, led, witness, FreshWriter.plainBatch());
-    long plainMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+    List<Future<Long>> tookMs = new ArrayList<>();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (FreshWriter.Probe probe : probes) {
+        tookMs.add(
+            threads.submit(
+                () -> {
+                  writer.writeAround(victim, led, witness, probe);
+                  return Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+                }));
+      }
+    }
+    long idempotentMs = tookMs.get(0).get();
+    long plainMs = tookMs.get(1).get();
+    long pipelinedMs = tookMs.get(2).get();
     String remark =
-        "%d partitions of %s took fresh writes after %d ms, and without idempotence after %d ms"
-            .formatted(led.size(), victim, tookMs, plainMs);
-    if (tookMs > PROMISED_MS || plainMs > PLAIN_MS) {
+        "%d partitions of %s took idempotent writes after %d ms, plain ones after %d, pipelined ones after %d"
+            .formatted(led.size(), victim, idempotentMs, plainMs, pipelinedMs);
+    if (Math.max(idempotentMs, plainMs) > PROMISED_MS || pipelinedMs > PIPELINED_MS) {
       throw new Broken(remark);
     }
-    sleep(SILENCE.minusMillis(plainMs - tookMs));
+    sleep(SILENCE.minusMillis(pipelinedMs - plainMs));
     return remark;
   }
 
