@@ -16,4 +16,4 @@ and appends them in their first order (`CrossedBatches`). Both releases of Java 
 
 **What remains.** Only the leader's memory has the order, so the partition must not change leader before the retries, nor be led by an earlier release. A node that hangs up, as in a long cut, reads nothing more.
 
-**Tests.** `CrossedBatchStoriesTest` and `DistantProducersTest.theLeaderIsToldTheOrderOfABurstThatCrossesThatClose`.
+**Tests.** `CrossedBatchStoriesTest` and `DistantProducersTest.theLeaderIsToldTheOrderOfABurstThatCrossesThatClose`. The change of leader has `CrossedBatchStoriesTest.andSoByTheNextLeader`, expected to fail.

@@ -7,13 +7,14 @@ If it begins no other transaction within the timeout, it is fenced. No record is
 
 **Cause.** The coordinator logs the enrolment while it sends `Begin`. That may have arrived though its answer has not, so the partition is owed a marker.
 
-**Fix.** The row notes that every request to open the transaction has failed. Its timeout then does not run, and starts at the next enrolment, which takes the transaction over.
-Nothing is aborted behind the producer's back, so no record can be lost. If a client writes all the same, its partition says so in its next question to the coordinator, and the timeout applies again.
+**Fix.** The row notes that every request to open the transaction has failed. The next enrolment takes it over, with a new timeout.
+If none comes, it is aborted at its timeout, and the producer keeps its epoch if every partition answers its marker with "it had written nothing here". Otherwise the epoch rises, so a client
+that wrote in spite of the error cannot commit the rest. A first fix suspended the timeout instead, and left such a transaction `Ongoing` for up to 7 days.
 
-**Cost.** One more entry in the shard for each failed try. Such a transaction is listed as `Ongoing` for up to 7 days, as long as an idle id is kept. It has no records, so it holds up no consumer.
+**Cost.** One more entry in the shard for each failed try. From the timeout until all those partitions have answered, the producer can begin no transaction.
+It is fenced after all if a marker's answer is lost, or comes from an earlier release.
 
 **Weighed, and not built.** An abort in the same epoch after each failed try. A node repeats the request every 10 ms, and each abort owes the unreachable partition a marker.
 After 16 of those the producer could not use other partitions either. Writing `Begin` before the enrolment would cost every old client's transaction another sync.
-A timeout could keep the epoch if no enrolment was ever acknowledged. But a client that wrote all the same would then lose those records in silence, and commit the rest.
 
-**Tests.** `TransactionTest.aFailedAddPartitionsFencesNoIdleProducer` and `aTransactionThatItsProducerUsesTimesOutDespiteAFailedAdd`.
+**Tests.** `TransactionTest.aFailedAddPartitionsFencesNoIdleProducer`, `aProducerThatHasWrittenUnnoticedAfterAFailedAddCommitsNoRest` and `aTransactionThatItsProducerUsesTimesOutDespiteAFailedAdd`.

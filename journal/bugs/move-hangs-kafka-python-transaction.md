@@ -20,3 +20,6 @@ By its source it does so on Kafka too, which was not tried. Only a false node id
 
 **Tests.** `OffsetSendersTest.kafkaPythonIsForwardedUntilItsNodeIsToStop` and `kafkaPythonIsToldByACloseToSendItsOffsetsAgain`.
 `ConnectionRisksTest.transactionalKafkaPythonIsAtRisk` has the refusal.
+
+**Built, run and taken back.** Each lookup gave kafka-python a new, false coordinator id. After each of three nodes had been killed and restarted, four of four producers stood still, as they did without it.
+That is one run each, and why was not traced.

@@ -21,3 +21,5 @@ while the old one has yet to answer an earlier batch of that same partition. Tha
 
 **Tests.** `ConnectionTest.norAnIdempotentLibrdkafka`, `SilentNodeTest.librdkafkaIsFreedOnlyOnceTheNodeIsNotExpectedBack`,
 and `SheddingTest.listsAStalledNodeToProducersThatItsLossWouldHarm` and `andOnOneThatHasOnlyCarriedATransactionsOffsets`.
+
+**Built, run and taken back.** With a new epoch's first batch matched by count and fingerprint, three kills still doubled 5 of 66,071 records, in one run. The same rule [lost a record of Java](late-error-doubles-java.md).

@@ -34,3 +34,6 @@ and with their default `acks=1` they lost 114 of 58,512 acknowledged messages. W
 
 **Test.** `OldSaramaTest.aMoveNeverRefusesIt` and `aNodeThatIsAboutToStopRefusesItOnlyInALull`. What remains has
 `aDrainRefusesNoBatchThatHasAnotherInFlightBehindIt`, expected to fail.
+
+**Built and run, and not kept.** In place of the refusal, a stopping node closed the connection as soon as it had no request in flight. One SIGTERM under six producers then reordered none of 72,855 messages.
+That run had no control, and a burst can still cross the close, so it is a lead and no proof.

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Topics that are created with a min.insync.replicas above a majority. */
 class MinInSyncStoriesTest extends OperatorStories {
@@ -122,6 +123,18 @@ class MinInSyncStoriesTest extends OperatorStories {
 
   @Test
   void norIsItStoredTwiceWhenItsProducerRetries() {
+    stallForLong(/* producerGivesUp= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first copy has committed, and its retry has no sequence",
+      withExceptions = AssertionError.class)
+  void norWhenItsProducerGivesUpEarly() {
+    stallForLong(/* producerGivesUp= */ true);
+  }
+
+  private void stallForLong(boolean producerGivesUp) {
     start(3, 0);
     create(scenario.anyServer(), 3, 3);
     Machine stalled = follower(0);
@@ -130,7 +143,7 @@ class MinInSyncStoriesTest extends OperatorStories {
     stalled.resume();
     scenario.runFor(5_000);
 
-    if (!replies.stream().allMatch(Replies::isOk)) {
+    if (producerGivesUp || !replies.stream().allMatch(Replies::isOk)) {
       writePlainBatches(1, 3_000);
     }
 
