@@ -35,7 +35,7 @@ In its three runs a kafka-go group also skipped one record twice, and a kafkajs 
 The rule can be wrong in one case. A member with a backlog delays its first look-up, a consumer of the same client id starts at the end of that partition outside any group or reconnects there, and the member is made to rejoin.
 If it had not begun by then, or only after 32 s or a change of leader or coordinator, and has no commit there, it skips its backlog.
 
-**Since then,** that case [was narrowed](slow-member-gets-namesakes-start.md), and an earlier generation's commit [counts for less](kafkajs-set-offsets-rereads-all.md).
+**Since then,** that case [was closed](slow-member-gets-namesakes-start.md), which cost kafka-go and some Sarama members their starts, and an earlier generation's commit [counts for less](kafkajs-set-offsets-rereads-all.md).
 
 **Cost.** For these libraries, two more barriers for each partition at each join, and up to six where it has records and no commit. A Go group that never commits can now get up to 100 records of a partition twice.
 

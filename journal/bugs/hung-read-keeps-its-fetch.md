@@ -6,6 +6,7 @@
 
 **Cause.** `LongPoll` did not answer while a read was in progress, and nothing ended that fetch when the lead went.
 
-**Fix.** At first a poll waited only 1 s for a node that did not lead. That left every other reader waiting, so [one rule in the store](hung-read-stops-searches-and-copies.md) has replaced it.
+**Fix.** At first a poll waited only 1 s for a node that did not lead. That left every other reader waiting, so [one rule in the store](hung-read-stops-searches-and-copies.md) replaced it.
+But that takes 4 s, and up to 2 minutes on a disk that has been slow, and two tests of the 1 s had been deleted. So both rules now hold.
 
-**Test.** `HungReadStoriesTest.itsNodeGivesUpItsLeadsAndAnotherHolderServesTheRead`.
+**Test.** `HungReadStoriesTest.itsNodeGivesUpItsLeadsAndAnotherHolderServesTheRead`, `FetchTest.aFetchWhoseReadHangsIsRefusedOnceTheLeadHasGone` and `RejoinTest.aForwardedFetchWhoseReadHangsIsServedByTheLeader`.

@@ -8,11 +8,11 @@ its copies and scheduled messages stood still, and `status` listed no problem.
 **Cause.** [Only Fetch](hung-read-keeps-its-fetch.md) ever stopped waiting for the store. Every other reader, and every peer, waited as long as the disk did.
 
 **Fix.** Once a read has hung for 4 s (`ReadTimer`), the store answers with nothing each read that another holder could serve (`AwaitedReads`). Its reader, here or on a peer, then asks the next holder.
-Fetch's own rule is gone. `status` names the node, and suggests no write-off meanwhile. A node that stands aside for a stalled disk says so, where it called the others down.
+`status` names the node, and suggests no write-off meanwhile. A node that stands aside for a stalled disk says so, where it called the others down.
 
 A timeout at the asker was suggested. It would double the copies on a full link, and leave the node's own readers waiting.
 
-**Cost.** A follower's consumers wait 4 s for a hung read, not 1 s. On a disk that is merely slow, the first read of over 4 s is lost, and later ones get [2 minutes](slow-disk-never-served.md). One that is slower still serves nothing.
+**Cost.** On a disk that is merely slow, the first read of over 4 s is lost, and later ones get [2 minutes](slow-disk-never-served.md). One that is slower still serves nothing.
 A node's own checks and compaction still wait for its disk, and its peers wait for a node of an earlier release.
 
 **Test.** `HungReadStoriesTest`.

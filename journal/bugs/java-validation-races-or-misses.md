@@ -11,10 +11,11 @@ A refresh cancels that validation, and a partition with nothing to validate caus
 
 With the day set to nothing in a patched build, 16 Java 4.4 consumers with `assign` slept through a restore, half of them with five more partitions that were empty. All validated, and none skipped, in one run.
 
-**Cost.** For as long as a topic that has had a break exists, each connection of Java 4 takes two more round trips, or a refresh, before its first records. One with over 1,024 such partitions is not prompted for the rest.
+**Cost.** For as long as a topic that has had a break exists, each connection of Java 4 takes two more round trips, or a refresh, before its first records. It remembers 1,024 partitions, and at first served the rest unprompted.
+Now they are prompted until served ones make way. Such a consumer can be prompted again for a partition that has left its fetch session.
 
 **Why the race is open.** Hints alone would end it. But a node that is about to send a consumer on serves it unprompted, and a restart brings many refreshes, so the first day still rests on Metadata.
 Its requests come by any connection, and do not show that their consumer has validated.
 Showing every epoch, and giving batches without them, were [both built](../leader-epochs.md#the-options), and each skipped records.
 
-**Tests.** `LeaderEpochsTest.java4IsSparedTheRaceOnceItHasValidated` is expected to fail. `java4MustValidateAfterABreak` and `afterADayItIsPromptedAgainOnlyIfItHasBegunToValidate` show the fix. `EpochHintsTest` is expected to fail at its limit.
+**Tests.** `LeaderEpochsTest.java4IsSparedTheRaceOnceItHasValidated` is expected to fail. `java4MustValidateAfterABreak` and `afterADayItIsPromptedAgainOnlyIfItHasBegunToValidate` show the fix. `EpochHintsTest` goes past the limit.

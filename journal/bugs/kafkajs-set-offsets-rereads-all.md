@@ -12,3 +12,7 @@ a node cannot tell that group from a paused one that commits, which would otherw
 **Cost.** As in 659b7cb5, a member that began at the end of older records skips if over 100 have come there, and its generation has no commit on the topic. The shard's entry has a new field, which earlier releases ignore.
 
 **Tests.** `StartingPointTest.aCommitOfAnEarlierGenerationDoesNotSendItFarBackToAnEnd`, which reverses an earlier test's expectation, and `aCommitOfAnEarlierGenerationShowsThatItHasNotReadALogThatWasEmpty`.
+
+**Still open.** A group with no commit but a reset's skips too if it was paused, and over 100 records have come to a partition that was empty. Its start is certain there, but not whether it has read on:
+a group that never commits sends its coordinator the same requests. It is told the truth, that it has no commit. Lifting the limit was built twice, and each time such a group read everything again at each stop.
+Only a note of each fetch that outlives the leader could tell them apart, and that was not built.

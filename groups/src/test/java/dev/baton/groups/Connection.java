@@ -65,6 +65,7 @@ final class Connection {
   boolean admin;
   boolean seeksByCommit;
   boolean rejoinsToFollow;
+  String assignor = "range";
 
   /** What it gives itself as its group's leader. */
   List<TopicPartition> assigned = List.of();
@@ -218,7 +219,14 @@ final class Connection {
   }
 
   CompletableFuture<JoinGroupResponseData> sendJoin(String member) {
-    return send(joinRequest(member), 9, JoinGroupResponseData.class);
+    return send(withAssignor(joinRequest(member)), 9, JoinGroupResponseData.class);
+  }
+
+  private JoinGroupRequestData withAssignor(JoinGroupRequestData join) {
+    var protocol = join.protocols().iterator().next().duplicate().setName(assignor);
+    join.protocols().clear();
+    join.protocols().add(protocol);
+    return join;
   }
 
   /** Joins the classic group as its only member. */

@@ -10,6 +10,7 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.service.BoundLookups;
+import dev.baton.core.service.LookupBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -98,7 +99,7 @@ final class FakeRealm {
     if (request.hasBarrier() && !partitionsDown && partition.index() != downIndex) {
       var bounds = Reply.newBuilder().setStartOffset(startOffset).setOffset(endOffset).build();
       return lookups
-          .computeIfAbsent(partition, _ -> new BoundLookups(0))
+          .computeIfAbsent(partition, _ -> new BoundLookups(new LookupBudget(1 << 20), 0))
           .onAnswer(request.getBarrier(), bounds, clock.nowMs());
     }
     return partitionsDown || partition.index() == downIndex

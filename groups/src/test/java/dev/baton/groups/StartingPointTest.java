@@ -16,6 +16,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -70,9 +71,10 @@ final class StartingPointTest extends RealmFixture {
 
   @Test
   void oneThatBeganAtTheEndOfOlderRecordsGoesOnFromThere() {
+    assignBoth();
     beToldOfNoCommit();
     realm.endOffset = 10;
-    start(1, 10);
+    startByOwnConnection(10);
     realm.endOffset = 20;
     realm.clock.advance(1_000);
     shard.handOff(realm.two);
@@ -82,11 +84,12 @@ final class StartingPointTest extends RealmFixture {
 
   @Test
   void soDoesOneWhoseCoordinatorChangedJustAfterItsSync() {
+    assignBoth();
     client.leave(member);
     member = client.join();
     shard.handOff(realm.two);
     assertThat(connect(realm.two).committed(1)).isEqualTo(NONE);
-    start(1, 9);
+    startByOwnConnection(9);
 
     assertThat(positionAfterRejoin()).isEqualTo(9);
   }
@@ -105,7 +108,7 @@ final class StartingPointTest extends RealmFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aNamesakeAtTheEndDoesNotVouchForOneWithABacklog(boolean fetches) {
-    beToldOfNoCommit();
+    beginOnTheOtherPartition();
     start(2, 9);
     lookUp(1);
     if (fetches) {
@@ -117,7 +120,7 @@ final class StartingPointTest extends RealmFixture {
 
   @Test
   void norDoesAnotherGroupsMemberForOneThatHasYetToStart() {
-    beToldOfNoCommit();
+    beginOnTheOtherPartition();
     show(Step.TOLD, 77, 0);
     start(2, 9);
 
@@ -126,7 +129,7 @@ final class StartingPointTest extends RealmFixture {
 
   @Test
   void whatAConsumerOfNoGroupHasShownIsTakenBackWhenTheMemberStarts() {
-    beToldOfNoCommit();
+    beginOnTheOtherPartition();
     start(2, 9);
     realm.clock.advance(5_000);
     start(1, 5);
@@ -136,8 +139,9 @@ final class StartingPointTest extends RealmFixture {
 
   @Test
   void anotherGroupThatStartsLaterChangesNothing() {
+    assignBoth();
     beToldOfNoCommit();
-    start(1, 9);
+    startByOwnConnection(9);
     show(Step.TOLD, 77, 0);
     start(2, 5);
 
@@ -176,8 +180,9 @@ final class StartingPointTest extends RealmFixture {
 
   @Test
   void aThousandGroupsThatStartWithItChangeNothing() {
+    assignBoth();
     beToldOfNoCommit();
-    start(1, 9);
+    startByOwnConnection(9);
     for (int other = 2; other <= 1_000; other++) {
       show(Step.TOLD, other, 0);
       start(other, 9);
@@ -188,7 +193,7 @@ final class StartingPointTest extends RealmFixture {
 
   @Test
   void aLaterConsumerOfNoGroupDoesNotVouchForOneThatIsSlowToBegin() {
-    beToldOfNoCommit();
+    beginOnTheOtherPartition();
     realm.clock.advance(6_000);
     start(2, 9);
 
@@ -196,9 +201,6 @@ final class StartingPointTest extends RealmFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the two have sent what one member that starts at the end sends",
-      withExceptions = AssertionError.class)
   void norDoesOneThatStartsJustAsTheMemberIsTold() {
     beToldOfNoCommit();
     start(2, 9);
@@ -206,15 +208,78 @@ final class StartingPointTest extends RealmFixture {
     assertThat(positionAfterRejoin()).isEqualTo(NONE);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "it has sent what the slow member and its namesake of the last test send",
+      withExceptions = AssertionError.class)
+  void oneThatFetchesOnlyByOtherConnectionsGoesOnFromItsStart() {
+    beToldOfNoCommit();
+    start(1, 9);
+
+    assertThat(positionAfterRejoin()).isEqualTo(9);
+  }
+
+  @Test
+  void itsOwnFetchOfOnePartitionLetsTheCountDecideItsOthers() {
+    beginOnTheOtherPartition();
+    start(1, 9);
+
+    assertThat(positionAfterRejoin()).isEqualTo(9);
+  }
+
+  @Test
+  void itsOwnFetchFromACommitShowsNothing() {
+    client.commit(member, 7);
+    beginOnTheOtherPartition();
+    start(2, 9);
+
+    assertThat(positionAfterRejoin()).isEqualTo(NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norDoesAnyFetchForAPartitionThatItIsNotAssigned(int fetched) {
+    beToldOfNoCommit();
+    client.committed(0);
+    tellOwnFetch(fetched);
+    start(2, 9);
+
+    assertThat(positionAfterRejoin()).isEqualTo(NONE);
+  }
+
+  /** Its coordinator leads none of its partitions, so its own connection shows nothing. */
+  @ParameterizedTest
+  @CsvSource({
+    "RoundRobinAssigner, true, false, 9",
+    "RoundRobinAssigner, true, true, -1",
+    "RoundRobinAssigner, false, true, -1",
+    "RoundRobinAssigner, false, false, -1",
+    "range, true, false, -1"
+  })
+  void kafkajsGoesOnFromTheEndIfTheLeaderWasAskedForNothingElse(
+      String assignor, boolean forEnd, boolean forStart, long position) {
+    client.assignor = assignor;
+    beToldOfNoCommit();
+    if (forStart) {
+      show(Step.ASKED_FOR_START, 1, 0);
+    }
+    if (forEnd) {
+      show(Step.ASKED_FOR_END, 1, 0);
+    }
+
+    assertThat(positionAfterRejoin()).isEqualTo(position);
+  }
+
   /** kafkajs's admin client sets offsets by joining the group. */
   @Test
   void aCommitOfAnEarlierGenerationDoesNotSendItFarBackToAnEnd() {
+    assignBoth();
     client.commit(member, 9);
     client.leave(member);
     member = client.join();
     client.committed(0);
     client.committed(1);
-    start(1, 9);
+    startByOwnConnection(9);
     realm.clock.advance(1_000);
     realm.endOffset = 1_000;
     shard.handOff(realm.two);
@@ -362,6 +427,24 @@ final class StartingPointTest extends RealmFixture {
     assertThat(client.committed(1)).isEqualTo(NONE);
   }
 
+  private void assignBoth() {
+    client.assigned =
+        List.of(new TopicPartition(Connection.TOPIC, 0), new TopicPartition(Connection.TOPIC, 1));
+  }
+
+  private void beginOnTheOtherPartition() {
+    assignBoth();
+    beToldOfNoCommit();
+    client.committed(0);
+    tellOwnFetch(0);
+  }
+
+  /** As Sarama does, where its coordinator leads partition 1. */
+  private void startByOwnConnection(long offset) {
+    start(1, offset);
+    tellOwnFetch(1);
+  }
+
   private long positionAfterRejoin() {
     realm.endOffset = 20;
     realm.clock.advance(5_000);
@@ -386,9 +469,19 @@ final class StartingPointTest extends RealmFixture {
   }
 
   private void tellStartAtEnd(String id) {
-    var start = StartAtEnd.newBuilder().setGroup(Connection.GROUP).addTopics(Connection.TOPIC);
+    tell(StartAtEnd.newBuilder().setMember(id).addTopics(Connection.TOPIC));
+  }
+
+  private void tellOwnFetch(int index) {
+    var start = StartAtEnd.newBuilder().setMember(member.id());
+    tell(start.setFetchedTopic(orders.getNumber()).setFetchedIndex(index));
+  }
+
+  private void tell(StartAtEnd.Builder start) {
     var call =
-        GroupCall.newBuilder().setFormat(ClientCall.FORMAT).setStartAtEnd(start.setMember(id));
+        GroupCall.newBuilder()
+            .setFormat(ClientCall.FORMAT)
+            .setStartAtEnd(start.setGroup(Connection.GROUP));
     realm.one.call(
         PartitionId.shardOf(Connection.GROUP),
         Request.newBuilder().setGroup(call.build().toByteString()).build(),
@@ -399,6 +492,7 @@ final class StartingPointTest extends RealmFixture {
   private Connection rejoin(FakeNode node) {
     Connection connection = connect(node);
     connection.mayBeForced = true;
+    connection.assignor = client.assignor;
     assertThat(connection.sync(connection.await(connection.sendJoin(member.id()))))
         .isEqualTo(member);
     return connection;

@@ -24,6 +24,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.service.BoundLookups;
+import dev.baton.core.service.LookupBudget;
 import dev.baton.core.state.AccessTable;
 import dev.baton.kafka.adopted.KafkaSide;
 import dev.baton.kafka.listener.Listener;
@@ -64,7 +65,7 @@ import org.apache.kafka.common.protocol.MessageUtil;
 /** Two one-node clusters, {@code old} and {@code fresh}, that share their logs in memory. */
 final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   static final class Log {
-    final BoundLookups lookups = new BoundLookups(Long.MIN_VALUE / 2);
+    final BoundLookups lookups = new BoundLookups(new LookupBudget(1 << 20), Long.MIN_VALUE / 2);
     final List<Batch> batches = new ArrayList<>();
     final Set<Consumer<Batch>> watchers = new LinkedHashSet<>();
     final Map<Long, Integer> nextSequences = new HashMap<>();

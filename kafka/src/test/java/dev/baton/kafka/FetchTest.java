@@ -10,9 +10,11 @@ import static dev.baton.kafka.Samples.records;
 import static dev.baton.kafka.Samples.write;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.baton.core.proto.Records;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -345,6 +347,22 @@ class FetchTest extends OnFakeRealm {
             .getFirst();
 
     assertThat(List.of(found.offset(), found.timestamp())).containsExactly(4L, 6_000L);
+  }
+
+  @Test
+  void aFetchWhoseReadHangsIsRefusedOnceTheLeadHasGone() throws Exception {
+    write(client, 1, batch(1));
+    realm.run(() -> realm.old.heldReads = new ArrayList<>());
+    client.send(fetch(0, 0).setMaxWaitMs(0), 11);
+    realm.await(() -> !realm.old.heldReads.isEmpty());
+
+    realm.move(TOPIC, 1);
+
+    var answer =
+        assertTimeoutPreemptively(
+            Duration.ofSeconds(2), () -> client.receive(FetchResponseData.class));
+    assertThat(partitions(answer))
+        .anyMatch(it -> it.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
   private static MemoryRecords batchAt(long... timestamps) {

@@ -59,14 +59,15 @@ class LeaderEpochsTest extends OnFakeRealm {
 
   @ParameterizedTest
   @CsvSource({
-    "false, 0, 9",
-    "false, 23, 9",
-    "false, 24, 9",
-    "false, 26, -1",
-    "true, 23, 9",
-    "true, 26, -1"
+    "false, 0, 9, true",
+    "false, 23, 9, true",
+    "false, 24, 9, false",
+    "false, 26, -1, false",
+    "true, 23, 9, true",
+    "true, 26, -1, false"
   })
-  void java4MustValidateAfterABreak(boolean recreated, int hoursAgo, int shown) throws IOException {
+  void java4MustValidateAfterABreak(
+      boolean recreated, int hoursAgo, int shown, boolean isRefusedAgain) throws IOException {
     write(client, 0, batch(1));
     long atMs = realm.wallClockMs() - HOURS.toMillis(hoursAgo);
     if (recreated) {
@@ -83,6 +84,13 @@ class LeaderEpochsTest extends OnFakeRealm {
       var answer = read(consumer, -1);
       assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.FENCED_LEADER_EPOCH);
       assertThat(answer.currentLeader().leaderEpoch()).isEqualTo(EPOCH);
+      // For a day it is refused until it heeds that. Later it is only prompted.
+      for (int n = 0; n < 10; n++) {
+        answer = read(consumer, -1);
+        assertThat(Errors.forCode(answer.errorCode()))
+            .isEqualTo(isRefusedAgain ? Errors.FENCED_LEADER_EPOCH : Errors.NONE);
+        assertThat(answer.currentLeader().leaderEpoch()).isEqualTo(isRefusedAgain ? EPOCH : -1);
+      }
       assertThat(read(consumer, EPOCH).records().sizeInBytes()).isPositive();
     }
   }

@@ -274,6 +274,20 @@ class RejoinTest extends OnFakeRealm {
         .isEmpty();
   }
 
+  @Test
+  void aForwardedFetchWhoseReadHangsIsServedByTheLeader() throws Exception {
+    write(client, 1, batch(1));
+    realm.run(() -> realm.old.heldReads = new ArrayList<>());
+    consumer.send(fetch(1, 0), 11);
+    realm.await(() -> !realm.old.heldReads.isEmpty());
+
+    realm.move(TOPIC, 1);
+
+    var answer = Samples.partitions(consumer.receive(FetchResponseData.class));
+    assertThat(answer).allMatch(it -> it.errorCode() == Errors.NONE.code());
+    assertThat(answer).anyMatch(it -> it.records().sizeInBytes() > 0);
+  }
+
   @ParameterizedTest
   @CsvSource({"RoundRobinAssigner,-1,true", "RoundRobinAssigner,-2,false", "range,-1,false"})
   void itsCoordinatorHearsThatKafkajsStartsAtTheEnd(String assignor, long timestamp, boolean hears)
@@ -325,6 +339,33 @@ class RejoinTest extends OnFakeRealm {
         listOffsets(1, ListOffsetsRequest.LATEST_TIMESTAMP), 3, ListOffsetsResponseData.class);
 
     assertThat(askLeader(Step.REVIEW, isKafkajs).getStartedAt()).isEqualTo(startedAt);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,1,true", "true,0,false", "false,1,false"})
+  void itsCoordinatorHearsThatSaramasOwnConnectionBeganPastTheStart(
+      boolean isMember, long offset, boolean hears) throws Exception {
+    greetAs("sarama");
+    if (isMember) {
+      joinWith("range");
+    }
+    consumer.call(
+        listOffsets(0, ListOffsetsRequest.LATEST_TIMESTAMP), 3, ListOffsetsResponseData.class);
+    consumer.call(fetch(offset).setMaxWaitMs(0), 10, FetchResponseData.class);
+    // The first is answered after the fetch's barrier, and the second after what follows from that.
+    for (int n = 0; n < 2; n++) {
+      consumer.call(
+          listOffsets(1, ListOffsetsRequest.LATEST_TIMESTAMP), 3, ListOffsetsResponseData.class);
+    }
+
+    var members = new ArrayList<String>();
+    for (var call : realm.get(() -> List.copyOf(realm.old.groupCalls))) {
+      StartAtEnd start = GroupCall.parseFrom(call).getStartAtEnd();
+      if (start.hasFetchedTopic()) {
+        members.add(start.getMember());
+      }
+    }
+    assertThat(members).isEqualTo(hears ? List.of("m") : List.of());
   }
 
   private Reply askLeader(Step step, boolean isKafkajs) {

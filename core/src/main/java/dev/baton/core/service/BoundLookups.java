@@ -55,10 +55,19 @@ public final class BoundLookups {
   /** The oldest is first. */
   private final ArrayList<Event> events = new ArrayList<>(0);
 
+  private final LookupBudget budget;
   private long sweptAtMs;
 
-  public BoundLookups(long termSinceMs) {
+  public BoundLookups(LookupBudget budget, long termSinceMs) {
+    this.budget = budget;
     sweptAtMs = termSinceMs;
+  }
+
+  /** It then knows as little as a new leader. */
+  void forget() {
+    events.clear();
+    events.trimToSize();
+    budget.onRemoved(this, 0);
   }
 
   /** Notes a barrier's step, and adds to its answer what it asks of earlier ones. */
@@ -67,6 +76,7 @@ public final class BoundLookups {
       sweptAtMs = nowMs;
       events.removeIf(it -> nowMs - it.atMs > KEPT_MS);
       events.trimToSize();
+      budget.onRemoved(this, events.size());
     }
     ConsumerStart step = barrier.getConsumerStart();
     switch (step.getStep()) {
@@ -164,6 +174,8 @@ public final class BoundLookups {
     if (events.size() > MAX_EVENTS) {
       int oldest = events.getFirst().client;
       events.removeIf(it -> it.client == oldest);
+      events.trimToSize();
     }
+    budget.onAdded(this, events.size());
   }
 }

@@ -85,7 +85,8 @@ final class DataService implements Service {
       WriteBudget writes,
       ScheduleBudget scheduleBudget,
       ProducerBudget producerBudget,
-      GroupBudget groupBudget) {
+      GroupBudget groupBudget,
+      LookupBudget lookupBudget) {
     this.groupBudget = groupBudget;
     this.scheduledDelivery = scheduledDelivery;
     this.scheduleBudget = scheduleBudget;
@@ -110,7 +111,7 @@ final class DataService implements Service {
     this.clocks = clocks;
     this.retention = retention;
     this.otherReaders = new OtherReaders(host.scheduler());
-    this.lookups = new BoundLookups(host.scheduler().nowMs());
+    this.lookups = new BoundLookups(lookupBudget, host.scheduler().nowMs());
     this.epochs = new CommitEpochs(host, replica, clocks);
     this.log = new LogService(term);
     this.loadMeter = new LoadMeter(host, replica, term);
@@ -118,6 +119,7 @@ final class DataService implements Service {
         new OutOfOrderBatches(
             host, replica.id(), producerBudget.gaps(), this::appendUnparked, this::refuseForGap);
     this.crossed = new CrossedBatches(host.scheduler());
+    term.whenEnded(lookups::forget);
     term.whenEnded(crossed::releaseAll);
     term.whenEnded(outOfOrder::unparkAll);
     term.whenEnded(() -> groupBudget.forgetPromises(replica.id()));

@@ -74,6 +74,7 @@ public final class LeaderServices {
   private final ScheduleBudget scheduleBudget;
   private final ProducerBudget producerBudget;
   private final GroupBudget groupBudget;
+  private final LookupBudget lookupBudget;
   private final WriteBudget writes;
   private final WriteBudget deliveries;
   private final RetentionChecks retentionChecks;
@@ -109,6 +110,7 @@ public final class LeaderServices {
     this.deliveries = new WriteBudget(host, Math.clamp(heapBytes / 32, 4 << 20, 128 << 20));
     this.producerBudget = new ProducerBudget(host, replicas, producerLimits);
     this.groupBudget = new GroupBudget(host, replicas, heapBytes);
+    this.lookupBudget = new LookupBudget(heapBytes / 128);
     this.realmClock = new RealmClock(host, catalog, folder);
     this.retentionChecks = new RetentionChecks(host, catalog);
     this.kafkaTopicChecks = new KafkaTopicChecks(host, catalog);
@@ -153,7 +155,8 @@ public final class LeaderServices {
                   writes,
                   scheduleBudget,
                   producerBudget,
-                  groupBudget));
+                  groupBudget,
+                  lookupBudget));
       led.put(partition, parts);
       term.whenEnded(
           () -> {

@@ -14,11 +14,19 @@ import dev.baton.core.proto.Request;
 import dev.baton.groups.proto.TopicEnds;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Finds out whether members with no commit start at the end. It announces each to its partition's
  * leader, which sees the look-ups that follow, and then asks that leader a few times.
+ *
+ * <p>The leader's count is enough only for kafkajs, which looks up at once. Any other member may be
+ * slow to begin, while a namesake outside the group starts at the end. Given that end, it would
+ * skip its backlog. So its own connection must first have shown that it starts there too.
  */
 final class StartWatches {
   private static final long FIRST_REVIEW_MS = 500;
@@ -47,7 +55,7 @@ final class StartWatches {
   /** Those that still take partitions, as Sarama asks for one commit at a time. */
   private final Map<Members, Watch> unreviewed = new HashMap<>();
 
-  private int watches;
+  private final Set<Watch> watches = new LinkedHashSet<>();
 
   StartWatches(Broker broker, LoggedEnds ends) {
     this.broker = broker;
@@ -74,11 +82,34 @@ final class StartWatches {
             }));
   }
 
+  /**
+   * A member has begun past the first offset of a partition. If it was told of no commit there, it
+   * is set to start at the end, and Sarama has one such setting for all that it is assigned.
+   */
+  void onOwnFetch(LoggedEnds.EndsKey key, int index, Supplier<List<PartitionId>> assignment) {
+    List<Watch> ofGroup =
+        watches.stream()
+            .filter(it -> it.members.key().generation() == key.generation())
+            .filter(it -> it.members.key().group().equals(key.group()))
+            .toList();
+    if (ofGroup.stream().noneMatch(it -> it.members.key().equals(key) && it.awaitsSign(index))) {
+      return;
+    }
+    List<PartitionId> assigned = assignment.get();
+    if (assigned.contains(new PartitionId(key.topic(), index))) {
+      for (Watch watch : ofGroup) {
+        assigned.stream()
+            .filter(it -> it.topic() == watch.members.key().topic())
+            .forEach(it -> watch.begun.set(it.index()));
+      }
+    }
+  }
+
   private void add(Members members, int index) {
     Watch watch = unreviewed.get(members);
-    if (watch == null && watches < MAX_WATCHES) {
-      watches++;
+    if (watch == null && watches.size() < MAX_WATCHES) {
       watch = new Watch(members);
+      watches.add(watch);
       unreviewed.put(members, watch);
       watch.schedule();
     }
@@ -91,6 +122,9 @@ final class StartWatches {
     private final Members members;
     private final BitSet partitions = new BitSet();
 
+    /** Those whose member has shown by its own connection that it has begun at the end. */
+    private final BitSet begun = new BitSet();
+
     /** Those whose start this watch has logged, and may yet take back. */
     private final BitSet marked = new BitSet();
 
@@ -100,11 +134,15 @@ final class StartWatches {
       this.members = members;
     }
 
+    boolean awaitsSign(int index) {
+      return partitions.get(index) && !members.isKafkajs() && !begun.get(index);
+    }
+
     void schedule() {
       if (reviews < (members.isKafkajs() ? REVIEWS_OF_KAFKAJS : REVIEWS)) {
         broker.scheduler().after(FIRST_REVIEW_MS << reviews++, this::review);
       } else {
-        watches--;
+        watches.remove(this);
       }
     }
 
@@ -112,13 +150,13 @@ final class StartWatches {
       unreviewed.remove(members, this);
       LoggedEnds.EndsKey key = members.key();
       if (!ends.isCurrent(key)) {
-        watches--;
+        watches.remove(this);
         return;
       }
       Request question = members.barrier(Step.REVIEW);
       var verdicts = new HashMap<Integer, Reply>();
       var gather = new Gather();
-      for (int index : partitions.stream().toArray()) {
+      for (int index : partitions.stream().filter(it -> !awaitsSign(it)).toArray()) {
         broker.call(
             new PartitionId(key.topic(), index),
             question,

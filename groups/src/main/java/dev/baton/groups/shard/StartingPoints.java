@@ -20,6 +20,7 @@ import dev.baton.groups.proto.TopicEnds;
 import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.shard.LoggedEnds.EndsKey;
 import dev.baton.groups.shard.StartWatches.Members;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -135,8 +136,14 @@ public final class StartingPoints {
         && group.hasMember(start.getMember()))) {
       return;
     }
+    byte[] assignment = group.member(start.getMember()).assignment();
+    if (start.hasFetchedTopic()) {
+      var key = new EndsKey(start.getFetchedTopic(), start.getGroup(), generation);
+      watches.onOwnFetch(key, start.getFetchedIndex(), () -> partitionsIn(assignment));
+      return;
+    }
     Map<String, List<TopicPartition>> assigned =
-        ClassicAssignments.partitionsIn(group.member(start.getMember()).assignment()).stream()
+        ClassicAssignments.partitionsIn(assignment).stream()
             .collect(groupingBy(TopicPartition::topic));
     for (String name : start.getTopicsList()) {
       Topic topic = broker.catalog().topic(name);
@@ -151,6 +158,19 @@ public final class StartingPoints {
                     .forEach(index -> LoggedEnds.setStart(entry, index, true)));
       }
     }
+  }
+
+  private List<PartitionId> partitionsIn(byte[] assignment) {
+    var partitions = new ArrayList<PartitionId>();
+    for (TopicPartition named : ClassicAssignments.partitionsIn(assignment)) {
+      Topic topic = broker.catalog().topic(named.topic());
+      if (topic != null
+          && named.partition() >= 0
+          && named.partition() < topic.getFirstLegsCount()) {
+        partitions.add(new PartitionId(topic.getNumber(), named.partition()));
+      }
+    }
+    return partitions;
   }
 
   /** A member seeks to the end by a negative commit. It then asks again, and starts anew. */

@@ -2,9 +2,11 @@ package dev.baton.kafka.fetch;
 
 import dev.baton.core.model.PartitionId;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 
 /** The leader epochs that one connection has been told, or is yet to be told. */
@@ -15,9 +17,14 @@ final class EpochHints {
   /** A consumer whose validations are all cancelled must still be served. */
   private static final int MAX_PROMPTS = 5;
 
-  private record Prompts(int count, boolean mayFollow) {}
+  /** A consumer may never fetch a partition again, and must not hold up its others for good. */
+  private static final long PROMPT_KEPT_MS = 30_000;
 
-  private final Map<PartitionId, Prompts> prompted = new HashMap<>(0);
+  private record Prompts(int count, boolean mayFollow, long keptUntilMs) {}
+
+  /** Those that have been served come first, and then the oldest. */
+  private final SequencedMap<PartitionId, Prompts> prompted = new LinkedHashMap<>(0);
+
   private final SequencedSet<PartitionId> erased = new LinkedHashSet<>(0);
   private final Map<PartitionId, Integer> unheeded = new HashMap<>(0);
 
@@ -37,21 +44,34 @@ final class EpochHints {
   /**
    * Whether a Java consumer whose Metadata has no epochs is to be given one, so that it validates
    * its position. A refresh erases that epoch, and cancels the validation. So one that has begun to
-   * validate is prompted until its fetch names an epoch.
+   * validate is prompted until its fetch names an epoch. A partition that has no room here is
+   * prompted until others have been served and make way.
    */
-  boolean takePrompt(PartitionId partition, int named) {
+  boolean takePrompt(PartitionId partition, int named, long nowMs) {
     Prompts last = prompted.get(partition);
-    if (last == null ? prompted.size() >= MAX_PARTITIONS : !last.mayFollow()) {
+    if (last == null && !makeRoom(nowMs)) {
+      return named < 0;
+    }
+    int count = last == null ? 0 : last.count();
+    if (named >= 0 || (last != null && !last.mayFollow())) {
+      prompted.putFirst(partition, new Prompts(named < 0 ? count : MAX_PROMPTS, false, nowMs));
       return false;
     }
-    int count = last == null ? 1 : last.count() + 1;
-    prompted.put(partition, new Prompts(named < 0 ? count : MAX_PROMPTS, false));
-    return named < 0;
+    prompted.putLast(partition, new Prompts(count + 1, false, nowMs + PROMPT_KEPT_MS));
+    return true;
+  }
+
+  private boolean makeRoom(long nowMs) {
+    if (prompted.size() >= MAX_PARTITIONS
+        && prompted.firstEntry().getValue().keptUntilMs() <= nowMs) {
+      prompted.pollFirstEntry();
+    }
+    return prompted.size() < MAX_PARTITIONS;
   }
 
   void onValidation(PartitionId partition) {
     prompted.computeIfPresent(
-        partition, (_, it) -> new Prompts(it.count(), it.count() < MAX_PROMPTS));
+        partition, (_, it) -> new Prompts(it.count(), it.count() < MAX_PROMPTS, it.keptUntilMs()));
   }
 
   /** Whether the second hint is owed. It is owed only once. */

@@ -99,7 +99,7 @@ final class FetchRouting {
       return false;
     }
     FollowerLease.State lease =
-        zone.isEmpty() || redirects.isLedHere(route)
+        zone.isEmpty() || redirects.isLedHere(route) || tail.abandonedReads > 0
             ? FollowerLease.State.NONE
             : context.readReplicas().leaseHere(zone, tail, route);
     if (lease == FollowerLease.State.AWAITED) {
@@ -148,7 +148,7 @@ final class FetchRouting {
     Topic topic = mirror.catalog().topic(partition.topic());
     return topic != null
         && PositionChecks.hasBreak(topic, route)
-        && epochHints.takePrompt(partition, cursor.leaderEpoch);
+        && epochHints.takePrompt(partition, cursor.leaderEpoch, mirror.scheduler().nowMs());
   }
 
   /** Any later refresh would tell it, and the likeliest cause of one is the leader's death. */
@@ -176,10 +176,10 @@ final class FetchRouting {
     if (offset >= tail.readableEnd(readCommitted) || leads(tail)) {
       return FollowerLease.State.HELD;
     }
-    return tail.lease().state();
+    return tail.abandonedReads > 0 ? FollowerLease.State.NONE : tail.lease().state();
   }
 
-  private boolean leads(Tail tail) {
+  boolean leads(Tail tail) {
     Route route = tail.route();
     return route != null
         && redirects.isLedHere(route)

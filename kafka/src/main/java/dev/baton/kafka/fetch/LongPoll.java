@@ -18,6 +18,7 @@ import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.wire.Exchange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -46,6 +47,8 @@ final class LongPoll {
 
   private record Leased(Broker.Reading reading, ReadLease lease) {}
 
+  private record PendingRead(Share share, Tail tail, long bytes, boolean atLeader, long sinceMs) {}
+
   private interface Read {
     void start(
         Broker core,
@@ -59,6 +62,9 @@ final class LongPoll {
   /** How often a poll that holds room, and waits for more records, looks whether others need it. */
   private static final long HOLDING_CHECK_MS = 100;
 
+  /** How long it waits for this node's store, if another node leads the partition. */
+  private static final long HUNG_READ_MS = 1_000;
+
   /** What a waiting poll may keep of batches that the client loop shares, without counting it. */
   private static final int FREE_BYTES = 16 << 10;
 
@@ -71,6 +77,7 @@ final class LongPoll {
   private final FetchRouting routing;
   private final Consumer<Loan> onGranted = this::onGranted;
   private final FetchAnswer answer = new FetchAnswer();
+  private final List<PendingRead> reads = new ArrayList<>(0);
   private final boolean readCommitted;
   private final int maxWaitMs;
   private final long startedAtMs;
@@ -79,7 +86,6 @@ final class LongPoll {
 
   private Scheduler.@Nullable Timer deadline;
   private Scheduler.@Nullable Timer nextCheck;
-  private int reads;
   private long bytesBeingRead;
   private int largestBatchBytes;
 
@@ -221,6 +227,9 @@ final class LongPoll {
     }
     advancing = true;
     wantedBytes = 0;
+    if (!reads.isEmpty()) {
+      abandonHungReads();
+    }
     while (wantedBytes == 0 && isWorthReadingMore()) {
       Cursor cursor = session.nextChanged();
       if (cursor == null) {
@@ -229,7 +238,10 @@ final class LongPoll {
       examine(cursor);
     }
     advancing = false;
-    if (reads == 0 && !waitsOn()) {
+    if (!reads.isEmpty()) {
+      checkAgainIn(HUNG_READ_MS);
+    }
+    if (reads.isEmpty() && !waitsOn()) {
       respond();
     } else if (deadline == null) {
       long leftMs = startedAtMs + maxWaitMs - mirror.scheduler().nowMs();
@@ -372,10 +384,12 @@ final class LongPoll {
       return;
     }
     Share share = beginRead(cursor, tail);
-    long expectedBytes = Math.max(limit, tail.batchCost / 2);
+    var pending =
+        new PendingRead(
+            share, tail, Math.max(limit, tail.batchCost / 2), atLeader, mirror.scheduler().nowMs());
     share.reading = true;
-    reads++;
-    bytesBeingRead += expectedBytes;
+    reads.add(pending);
+    bytesBeingRead += pending.bytes();
     Read read =
         atLeader
             ? (readCommitted ? Broker::readCommittedAtLeader : Broker::readAtLeader)
@@ -390,15 +404,44 @@ final class LongPoll {
                 loan,
                 got -> done.accept(new Leased(got, core.readLease(tail.partition)))),
         leased -> {
-          share.reading = false;
-          reads--;
-          bytesBeingRead -= expectedBytes;
+          if (!stopAwaiting(pending)) {
+            tail.abandonedReads--;
+            loan.release();
+            return;
+          }
           Broker.Reading reading = leased.reading();
           tail.readLease = leased.lease();
           cursor.failedAtLeader |= atLeader && reading.status() != Status.OK;
           onRead(share, tail, reading, loan);
           wake();
         });
+  }
+
+  /** False if it was abandoned before. */
+  private boolean stopAwaiting(PendingRead read) {
+    boolean wasAwaited = reads.remove(read);
+    if (wasAwaited) {
+      read.share().reading = false;
+      bytesBeingRead -= read.bytes();
+    }
+    return wasAwaited;
+  }
+
+  /** A node whose disk hangs loses its leads, and must not keep their consumers. */
+  private void abandonHungReads() {
+    long nowMs = mirror.scheduler().nowMs();
+    if (nowMs - startedAtMs < HUNG_READ_MS) {
+      return;
+    }
+    for (PendingRead read : List.copyOf(reads)) {
+      if (nowMs - read.sinceMs() >= HUNG_READ_MS
+          && !read.atLeader()
+          && !routing.leads(read.tail())) {
+        stopAwaiting(read);
+        read.tail().abandonedReads++;
+        session.queueFirst(read.share().cursor);
+      }
+    }
   }
 
   private @Nullable Loan borrow(long bytes) {

@@ -35,6 +35,9 @@ final class Tail implements Broker.Watcher {
   /** The replica's, as of that read. The batches here are its copies, and no fresher. */
   ReadLease readLease = ReadLease.NONE;
 
+  /** Reads of the replica that took too long for their fetches, and have yet to end. */
+  int abandonedReads;
+
   private final ObjIntConsumer<Tail> whenCached;
   private final Broker.Watch watch;
   private final Mirror mirror;

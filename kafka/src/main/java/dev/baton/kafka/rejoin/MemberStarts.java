@@ -4,6 +4,7 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTA
 
 import dev.baton.core.model.ConsumerStarts;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.ConsumerStart;
 import dev.baton.core.proto.ConsumerStart.Step;
@@ -22,7 +23,8 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 /**
  * Reports where consumers start, so that a member skips nothing if it must rejoin. Their look-ups
  * and first fetches name no group, and go to the partition's leader, which counts them. Only a
- * look-up by the connection of a kafkajs member's join is surely that member's.
+ * request by the connection of a member's join is surely that member's: kafkajs's look-up, or
+ * Sarama's fetch.
  */
 public final class MemberStarts {
   private MemberStarts() {}
@@ -47,7 +49,19 @@ public final class MemberStarts {
   public static void onFetch(Mirror mirror, Exchange fetch, PartitionId partition, long offset) {
     if (fetch.client().profile().uncommitted().lookups().onFetch(partition)) {
       var step = stepOf(fetch, Step.FETCHED).setOffset(offset);
-      mirror.call(partition, ConsumerStarts.barrier(step), _ -> {});
+      StartAtEnd.Builder start = startOf(fetch.client().profile());
+      mirror.call(
+          partition,
+          ConsumerStarts.barrier(step),
+          bounds -> {
+            if (!start.getMember().isEmpty()
+                && Replies.isOk(bounds)
+                && offset > bounds.getStartOffset()) {
+              tell(
+                  mirror,
+                  start.setFetchedTopic(partition.topic()).setFetchedIndex(partition.index()));
+            }
+          });
     }
   }
 
@@ -61,22 +75,29 @@ public final class MemberStarts {
         || request.isolationLevel() != IsolationLevel.READ_COMMITTED.id()) {
       return;
     }
-    var start =
-        StartAtEnd.newBuilder()
-            .setGroup(client.usage().group())
-            .setMember(client.usage().memberId());
+    StartAtEnd.Builder start = startOf(client);
     for (var topic : request.topics()) {
       if (topic.partitions().stream().anyMatch(it -> it.timestamp() == LATEST_TIMESTAMP)) {
         start.addTopics(topic.name());
       }
     }
     if (start.getTopicsCount() > 0) {
-      var call = GroupCall.newBuilder().setFormat(ClientCall.FORMAT).setStartAtEnd(start).build();
-      mirror.call(
-          PartitionId.shardOf(start.getGroup()),
-          Request.newBuilder().setGroup(call.toByteString()).build(),
-          _ -> {});
+      tell(mirror, start);
     }
+  }
+
+  private static StartAtEnd.Builder startOf(ClientProfile client) {
+    return StartAtEnd.newBuilder()
+        .setGroup(client.usage().group())
+        .setMember(client.usage().memberId());
+  }
+
+  private static void tell(Mirror mirror, StartAtEnd.Builder start) {
+    var call = GroupCall.newBuilder().setFormat(ClientCall.FORMAT).setStartAtEnd(start).build();
+    mirror.call(
+        PartitionId.shardOf(start.getGroup()),
+        Request.newBuilder().setGroup(call.toByteString()).build(),
+        _ -> {});
   }
 
   private static ConsumerStart.Builder stepOf(Exchange exchange, Step step) {

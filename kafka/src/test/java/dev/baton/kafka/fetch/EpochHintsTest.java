@@ -3,23 +3,37 @@ package dev.baton.kafka.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EpochHintsTest {
+  private static final List<Integer> ALL = IntStream.range(0, 2_000).boxed().toList();
+
+  private final EpochHints hints = new EpochHints();
+
   @Test
-  @ExpectedToFail(
-      value = "A connection remembers its prompts for only 1,024 partitions",
-      withExceptions = AssertionError.class)
   void aConsumerThatSleptThroughABreakIsPromptedForEveryPartition() {
-    var hints = new EpochHints();
+    assertThat(promptedOf(ALL, 0)).isEqualTo(ALL);
+  }
 
-    long prompted =
-        IntStream.range(0, 2_000)
-            .filter(it -> hints.takePrompt(new PartitionId(9, it), -1))
-            .count();
+  @Test
+  void itIsThenServedThemInTurns() {
+    assertThat(promptedOf(promptedOf(promptedOf(ALL, 0), 0), 0)).isEmpty();
+  }
 
-    assertThat(prompted).isEqualTo(2_000);
+  @Test
+  void thoseThatItNoLongerFetchesMakeWay() {
+    promptedOf(ALL, 0);
+    List<Integer> last = List.of(ALL.getLast());
+
+    assertThat(promptedOf(last, 30_000)).isEqualTo(last);
+    assertThat(promptedOf(last, 30_000)).isEmpty();
+  }
+
+  private List<Integer> promptedOf(List<Integer> fetched, long nowMs) {
+    return fetched.stream()
+        .filter(it -> hints.takePrompt(new PartitionId(9, it), -1, nowMs))
+        .toList();
   }
 }
