@@ -35,3 +35,6 @@ A node's own pause hides in the error of its measure if it is short: a raw clien
 
 **Tests.** `LateBatchStoriesTest`, where what remains is expected to fail, and in `TransactionFoldTest`, `afterAnAbortEveryBatchMustHaveBeenAwaitedSince`,
 `aBatchThatOutlivesAnAbortIsRefusedOnceALaterOneHasComeByAnotherNode` and `aForgottenProducersOldCopyIsNotStoredAgain`.
+
+**Built, run and taken back.** A port refused the first doubted batch of each transaction. The open story then passed, but a sound batch was retried after an abort, which failed `aSlowCommitDoesNotMakeANewBatchLookLate`.
+It was not run with real clients.

@@ -14,3 +14,6 @@
 The id would have to name its user, and has no bits to spare. A plain batch in a transactional producer's own epoch still costs it one abort, and a borrower that has a transactional batch refused before the owner's first still shuts it out.
 
 **Tests.** In `TransactionFoldTest`, `aPlainBatchWithItsIdDoesNotFenceATransactionalProducer` and `norDoesOneThatComesBeforeItsFirst`. `norDoesItFenceAnIdempotentProducer` is expected to fail.
+
+**Built, run and taken back.** A lower epoch could take an idempotent producer's row back. The open test then passed, but a new epoch no longer shut out the old one's late copies
+(`ProducerTableTest.aNewEpochStartsAtZeroAndOnlyThenShutsOutTheOld`).

@@ -33,3 +33,6 @@ producer whose clock is ahead, while it is behind the latest timestamp of any ot
 **Tests.** `ProduceTest.findsAForgottenProducersRetryThoughItHasNewTimestamps`, `startsNoNewEpochForAForgottenProducersBatchThatMayHaveBeenRemoved`, `searchesFarForAForgottenProducersBatchThatOnlySeemsNew`
 and `norForOneThatSeemsNewAsItsProducersClockIsAhead`, and `ProducerStoriesTest.aForgottenProducersRetryDoesNotSeemNewThoughItsClockIsAhead`.
 What is left has `ProduceTest.norForOneThatItsProducerHasStampedAnew`, expected to fail.
+
+**Built, run and taken back.** Libraries that may stamp anew got "perhaps stored" unless the search proved the batch absent for all time. The open test then passed,
+but three others in `ProduceTest` failed, among them a forgotten producer's new message.
