@@ -1,7 +1,15 @@
-# A removed user's block stops a move
+# A removed user's block stopped a move, with a remedy that failed
 
-**Open, with no attempt and no test yet. Found by** a model tester of the fixes for adoption and security.
+**Found by** a model tester of the fixes for adoption and security.
 
-**How it shows.** After `user block` and `user remove`, `move start` is refused. Its first remedy fails, as the target knows no such user. The second, `user unblock`, works.
+**How it showed.** After `user block` and `user remove`, `move start` was refused. Its first remedy failed, as the target knew no such user.
 
-**Cause,** by reading. `BlocksLeftBehind` counts names that `UserBlocks.isKnown` refuses.
+**Cause.** `BlocksLeftBehind` advised a block for names that `UserBlocks` refuses.
+
+**Fix.** Both ask `Access.knows`. For a removed user the refusal advises `user unblock`, after an ACL that denies the name if it can still log in.
+
+Leaving such names out was the first idea, and is unsafe: a certificate or token needs no user, and has the rights of `User:*`. Only the block keeps it out.
+
+**Cost.** The move still needs that one command.
+
+**Test.** `LeaseStoriesTest.theBlockOfARemovedUserIsGivenARemedyThatWorks`. The case was not repeated on real nodes.

@@ -1,5 +1,6 @@
 package dev.baton.control.operator;
 
+import dev.baton.core.api.Access;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.BlockedUsers;
 import dev.baton.core.proto.Move;
@@ -15,7 +16,8 @@ import java.util.stream.Stream;
  * Finds the users that a move's source blocks and its target does not. Blocks are kept in a
  * cluster's control partition, which no move takes.
  */
-record BlocksLeftBehind(NodeDirectory directory, Move move, Map<Integer, NodeCount> counts) {
+record BlocksLeftBehind(
+    NodeDirectory directory, Access access, Move move, Map<Integer, NodeCount> counts) {
   /** The objection with its remedy, if there are any. */
   Optional<String> describe() {
     List<NodeCount> target = countsOf(move.getTo());
@@ -28,8 +30,22 @@ record BlocksLeftBehind(NodeDirectory directory, Move move, Map<Integer, NodeCou
     return users.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "%1$s users are blocked in %2$s, and not known to be in %3$s, such as %4$s; run baton user block %4$s --cluster %3$s, or baton user unblock %4$s --cluster %2$s"
-                .formatted(users.size(), move.getFrom(), move.getTo(), users.getFirst()));
+            "%1$s users are blocked in %2$s, and not known to be in %3$s, such as %4$s; %5$s"
+                .formatted(
+                    users.size(),
+                    move.getFrom(),
+                    move.getTo(),
+                    users.getFirst(),
+                    remedy(users.getFirst())));
+  }
+
+  /** A removed user cannot be blocked anew, yet her certificate or token may still log in. */
+  private String remedy(String user) {
+    String form =
+        access.knows(user)
+            ? "run baton user block %1$s --cluster %3$s, or baton user unblock %1$s --cluster %2$s"
+            : "that user has been removed, so run baton user unblock %1$s --cluster %2$s, but first deny the name in an ACL if it has a certificate or token";
+    return form.formatted(user, move.getFrom(), move.getTo());
   }
 
   private List<NodeCount> countsOf(String cluster) {

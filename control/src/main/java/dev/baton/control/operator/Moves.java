@@ -349,7 +349,8 @@ final class Moves {
                 move,
                 List.copyOf(counts.keySet()),
                 misfit -> {
-                  var preflight = new Preflight(host, move, accept, counts, misfit);
+                  var preflight =
+                      new Preflight(host, catalog.access(), move, accept, counts, misfit);
                   Consumer<RealmStatus> plan =
                       status ->
                           MoveClients.find(

@@ -11,6 +11,7 @@ import dev.baton.control.move.TargetShares;
 import dev.baton.control.placement.HealthGate;
 import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Survey;
+import dev.baton.core.api.Access;
 import dev.baton.core.api.MoveCounts;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MovePlan.Check;
@@ -43,6 +44,7 @@ final class Preflight {
   private static final double COPY_OVERHEAD = 1.25;
 
   private final Host host;
+  private final Access access;
   private final Move move;
   private final MoveScope scope;
   private final List<Risk> accepted;
@@ -65,12 +67,14 @@ final class Preflight {
   /** {@code misfit} says why a trial of the placement has failed, if it has. */
   Preflight(
       Host host,
+      Access access,
       Move move,
       List<Risk> accepted,
       Map<Integer, NodeCount> counts,
       Optional<String> misfit) {
     this.misfit = misfit;
     this.host = host;
+    this.access = access;
     this.move = move;
     this.accepted = accepted;
     this.counts = counts;
@@ -224,7 +228,7 @@ final class Preflight {
   /** The way back may be urgent, so there it only warns. The retirement asks again. */
   private Optional<Check> blockedUsers() {
     Result result = move.getBack() ? Result.WARNING : Result.BLOCKED;
-    return new BlocksLeftBehind(host.directory(), move, counts)
+    return new BlocksLeftBehind(host.directory(), access, move, counts)
         .describe()
         .map(detail -> new Check("users", result, detail));
   }

@@ -184,7 +184,7 @@ final class Retirement {
         false,
         COUNT_PATIENCE_MS,
         counts ->
-            new BlocksLeftBehind(host.directory(), move, counts)
+            new BlocksLeftBehind(host.directory(), catalog.access(), move, counts)
                 .describe()
                 .map(Replies::refused)
                 .ifPresentOrElse(failed, passed));

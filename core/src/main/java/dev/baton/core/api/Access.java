@@ -27,6 +27,11 @@ public interface Access {
   /** The user need not be one of the {@link #users}: not every login takes a password. */
   Rights rightsOf(String user);
 
+  /** One that logs in by certificate or token may be known only from its ACLs. */
+  default boolean knows(String name) {
+    return user(name) != null || !rightsOf(name).own().acls().isEmpty();
+  }
+
   /** A copy that never changes, and that any thread may read. */
   Access snapshot();
 }

@@ -45,7 +45,7 @@ public final class UserBlocks {
       done.accept(Replies.of(Status.NOT_YET, "ask a node of cluster " + cluster));
     } else if (catalog.featureLevel() < FeatureLevel.PROOFS) {
       done.accept(Replies.refused("blocking a user needs feature level " + FeatureLevel.PROOFS));
-    } else if (blocked && !isKnown(user)) {
+    } else if (blocked && !catalog.access().knows(user)) {
       // A misspelt name must not look like a revocation.
       done.accept(Replies.refused("cluster " + cluster + " knows no user " + user));
     } else {
@@ -54,12 +54,6 @@ public final class UserBlocks {
           Requests.BARRIER,
           Replies.then(_ -> write(user, blocked, done), done));
     }
-  }
-
-  /** One that logs in by certificate or token may be known only from its ACLs. */
-  private boolean isKnown(String user) {
-    return catalog.access().user(user) != null
-        || !catalog.access().rightsOf(user).own().acls().isEmpty();
   }
 
   /** The version is read before the sender is found waiting, so a later order outranks this one. */

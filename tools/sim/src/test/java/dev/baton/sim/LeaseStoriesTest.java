@@ -220,6 +220,23 @@ class LeaseStoriesTest extends OperatorStories {
     assertThat(replies.getFirst().getStatus()).isEqualTo(Status.OK);
   }
 
+  @Test
+  void theBlockOfARemovedUserIsGivenARemedyThatWorks() {
+    start(3, 3);
+    addUser("ann");
+    setBlock(OLD, "ann", true);
+    var removal = AccessChange.newBuilder();
+    removal.addUsersBuilder().setName("ann").addRemoveMechanisms(1);
+    changeAccess(removal);
+    var everything = new MoveRequest(OLD, NEW, List.of(), 0, 0);
+
+    assertThat(start(everything).getReason())
+        .contains("baton user unblock ann --cluster " + OLD)
+        .doesNotContain("baton user block");
+    setBlock(OLD, "ann", false);
+    finish(start(everything));
+  }
+
   private void setBlock(String cluster, String user, boolean blocked) {
     Reply reply = block(realm.cluster(cluster).getFirst(), cluster, user, blocked);
     assertThat(reply.getStatus()).isEqualTo(Status.OK);
@@ -228,6 +245,10 @@ class LeaseStoriesTest extends OperatorStories {
   private void addUser(String name) {
     var change = AccessChange.newBuilder();
     change.addUsersBuilder().setName(name).addSetCredentialsBuilder().setMechanism(1);
+    changeAccess(change);
+  }
+
+  private void changeAccess(AccessChange.Builder change) {
     Machine via = realm.cluster(OLD).getFirst();
     assertThat(ask(via, (broker, done) -> broker.changeAccess(change.build(), done)).getStatus())
         .isEqualTo(Status.OK);
