@@ -98,9 +98,19 @@ final class Stores implements DataFolder {
     turnBackMark = TurnBackFile.load(disk);
   }
 
+  /**
+   * The last store that was set aside since the node was in a realm. Only those have checkpoints. A
+   * name alone does not tell, as earlier releases used that of a freed store again.
+   */
   static Optional<String> lastSetAside(Disk disk, String format) throws IOException {
-    return disk.list().stream()
-        .filter(name -> name.startsWith(format + ASIDE))
+    var names = new ArrayList<String>();
+    for (String name : disk.list()) {
+      if (name.startsWith(format + ASIDE)
+          && disk.folder(name).list().contains(CheckpointFile.NAME)) {
+        names.add(name);
+      }
+    }
+    return names.stream()
         .max(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
   }
 
@@ -231,12 +241,13 @@ final class Stores implements DataFolder {
   }
 
   private String unusedName() throws IOException {
-    List<String> names = disk.list();
-    int number = 1;
-    while (names.contains(format.label() + ASIDE + number)) {
-      number++;
-    }
-    return format.label() + ASIDE + number;
+    String prefix = format.label() + ASIDE;
+    int highest =
+        disk.list().stream()
+            .filter(name -> name.matches(prefix + "\\d{1,9}"))
+            .mapToInt(name -> Integer.parseInt(name.substring(prefix.length())))
+            .reduce(0, Math::max);
+    return prefix + (highest + 1);
   }
 
   private void openSetAside(String name) throws IOException {

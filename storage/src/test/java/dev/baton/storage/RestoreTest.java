@@ -78,12 +78,7 @@ class RestoreTest {
   void aBlankOneThatNoRealmHasTakenInGoesBackToTheStoreThatItSetAside(
       @ForAll long seed, @ForAll StoreFormat format) throws IOException {
     SimulatedNode node = written(seed, format);
-    var state = JournalRecord.newBuilder().setPartition(ORDERS.packed());
-    state.getCheckpointBuilder().getSnapshotBuilder().setIndex(1);
-    long position = node.journal().position();
-    node.journal().appendCheckpoint(() -> node.journal().append(state.build()));
-    node.store().flush(() -> node.journal().discardBefore(position, () -> {}));
-    node.settle();
+    JournalRecord state = checkpoint(node, 1);
     long id = node.storage.diskId();
     startWithoutItsJournal(node);
     long blankId = node.storage.diskId();
@@ -92,9 +87,31 @@ class RestoreTest {
     node.disk.syncNames();
     crashInAStart(node, node.random.nextInt(80));
 
-    assertThat(node.start()).containsExactly(state.build());
+    assertThat(node.start()).containsExactly(state);
     assertThat(node.store().firstMissing(ORDERS, 0)).isOne();
     assertThat(node.storage.diskId()).isNotIn(id, blankId);
+  }
+
+  /** The older one has the second name, as after the first has been freed. */
+  @Example
+  void andNotToOneThatItSetAsideBefore() throws IOException {
+    SimulatedNode node = written(1, StoreFormat.PACKS);
+    startWithoutItsJournal(node);
+    node.storage.folder().enterRealm(7);
+    node.settle();
+    node.disk.rename("packs-aside-1", "packs-aside-2");
+    node.disk.syncNames();
+    node.start();
+    var payload = ByteString.copyFromUtf8("later");
+    node.store().add(ORDERS, Batch.newBuilder().setCount(5).setPayload(payload).build());
+    appended.forEach(node.journal()::append);
+    JournalRecord state = checkpoint(node, 2);
+    startWithoutItsJournal(node);
+
+    node.disk.openOrCreate("restored").close();
+
+    assertThat(node.start()).containsExactly(state);
+    assertThat(node.store().firstMissing(ORDERS, 0)).isEqualTo(5);
   }
 
   @Property(tries = 100, shrinking = ShrinkingMode.OFF)
@@ -126,6 +143,16 @@ class RestoreTest {
     node.store().flush(() -> {});
     node.settle();
     return node;
+  }
+
+  private static JournalRecord checkpoint(SimulatedNode node, long index) {
+    var state = JournalRecord.newBuilder().setPartition(ORDERS.packed());
+    state.getCheckpointBuilder().getSnapshotBuilder().setIndex(index);
+    long position = node.journal().position();
+    node.journal().appendCheckpoint(() -> node.journal().append(state.build()));
+    node.store().flush(() -> node.journal().discardBefore(position, () -> {}));
+    node.settle();
+    return state.build();
   }
 
   private static void startWithoutItsJournal(SimulatedNode node) throws IOException {
