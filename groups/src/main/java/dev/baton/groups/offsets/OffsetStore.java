@@ -75,7 +75,8 @@ public final class OffsetStore {
    * request is handed back instead.
    */
   void write(PendingRequest pending, String group, List<? extends Write> writes, Runnable done) {
-    log.afterWrites(pending, () -> send(new Flight(group, done), writes));
+    log.afterWrites(
+        pending, () -> send(new Flight(group, done), writes, pending.origin().getEpochIsUnread()));
   }
 
   /**
@@ -104,7 +105,7 @@ public final class OffsetStore {
     shard.broker().call(partition, Requests.write(Entry.newBuilder().setCommit(drop)), done);
   }
 
-  private void send(Flight flight, List<? extends Write> writes) {
+  private void send(Flight flight, List<? extends Write> writes, boolean epochIsUnread) {
     flight.earlier = inFlight.put(flight.group, flight);
     if (flight.earlier != null) {
       flight.earlier.later = flight;
@@ -119,7 +120,8 @@ public final class OffsetStore {
       if (write.isRepeat()) {
         log.proveWithOthers(current -> done.accept(current ? Replies.OK : FENCED));
       } else {
-        call(write.partition(), Requests.write(Entry.newBuilder().setCommit(write.commit())), done);
+        var request = Request.newBuilder().setWrite(Entry.newBuilder().setCommit(write.commit()));
+        call(write.partition(), request.setEpochIsUnread(epochIsUnread).build(), done);
       }
     }
     countDown(flight);
