@@ -317,6 +317,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [An evicted KIP-848 member's commit rewound its successor's](evicted-member-rewinds-commit.md)
 - [An lz4 batch with large blocks stopped compaction](lz4-batch-stops-compaction.md)
 - [An old retry of a well-compressed batch killed each node that got it](reencoded-retry-kills-nodes.md)
+- [An older store was taken for the last one set aside](older-store-taken-for-the-last.md)
 - [An open transaction's scheduled messages took seven times their counted memory](scheduled-transaction-fills-heap.md)
 - [An operator's abort could hit an old client's next transaction](operators-abort-hits-next-transaction.md)
 - [An operator's abort could hit the next transaction](operator-aborts-next-transaction.md)
@@ -374,6 +375,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Java's commit can overtake its own records](java-commit-overtakes-sends.md)
 - [Kafka's consumer quota failed the report, and blocked a compacted topic's cut](kafkas-quota-fails-report.md)
 - [Kafka's tool reported failure for its own rollback file](reassignment-rollback-file-fails.md)
+- [Kills in mid-move stall writes for tens of seconds](kills-in-a-move-stall-writes.md)
 - [Large batches ran through a small disk's reserve](large-batches-overrun-reserve.md)
 - [Large scheduled messages that fell due behind small ones killed one leader after another](small-then-large-scheduled-kill-leaders.md)
 - [Listing what abandon would do deleted the last copy](plain-abandon-deletes-last-copy.md)
@@ -392,6 +394,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [No check read a pack's directory](pack-directory-never-checked.md)
 - [Nodes that were all short of CPU made a move worse](crowded-nodes-judge-each-other.md)
 - [Nodes were decommissioned by routes that were out of date](decommission-by-stale-routes.md)
+- [Notes of consumers' look-ups had no limit for a node](lookups-had-no-node-limit.md)
 - [Of the transactions that were open at a hole in a backup, only one stayed hidden](store-hole-shows-aborted-transactions.md)
 - [Of two `move limit` commands at once, one was acknowledged and lost](concurrent-limits-lost.md)
 - [Offsets that were copied with their leader epochs were refused, or stopped a Java group](copied-offsets-refused.md)
@@ -424,6 +427,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [One very large batch stopped all but the smallest writes of its node](large-batch-starves.md)
 - [One wrong clock expired records, and delivered scheduled messages early](wrong-clock-expires.md)
 - [One wrong clock made Java 4 skip the start of a recreated topic](wrong-clock-skips-recreated-topic.md)
+- [Open bugs whose fixes are built, and not merged](fixes-built-and-not-merged.md)
 - [Other records under a used sequence were acknowledged and dropped](W8-other-records-dropped.md)
 - [Over 16 restarts hid a fork](many-restarts-hide-a-fork.md)
 - [Oversized records stalled a Java producer for 22 s, and failed good ones](refused-records-stall-java.md)
@@ -460,6 +464,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Scheduled messages filled a modest heap before their limit refused any](scheduled-limit-ignores-heap.md)
 - [Scheduled messages for one time changed places when a clock stepped back](scheduled-order-after-clock-step.md)
 - [Scheduled messages that fell due together killed every node](due-together-fills-heap.md)
+- [Seeds that fail](seeds-that-fail.md)
 - [Signposts sent a recovery from backups in a circle](signposts-block-recover-from-backup.md)
 - [Skipped sequences filled the heap](sequence-gaps-fill-heap.md)
 - [Status did not say why `read_committed` consumers waited](status-hides-stuck-transaction.md)
