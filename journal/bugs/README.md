@@ -317,7 +317,6 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [An evicted KIP-848 member's commit rewound its successor's](evicted-member-rewinds-commit.md)
 - [An lz4 batch with large blocks stopped compaction](lz4-batch-stops-compaction.md)
 - [An old retry of a well-compressed batch killed each node that got it](reencoded-retry-kills-nodes.md)
-- [A restore went back to an older store that was set aside](restore-picks-older-store.md)
 - [An open transaction's scheduled messages took seven times their counted memory](scheduled-transaction-fills-heap.md)
 - [An operator's abort could hit an old client's next transaction](operators-abort-hits-next-transaction.md)
 - [An operator's abort could hit the next transaction](operator-aborts-next-transaction.md)

@@ -364,15 +364,6 @@ final class CommitTest extends RealmFixture {
     assertThat(storedForZero(Connection.ofJava(realm.one), 5)).isZero();
   }
 
-  @Test
-  void thePartitionHearsIfALibraryReadsNoEpochs() {
-    storedForZero(Connection.ofSarama(realm.one), 1);
-    assertThat(realm.lastWrite.getEpochIsUnread()).isTrue();
-
-    storedForZero(new Connection(realm.one), 2);
-    assertThat(realm.lastWrite.getEpochIsUnread()).isFalse();
-  }
-
   private static int storedForZero(Connection by, long offset) {
     var request = Connection.commitRequest(Member.NONE, 0, offset);
     request.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(0);

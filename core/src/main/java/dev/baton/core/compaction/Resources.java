@@ -46,28 +46,11 @@ public final class Resources {
    * reserve, as only compaction may be able to free that disk.
    */
   public @Nullable String takeRoom(long bytes) {
-    return take(bytes, space.reserveBytes() / 2) ? null : noRoom();
-  }
-
-  /** An {@link InputExchange} may use a little more, as an offer that failed has used that up. */
-  boolean takeRoomToExchange(long bytes) {
-    return take(bytes, keptFromExchangeBytes());
-  }
-
-  boolean hasRoomToExchange(long bytes) {
-    return space.freeBytes() - bytes >= keptFromExchangeBytes();
-  }
-
-  private long keptFromExchangeBytes() {
-    return space.reserveBytes() / 16 * 7;
-  }
-
-  private boolean take(long bytes, long keptBytes) {
-    if (space.freeBytes() - bytes < keptBytes) {
-      return false;
+    if (space.freeBytes() - bytes < space.reserveBytes() / 2) {
+      return noRoom();
     }
     space = new DiskSpace(space.freeBytes() - bytes, space.totalBytes());
-    return true;
+    return null;
   }
 
   String noRoom() {

@@ -62,11 +62,9 @@ public final class Releases {
     } else if (leg == route.getLeg().getNumber()
         && route.getUnreleased()
         && members.contains(member)
-        && tally.holders().add(member)) {
-      tally.term().copies().onHistoryHeld(member.getNode());
-      if (tally.holders().size() == members.size()) {
-        raiseFloors(tally, route, 0);
-      }
+        && tally.holders().add(member)
+        && tally.holders().size() == members.size()) {
+      raiseFloors(tally, route, 0);
     }
   }
 

@@ -13,7 +13,6 @@ import dev.baton.core.proto.Ack;
 import dev.baton.core.proto.FactsRequest;
 import dev.baton.core.proto.Member;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +58,6 @@ final class Feeds {
 
   /** In this term a member has been sent records that its full disk did not store. */
   private boolean hasLeftAHole;
-
-  /** The last leg in which each member was sent such records, until it has copied them. */
-  private Map<Integer, Long> holeLegs = Map.of();
 
   /** The term that this replica leads, or zero. */
   private long term;
@@ -177,18 +173,6 @@ final class Feeds {
 
   boolean hasLeftAHole() {
     return hasLeftAHole;
-  }
-
-  /** The last leg in which this leader knows the member to have skipped records, or zero. */
-  long legOfHoleIn(int node) {
-    return holeLegs.getOrDefault(node, 0L);
-  }
-
-  /** A report in the leg of the hole may be older than the hole. */
-  void onHistoryHeld(int node) {
-    if (!holeLegs.isEmpty() && legOfHoleIn(node) < persistent.leg().getNumber()) {
-      holeLegs.remove(node);
-    }
   }
 
   long settledIndex() {
@@ -478,14 +462,11 @@ final class Feeds {
 
   private void noteUnstored(Feed feed, long after, long index) {
     feed.unstoredIndex = index;
-    long leg = persistent.leg().getNumber();
     if (feed.toMember
-        && (!hasLeftAHole || legOfHoleIn(feed.node) != leg)
+        && !hasLeftAHole
         && replica.id().isData()
         && log.parse(after, index).stream().anyMatch(FullDisks::leavesAHole)) {
       hasLeftAHole = true;
-      holeLegs = new HashMap<>(holeLegs);
-      holeLegs.put(feed.node, leg);
       requireNonNull(replica.leadership()).reconsiderHandoff();
       replica.flushSoon();
     }

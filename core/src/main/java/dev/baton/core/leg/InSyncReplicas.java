@@ -6,9 +6,7 @@ import dev.baton.core.proto.Member;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 
@@ -44,9 +42,6 @@ public final class InSyncReplicas {
   /** By node, so that one that stays behind raises the bar for no other. */
   private final Map<Integer, Overdue> overdue = new HashMap<>(0);
 
-  /** The members that have reported in this term that they hold all history. */
-  private final Set<Integer> whole = new HashSet<>(0);
-
   private boolean reviewDue;
   private boolean ended;
 
@@ -63,11 +58,6 @@ public final class InSyncReplicas {
   /** How far the member has confirmed the log in this term. */
   public long syncedIndex(int node) {
     return matchIndex.applyAsLong(node);
-  }
-
-  public void onHistoryHeld(int node) {
-    whole.add(node);
-    replica.feeds().onHistoryHeld(node);
   }
 
   public int membersInSync() {
@@ -134,7 +124,7 @@ public final class InSyncReplicas {
       boolean met = isMet(first);
       if (!met && nowMs() - first.sinceMs() > MAX_LAG_MS) {
         noteOverdue(first.index());
-      } else if (!met && membersInSync() >= first.copies() && !needsSkipper(first)) {
+      } else if (!met && membersInSync() >= first.copies()) {
         reviewLater();
         return;
       }
@@ -163,33 +153,10 @@ public final class InSyncReplicas {
       Feed feed = replica.feeds().to(member.getNode());
       boolean skipped =
           isFull(member.getNode())
-              || (waiter.isRetry()
-                  ? mayHaveSkipped(member.getNode())
-                  : feed != null && feed.unstoredIndex >= waiter.index());
+              || (feed != null && feed.unstoredIndex >= waiter.index() && !waiter.isRetry());
       count += !skipped && matchIndex.applyAsLong(member.getNode()) >= waiter.index() ? 1 : 0;
     }
     return count >= waiter.copies();
-  }
-
-  /**
-   * Whether a member may lack earlier records since its disk was full. One that is still low copies
-   * none, and that is all that a later leader can know.
-   */
-  private boolean mayHaveSkipped(int node) {
-    long holeLeg = replica.feeds().legOfHoleIn(node);
-    return holeLeg == replica.persistent().leg().getNumber()
-        || (replica.route().getUnreleased()
-            && !whole.contains(node)
-            && (holeLeg != 0 || FullDisks.shortage(replica.host().directory(), node) > 0));
-  }
-
-  /** Such a retry is refused at once, or new batches would wait behind it. */
-  private boolean needsSkipper(Waiter waiter) {
-    return waiter.isRetry()
-        && replica.persistent().leg().getMembersList().stream()
-                .filter(it -> !mayHaveSkipped(it.getNode()))
-                .count()
-            < waiter.copies();
   }
 
   private void reviewLater() {

@@ -505,7 +505,7 @@ final class DataService implements Service {
             : groupBudget.admit(replica, commit);
     if (refusal != null) {
       done.accept(refusal);
-    } else if (epochs.isCopied(commit, request.getEpochIsUnread())) {
+    } else if (epochs.isCopied(commit)) {
       Entry.Builder bare =
           request.getWrite().toBuilder().setCommit(commit.toBuilder().setLeaderEpoch(-1));
       log.handle(request.toBuilder().setWrite(bare).build(), done);

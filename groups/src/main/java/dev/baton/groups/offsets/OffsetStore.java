@@ -75,8 +75,7 @@ public final class OffsetStore {
    * request is handed back instead.
    */
   void write(PendingRequest pending, String group, List<? extends Write> writes, Runnable done) {
-    log.afterWrites(
-        pending, () -> send(new Flight(group, done), writes, pending.origin().getEpochIsUnread()));
+    log.afterWrites(pending, () -> send(new Flight(group, done), writes));
   }
 
   /**
@@ -105,7 +104,7 @@ public final class OffsetStore {
     shard.broker().call(partition, Requests.write(Entry.newBuilder().setCommit(drop)), done);
   }
 
-  private void send(Flight flight, List<? extends Write> writes, boolean epochIsUnread) {
+  private void send(Flight flight, List<? extends Write> writes) {
     flight.earlier = inFlight.put(flight.group, flight);
     if (flight.earlier != null) {
       flight.earlier.later = flight;
@@ -120,8 +119,7 @@ public final class OffsetStore {
       if (write.isRepeat()) {
         log.proveWithOthers(current -> done.accept(current ? Replies.OK : FENCED));
       } else {
-        var request = Request.newBuilder().setWrite(Entry.newBuilder().setCommit(write.commit()));
-        call(write.partition(), request.setEpochIsUnread(epochIsUnread).build(), done);
+        call(write.partition(), Requests.write(Entry.newBuilder().setCommit(write.commit())), done);
       }
     }
     countDown(flight);

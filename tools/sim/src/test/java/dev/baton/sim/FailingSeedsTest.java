@@ -30,6 +30,12 @@ class FailingSeedsTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void noAbortedBatchJoinsTheNextTransaction() {
+    keepsEveryPromise(1_001_580);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void everyDateComesFromAClock() {
     keepsEveryPromise(1_009_429);
   }

@@ -115,59 +115,6 @@ class RecreatedTopicStoriesTest extends Stories {
     assertThat(stored().getLeaderEpoch()).isEqualTo(epoch);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 7})
-  void soIsOneThatWasCopiedBeforeARestart(int epoch) {
-    start(3, 3);
-    var producer = new ScriptedProducer(scenario, partition);
-    producer.store(0);
-    changeLeader(Change.HANDOFF);
-    producer.store(1);
-    assertThat(commit(NON_MEMBER, epoch)).isEqualTo(Status.OK);
-
-    restartTogether();
-    producer.store(2);
-
-    assertThat(stored().getLeaderEpoch()).isEqualTo(-1);
-  }
-
-  @Test
-  void soIsThatOfAMemberWhoseLibraryReadsNoEpochs() {
-    writeAroundARestart();
-
-    var request = Requests.write(Entry.newBuilder().setCommit(position(MEMBER, 0)));
-    callLeader(request.toBuilder().setEpochIsUnread(true).build());
-
-    assertThat(stored().getLeaderEpoch()).isEqualTo(-1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "It is byte for byte the position of a consumer that has read lost records",
-      withExceptions = AssertionError.class)
-  void soIsOneThatIsCopiedJustAfterARestart() {
-    writeAroundARestart();
-
-    commit(NON_MEMBER, 0);
-
-    assertThat(stored().getLeaderEpoch()).isEqualTo(-1);
-  }
-
-  private void writeAroundARestart() {
-    start(3, 0);
-    var producer = new ScriptedProducer(scenario, partition);
-    producer.store(0);
-    restartTogether();
-    producer.store(1);
-  }
-
-  private void restartTogether() {
-    List<Machine> all = members();
-    all.forEach(Machine::kill);
-    all.forEach(Machine::start);
-    scenario.runFor(10_000);
-  }
-
   private Commit stored() {
     var read =
         Request.ReadCommit.newBuilder()
