@@ -66,7 +66,7 @@ public final class FeatureLevel {
   /** A timeline keeps the first of many restarts in a row. */
   public static final int OLDER_RESTARTS = 10;
 
-  public static final int LATEST = 10;
+  public static final int LATEST = 11;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
   public static final int OLDEST = CLUSTER_LEASES;
