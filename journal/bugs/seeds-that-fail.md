@@ -12,5 +12,3 @@
 | 1025849 | A client was given a deleted record. A later change of timing has made this seed pass, so it has no test |
 | 1009429 | An entry has a date that no clock gave. It is 11.1 s early, as another node's clock had been set |
 | 1005418, 1029923, 1033826, 1042082, 1045001 | A decommission did not end. In the first, it said that two drained nodes take no seats |
-
-**Tests.** Those of `FailingSeedsTest` are expected to fail.
