@@ -16,6 +16,7 @@
 
   <modules>
     <module>testing</module>
+    <module>files</module>
     <module>core</module>
     <module>control</module>
     <module>storage</module>
@@ -89,6 +90,11 @@
       <dependency>
         <groupId>dev.baton</groupId>
         <artifactId>baton-kafka</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.baton</groupId>
+        <artifactId>baton-files</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.baton</groupId>
+      <artifactId>baton-files</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.baton</groupId>
       <artifactId>baton-core</artifactId>
     </dependency>
     <dependency>

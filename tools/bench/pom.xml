@@ -13,6 +13,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.baton</groupId>
+      <artifactId>baton-files</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
     </dependency>

@@ -61,15 +61,16 @@ class ArchitectureTest {
 
   @ParameterizedTest
   @CsvSource({
+    "files,   files",
     "core,    core",
     "control, control|core",
     "storage, storage|core",
     "groups,  groups|core",
     "kafka,   kafka|groups|core",
-    "adopt,   adopt|kafka|groups|core",
-    "server,  server|adopt|kafka|groups|storage|control|core",
-    "bench,   bench",
-    "cli,     cli|bench|server|core"
+    "adopt,   adopt|kafka|groups|core|files",
+    "server,  server|adopt|kafka|groups|storage|control|core|files",
+    "bench,   bench|files",
+    "cli,     cli|bench|server|core|files"
   })
   void modulesDependOneWay(String module, String allowed) {
     noClasses()

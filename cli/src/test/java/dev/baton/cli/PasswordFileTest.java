@@ -39,6 +39,20 @@ class PasswordFileTest {
     assertThat(added).isEmpty();
   }
 
+  @Test
+  void blankLinesAreNoPartOfIt() throws IOException {
+    assertThat(addUser("\nopen sesame\r\n \r\n\r\n".getBytes(UTF_8)).exitCode()).isZero();
+
+    assertThat(added).singleElement().asString().contains("\"open sesame\"");
+  }
+
+  @Test
+  void aSpaceAtItsEndIsRefused() throws IOException {
+    addUser("sesame \n".getBytes(UTF_8)).assertFailsWith("ends with a space");
+
+    assertThat(added).isEmpty();
+  }
+
   private Invocation addUser(byte[] password) throws IOException {
     return Invocation.of(
         "user",

@@ -1,7 +1,7 @@
 package dev.baton.server;
 
+import dev.baton.files.SmallFiles;
 import dev.baton.server.net.Secret;
-import dev.baton.server.net.SmallFiles;
 import dev.baton.server.security.Pem;
 import java.io.IOException;
 import java.nio.file.Path;

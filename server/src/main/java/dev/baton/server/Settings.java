@@ -1,6 +1,6 @@
 package dev.baton.server;
 
-import dev.baton.server.net.SmallFiles;
+import dev.baton.files.SmallFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;

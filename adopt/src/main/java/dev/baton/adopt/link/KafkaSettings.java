@@ -5,6 +5,7 @@ import static org.apache.kafka.clients.admin.AdminClientConfig.BOOTSTRAP_SERVERS
 import static org.apache.kafka.common.config.SaslConfigs.SASL_JAAS_CONFIG;
 
 import dev.baton.core.model.AdoptedProperties;
+import dev.baton.files.SmallFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +38,6 @@ public record KafkaSettings(Map<String, String> properties) {
 
   private static final String CONTROLLER_PREFIX = "controller.";
   private static final String USER = "User:";
-  private static final int MAX_FILE_BYTES = 1 << 20;
 
   /** Throws {@link ConfigException} if either list of addresses is missing or malformed. */
   public KafkaSettings {
@@ -56,10 +56,10 @@ public record KafkaSettings(Map<String, String> properties) {
     String file = ofCatalog.get(AdoptedProperties.FILE);
     if (file != null) {
       try {
-        if (!Files.isRegularFile(Path.of(file)) || Files.size(Path.of(file)) > MAX_FILE_BYTES) {
-          throw new IOException("it is missing, or no file of at most 1 MiB");
+        if (!Files.isRegularFile(Path.of(file))) { // To read a pipe would block for good.
+          throw new IOException("it is missing, or no regular file");
         }
-        all.putAll(Utils.propsToStringMap(Utils.loadProps(file)));
+        all.putAll(AdoptedProperties.inLowerCase(SmallFiles.properties(Path.of(file))));
       } catch (IOException | IllegalArgumentException e) {
         throw new ConfigException(
             "every node needs its own copy of %s: %s".formatted(file, e.getMessage()));
@@ -138,6 +138,9 @@ public record KafkaSettings(Map<String, String> properties) {
   }
 
   private static List<Node> nodes(Map<String, String> properties, String key) {
+    if (!properties.containsKey(key)) {
+      throw new ConfigException("the file has no line that begins with " + key + "=");
+    }
     var nodes = new ArrayList<Node>();
     for (String address : properties.getOrDefault(key, "").split(",", -1)) {
       String host = Utils.getHost(address.strip());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.core.model.AdoptedProperties;
+import dev.baton.files.SmallFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +12,6 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -91,6 +91,16 @@ class SettingsWatchTest {
   }
 
   @Test
+  void aFileFromWindowsLosesNoSetting() throws IOException {
+    Files.writeString(
+        file(),
+        "\uFEFFclient.id=ours \r\n\r\nBootstrap.Servers=127.0.0.1:1\r\nbootstrap.controllers=127.0.0.1:2\r\n");
+
+    assertThat(watch.poll(publicPart()).orElseThrow().forBrokers())
+        .isEqualTo(Map.of("client.id", "ours", "bootstrap.servers", "127.0.0.1:1"));
+  }
+
+  @Test
   void aMissingFileIsNamed() throws IOException {
     Map<String, String> ofCatalog = write("password=\"first\";");
     Files.delete(file());
@@ -117,7 +127,6 @@ class SettingsWatchTest {
   }
 
   private Map<String, String> publicPart() throws IOException {
-    return AdoptedProperties.publicPart(
-        Utils.propsToStringMap(Utils.loadProps(file().toString())), file().toString());
+    return AdoptedProperties.publicPart(SmallFiles.properties(file()), file().toString());
   }
 }

@@ -3,9 +3,8 @@ package dev.baton.cli.local;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.cli.console.Failure;
-import dev.baton.server.net.SmallFiles;
+import dev.baton.files.SmallFiles;
 import java.io.IOException;
-import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,10 +63,9 @@ public record LocalNode(
    * It lets mistakes in other settings pass, so that they cannot keep a node from being stopped.
    */
   private static Properties load(Path folder) throws IOException {
-    Properties written = new Properties();
-    written.load(new StringReader(SmallFiles.read(folder.resolve(CONFIG))));
     Properties config = new Properties();
-    written.forEach((key, value) -> config.put(key.toString().toLowerCase(Locale.ROOT), value));
+    SmallFiles.properties(folder.resolve(CONFIG))
+        .forEach((key, value) -> config.put(key.toLowerCase(Locale.ROOT), value));
     return config;
   }
 

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import dev.baton.cli.console.Failure;
+import dev.baton.files.SmallFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -63,7 +64,8 @@ public final class NodeProcess {
   }
 
   void launch(Path batonCommand) throws IOException {
-    String options = String.join(" ", Files.readAllLines(folder.resolve(LocalNode.JVM_OPTIONS)));
+    String options =
+        SmallFiles.read(folder.resolve(LocalNode.JVM_OPTIONS)).strip().replaceAll("\\R", " ");
     launch(batonCommand, options, "node", "--config", folder.resolve(LocalNode.CONFIG).toString());
   }
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
+import dev.baton.files.SmallFiles;
 import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -101,8 +103,8 @@ public record Resizing(LocalRealm realm) {
             "peer.connect.from",
             host);
     var config = new ArrayList<String>();
-    for (String line : Files.readAllLines(model.folder().resolve(LocalNode.CONFIG))) {
-      String key = line.split("=", 2)[0].strip();
+    for (String line : SmallFiles.read(model.folder().resolve(LocalNode.CONFIG)).lines().toList()) {
+      String key = line.strip().split("[=:\\s]", 2)[0].toLowerCase(Locale.ROOT);
       config.add(own.containsKey(key) ? key + "=" + own.get(key) : line);
     }
     Path draft = Files.createTempDirectory(model.folder().getParent(), "." + id);

@@ -1,11 +1,11 @@
 package dev.baton.cli.option;
 
 import dev.baton.core.model.AdoptedProperties;
+import dev.baton.files.SmallFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -25,8 +25,11 @@ public final class AdoptOption {
       return Optional.empty();
     }
 
-    Map<String, String> all = Utils.propsToStringMap(Utils.loadProps(file.toString()));
-    return Optional.of(
-        AdoptedProperties.publicPart(all, file.toAbsolutePath().normalize().toString()));
+    return Optional.of(publicPartOf(file));
+  }
+
+  public static Map<String, String> publicPartOf(Path file) throws IOException {
+    return AdoptedProperties.publicPart(
+        SmallFiles.properties(file), file.toAbsolutePath().normalize().toString());
   }
 }

@@ -6,7 +6,7 @@ import dev.baton.cli.local.JvmOptions;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.RealmFolder;
-import dev.baton.core.model.AdoptedProperties;
+import dev.baton.cli.option.AdoptOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -27,7 +27,6 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
@@ -92,10 +91,7 @@ final class TestKafka implements AfterEachCallback {
 
   void adoptBy(TestRealm realm, int nodes, Map<String, String> login)
       throws IOException, InterruptedException {
-    Path file = propertiesFile(login);
-    Map<String, String> properties =
-        AdoptedProperties.publicPart(
-            Utils.propsToStringMap(Utils.loadProps(file.toString())), file.toString());
+    Map<String, String> properties = AdoptOption.publicPartOf(propertiesFile(login));
     var spec =
         new ClusterSpec(
             "new",

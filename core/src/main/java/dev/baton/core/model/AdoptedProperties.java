@@ -1,5 +1,6 @@
 package dev.baton.core.model;
 
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,11 +23,24 @@ public final class AdoptedProperties {
 
   /** {@code all} are the properties in the file. */
   public static Map<String, String> publicPart(Map<String, String> all, String file) {
-    var part = new TreeMap<>(all);
+    Map<String, String> part = inLowerCase(all);
     if (part.keySet().retainAll(PUBLIC) || part.containsKey(SUPER_USERS)) {
       part.put(FILE, file);
     }
     return part;
+  }
+
+  /**
+   * Kafka's client would pass over a name with a capital. Only a config provider's may have one.
+   */
+  public static Map<String, String> inLowerCase(Map<String, String> written) {
+    var all = new TreeMap<String, String>();
+    written.forEach(
+        (name, value) ->
+            all.put(
+                name.startsWith("config.providers.") ? name : name.toLowerCase(Locale.ROOT),
+                value));
+    return all;
   }
 
   /** The refusal names no key, since a key of a malformed file can be part of a password. */

@@ -7,14 +7,12 @@ import dev.baton.bench.load.Load.CommitStyle;
 import dev.baton.bench.load.Load.Protocol;
 import dev.baton.bench.load.Preset;
 import dev.baton.bench.run.BenchException;
+import dev.baton.files.SmallFiles;
 import java.io.IOException;
-import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -169,17 +167,14 @@ final class LoadOptions {
   }
 
   private Map<String, String> allClientProperties() {
-    Properties file = new Properties();
+    Map<String, String> all = new HashMap<>();
     if (clientConfig != null) {
       try {
-        // A byte order mark would become part of the first name, which clients would then ignore.
-        file.load(new StringReader(Files.readString(clientConfig).replaceFirst("^\uFEFF", "")));
+        all.putAll(SmallFiles.properties(clientConfig));
       } catch (IOException e) {
-        throw new BenchException("cannot read --client-config: " + e);
+        throw new BenchException("cannot read --client-config: " + e.getMessage());
       }
     }
-    Map<String, String> all = new HashMap<>();
-    file.stringPropertyNames().forEach(name -> all.put(name, file.getProperty(name)));
     all.putAll(clientProperties);
     return all;
   }

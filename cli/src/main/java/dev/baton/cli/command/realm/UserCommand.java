@@ -3,12 +3,13 @@ package dev.baton.cli.command.realm;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.Table;
 import dev.baton.cli.operate.Admin;
+import dev.baton.files.SmallFiles;
 import dev.baton.server.AdminException;
 import dev.baton.server.MaintenanceClient;
 import dev.baton.server.admin.Users;
-import dev.baton.server.net.SmallFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,10 +70,18 @@ public final class UserCommand {
     private static String readPassword(Path passwordFile) throws IOException {
       boolean piped = passwordFile.toString().equals("-");
       String text = piped ? SmallFiles.read(System.in, "the input") : SmallFiles.read(passwordFile);
-      String password = text.replaceFirst("\r?\n\\z", "");
-      if (password.isEmpty()) {
-        throw new Failure("there is no password in " + passwordFile);
+      List<String> lines = text.lines().filter(it -> !it.isBlank()).toList();
+      if (lines.size() != 1) {
+        throw new Failure(
+            lines.isEmpty()
+                ? "there is no password in " + passwordFile
+                : "a password is one line, and " + passwordFile + " has " + lines.size());
       }
+      String password = lines.getFirst();
+      // Nobody sees it in an editor, and it may or may not be meant.
+      Failure.require(
+          password.equals(password.strip()),
+          "the password in " + passwordFile + " begins or ends with a space; remove that");
       return password;
     }
   }
