@@ -84,6 +84,11 @@ record NodeBroker(
   }
 
   @Override
+  public long incarnation() {
+    return host.self().getIncarnation();
+  }
+
+  @Override
   public Scheduler scheduler() {
     return host.scheduler();
   }

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 public interface RealmView {
   NodeInfo self();
 
+  /** The id of this run of the node. */
+  default long incarnation() {
+    return 0;
+  }
+
   Scheduler scheduler();
 
   Catalog catalog();

@@ -3,6 +3,8 @@ package dev.baton.kafka.fetch;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Upstream;
@@ -183,7 +185,14 @@ final class FetchRouting {
     Route route = tail.route();
     return route != null
         && redirects.isLedHere(route)
+        && namesThisRun(route)
         && !mirror.lostLeads().contains(tail.partition);
+  }
+
+  /** A leader that has restarted may not know that its last entries committed, or may lack them. */
+  private boolean namesThisRun(Route route) {
+    Member seated = Routes.member(route.getLeg(), route.getLeader());
+    return seated == null || seated.getIncarnation() == mirror.incarnation();
   }
 
   /**

@@ -241,6 +241,11 @@ public final class Mirror implements RealmView {
   }
 
   @Override
+  public long incarnation() {
+    return nodes.incarnation();
+  }
+
+  @Override
   public Scheduler scheduler() {
     return scheduler;
   }

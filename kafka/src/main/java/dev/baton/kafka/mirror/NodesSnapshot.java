@@ -13,6 +13,7 @@ import java.util.Set;
  */
 record NodesSnapshot(
     NodeInfo self,
+    long incarnation,
     List<NodeInfo> nodes,
     List<NodeInfo> brokers,
     List<NodeInfo> shedding,
@@ -31,6 +32,7 @@ record NodesSnapshot(
   static NodesSnapshot of(Broker broker, Set<Integer> silent) {
     return new NodesSnapshot(
         broker.self(),
+        broker.incarnation(),
         broker.nodes(),
         broker.brokers(),
         broker.sheddingBrokers(),
