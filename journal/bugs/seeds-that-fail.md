@@ -1,14 +1,23 @@
-# Seeds that fail
+# Seeds that failed
 
-**Open. Found by** the simulator, in about 70,000 seeds from 1,000,001 on e295d360. None has been shown on real nodes, and the fault may lie in a check.
+**Found by** the simulator, in about 70,000 seeds from 1,000,001 on e295d360 and b57fb0a2.
 
 | Seeds | What the check says |
 |---|---|
 | 1016793 | A recovery amid faults gave up a record that a surviving disk had |
 | 1021191 | A recovery amid faults halted a node: `SalvagedState.seal` built a history whose open chunk does not reach its end |
-| 1032167, 1032976, 1045114, 1068026 | Former members were let go while one member had a garbled batch. In the second, it was garbled as the journal was replayed |
-| 1066038 | Compaction removed a key at an age of 2,945 ms, which is too soon. This has no test |
-| 1001580 | Batches of a transaction that librdkafka had aborted were committed with its next. The simulated client first sent them after the abort was answered, so the fault is probably its own |
-| 1025849 | A client was given a deleted record. A later change of timing has made this seed pass, so it has no test |
-| 1009429 | An entry has a date that no clock gave. It is 11.1 s early, as another node's clock had been set |
-| 1005418, 1029923, 1033826, 1042082, 1045001 | A decommission did not end. In the first, it said that two drained nodes take no seats |
+
+Seed 1025849 was [a bug in the product](restarted-leader-serves-deleted-records.md). In these twelve the simulator was wrong:
+
+| Seeds | What the check said | Cause | Now |
+|---|---|---|---|
+| 1032167, 1032976, 1045114, 1068026 | Former members were let go while one member had a garbled batch | The batch had expired or been compacted. The member had replayed it, and its store had yet to free it | Only the chunks that the partition has at the `Release` count |
+| 1005418, 1029923, 1033826, 1042082, 1045001 | A decommission did not end | It rightly waited for a drained node. The simulated operator did not undrain that, as it overlooked topics that its clients did not use | It goes by the catalog |
+| 1066038 | Compaction removed a key too soon | The request for a lag of 2,987 ms never took effect. The check had forgotten the 212 ms that were set before compaction was on | An earlier value counts once a request turns compaction on without naming that config |
+| 1009429 | An entry has a date that no clock gave | Two clocks were behind. The leader took the later, which it had heard 2 ms late. The check allowed for that delay only beside right clocks | It allows the same delay beside a wrong one |
+| 1001580 | An aborted transaction's batches committed with the next | The simulated client first sent them after the abort, as they had been waiting for Metadata. librdkafka purges those too | So does the simulated one |
+
+**Wrong guess.** That the garbled batches were a risk of loss, since all four had been garbled in a replay. That is only when a store is given batches that are no longer wanted.
+
+**Tests.** In `ChecksTest`, `aGarbledBatchCountsOnlyWhileItIsRetained`, `aLagFromBeforeCompaction*` and `theSecondSlowestClockIsHeardLateToo`.
+`DrainStoriesTest.aTopicWhoseDeletionFailed*` and `LateBatchStoriesTest.norDoesOneThatWasPurged*`.

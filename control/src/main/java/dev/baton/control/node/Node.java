@@ -95,12 +95,14 @@ import dev.baton.core.route.RouteTable;
 import dev.baton.core.route.StaleRoutes;
 import dev.baton.core.service.LeaderServices;
 import dev.baton.core.service.ProducerLimits;
+import dev.baton.core.state.PartitionState;
 import dev.baton.core.stripe.Stripes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's protocol core. The host replays the journal into it, starts it, and then passes it
@@ -405,6 +407,11 @@ public final class Node {
   /** For use once {@link Observer#stageChanged} has said {@code SERVING}. */
   public Broker broker() {
     return broker;
+  }
+
+  /** What this node has folded of a partition, for the simulator's checks. */
+  public @Nullable PartitionState state(PartitionId partition) {
+    return replicas.state(partition);
   }
 
   public MetricsSource metricsSource() {

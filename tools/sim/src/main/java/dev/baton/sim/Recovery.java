@@ -89,28 +89,37 @@ final class Recovery {
           Incarnation server = scenario.anyServer();
           return server.status().clusters().stream()
               .filter(cluster -> !cluster.retired())
-              .flatMap(cluster -> nextToEnd(cluster).stream())
+              .flatMap(cluster -> nextToEnd(server, cluster).stream())
               .findFirst()
               .map(node -> node + " after " + endDuty(admin, server, node))
               .orElse(null);
         });
   }
 
-  private Optional<RealmStatus.NodeStatus> nextToEnd(RealmStatus.ClusterStatus cluster) {
-    boolean cramped = isCramped(cluster);
+  private Optional<RealmStatus.NodeStatus> nextToEnd(
+      Incarnation server, RealmStatus.ClusterStatus cluster) {
+    boolean cramped = isCramped(server, cluster);
     return cluster.nodes().stream()
         .filter(node -> !node.duty().isEmpty())
         .min(Comparator.comparing(node -> cramped && !node.duty().startsWith("drain")));
   }
 
   /** Whether a leaving node has a seat, or a planned one, that only a drained node could take. */
-  private boolean isCramped(RealmStatus.ClusterStatus cluster) {
+  private boolean isCramped(Incarnation server, RealmStatus.ClusterStatus cluster) {
     List<Integer> leaving =
         cluster.nodes().stream()
             .filter(node -> node.duty().equals("leaving"))
             .map(RealmStatus.NodeStatus::id)
             .toList();
-    return Stream.concat(Stream.of(PartitionId.control(cluster.name())), realmPartitions().stream())
+    // The clients leave out a topic that someone has tried in vain to delete, but it has seats.
+    List<PartitionId> partitions = internalPartitions();
+    partitions.add(PartitionId.control(cluster.name()));
+    for (Topic topic : server.broker().catalog().topics()) {
+      for (int index = 0; index < topic.getFirstLegsCount(); index++) {
+        partitions.add(new PartitionId(topic.getNumber(), index));
+      }
+    }
+    return partitions.stream()
         .anyMatch(
             partition -> {
               Route route = scenario.route(partition);
@@ -329,8 +338,11 @@ final class Recovery {
   }
 
   private List<PartitionId> realmPartitions() {
-    List<PartitionId> partitions = new ArrayList<>(clients.partitions());
-    partitions.add(PartitionId.CATALOG);
+    return Stream.concat(clients.partitions().stream(), internalPartitions().stream()).toList();
+  }
+
+  private static List<PartitionId> internalPartitions() {
+    var partitions = new ArrayList<>(List.of(PartitionId.CATALOG));
     for (int shard = 0; shard < PartitionId.GROUP_SHARDS; shard++) {
       partitions.add(new PartitionId(PartitionId.GROUPS_TOPIC, shard));
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.Maintenance.StopCheck;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Leg;
@@ -18,11 +19,14 @@ import dev.baton.core.route.RouteTable;
 import dev.baton.core.state.TopicTable;
 import dev.baton.sim.client.NodeAdmin;
 import dev.baton.sim.client.Producer;
+import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -330,6 +334,27 @@ class DrainStoriesTest extends MaintenanceStories {
 
     assertThat(order((core, done) -> core.decommission(ids(leaving), done)).getStatus())
         .isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aTopicWhoseDeletionFailedStillNeedsTheDrainedNodeForItsSeat() {
+    start(9, 0);
+    var topics = new TopicAdmin(scenario.clients());
+    scenario.<Reply>insist(
+        "create", (via, next) -> topics.create(via, "wide", 1, 8, next), Replies::isOk);
+    scenario.insist("list topics", topics::list, Replies::isOk);
+    partition = scenario.clients().partitions().getLast();
+    scenario.checks().errors.deletionAsked(partition.topic());
+    Machine spare = realm.allBut(members()).getFirst();
+    Machine leaving = Collections.min(members(), Comparator.comparingInt(Machine::id));
+    drain(spare);
+    order((core, done) -> core.beginDecommission(ids(leaving), List.of(), done));
+    scenario.runFor(5_000);
+
+    scenario.recover();
+
+    assertThat(members()).contains(spare);
+    assertThat(realm.machines()).doesNotContain(leaving);
   }
 
   @Test

@@ -40,6 +40,23 @@ class LateBatchStoriesTest extends TransactionStories {
   }
 
   @Test
+  void norDoesOneThatWasPurgedWhileItsLeaderWasLookedUp() {
+    startWithPorts(0);
+    TransactionalProducer producer = begin(Library.LIBRDKAFKA);
+    succeeds(done -> producer.add(LEDGER, done));
+    producer.delayNextRequest(1_000);
+    producer.send(LEDGER, ONE_RECORD, _ -> {});
+    succeeds(producer::purgeAndAbort);
+
+    producer.begin();
+    succeeds(done -> producer.add(LEDGER, done));
+    scenario.runFor(2_000);
+    succeeds(done -> producer.end(COMMIT, done));
+
+    assertThat(committedRecords()).isEmpty();
+  }
+
+  @Test
   void norDoesALargeOne() {
     startWithPorts(0);
     TransactionalProducer producer = begin(Library.KAFKAJS);

@@ -66,9 +66,9 @@ public final class Checks {
     retention.sent(batch);
   }
 
-  /** Somebody has asked to set configs that govern a topic's compaction. */
-  public void configAsked(int topic, Map<String, String> configs) {
-    compaction.configAsked(topic, configs);
+  /** Somebody has asked to set configs of compaction. Gives what to run if that is acknowledged. */
+  public Runnable configAsked(int topic, Map<String, String> configs) {
+    return compaction.configAsked(topic, configs);
   }
 
   public void scheduled(Timed message) {

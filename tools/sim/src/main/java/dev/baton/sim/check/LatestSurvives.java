@@ -24,9 +24,16 @@ public final class LatestSurvives {
     final Map<String, Long> latestOffsets = new HashMap<>();
   }
 
-  /** By topic, from the first request that asked to compact it. */
-  private final Map<Integer, List<Map<String, String>>> askedConfigs = new HashMap<>();
+  /** The configs that have been asked for one topic. Any request may have had no effect. */
+  private static final class Asked {
+    /** Those that no acknowledged request has replaced. */
+    final Map<String, String> defaults = new HashMap<>(CleanupPolicy.DEFAULTS);
 
+    final List<Map<String, String>> beforeCompaction = new ArrayList<>(List.of(defaults));
+    final List<Map<String, String>> inCompaction = new ArrayList<>();
+  }
+
+  private final Map<Integer, Asked> topics = new HashMap<>();
   private final Map<PartitionId, Table> tables = new HashMap<>();
   private final OneDenseOrder order;
 
@@ -34,23 +41,29 @@ public final class LatestSurvives {
     this.order = order;
   }
 
-  void configAsked(int topic, Map<String, String> configs) {
-    if (askedConfigs.containsKey(topic)) {
-      askedConfigs.get(topic).add(configs);
-    } else if (configs.getOrDefault(CleanupPolicy.CLEANUP_POLICY, "").contains("compact")) {
-      var first = new HashMap<>(CleanupPolicy.DEFAULTS);
-      first.putAll(configs);
-      askedConfigs.put(topic, new ArrayList<>(List.of(first)));
+  /** Gives what to run if the request is acknowledged. */
+  Runnable configAsked(int topic, Map<String, String> configs) {
+    Asked asked = asked(topic);
+    if (configs.getOrDefault(CleanupPolicy.CLEANUP_POLICY, "").contains("compact")) {
+      // What the request does not name stays as it was.
+      for (Map<String, String> earlier : asked.beforeCompaction) {
+        var merged = new HashMap<>(earlier);
+        merged.putAll(configs);
+        asked.inCompaction.add(merged);
+      }
+    } else {
+      (asked.inCompaction.isEmpty() ? asked.beforeCompaction : asked.inCompaction).add(configs);
     }
+    return () -> asked.defaults.keySet().removeAll(configs.keySet());
   }
 
   public boolean mayBeCompacted(PartitionId partition) {
-    return askedConfigs.containsKey(partition.topic());
+    return !asked(partition.topic()).inCompaction.isEmpty();
   }
 
   /** The lowest value of a config that may have been in force during compaction. */
   long leastAsked(PartitionId partition, String config) {
-    return askedConfigs.getOrDefault(partition.topic(), List.of()).stream()
+    return asked(partition.topic()).inCompaction.stream()
         .filter(asked -> asked.containsKey(config))
         .mapToLong(asked -> Long.parseLong(asked.get(config)))
         .reduce(Long.MAX_VALUE, Math::min);
@@ -115,6 +128,10 @@ public final class LatestSurvives {
 
   private boolean mayGo(PartitionId partition, Item item) {
     return item.isTombstone() || isReplaced(partition, item);
+  }
+
+  private Asked asked(int topic) {
+    return topics.computeIfAbsent(topic, _ -> new Asked());
   }
 
   private Table table(PartitionId partition) {

@@ -3,6 +3,7 @@ package dev.baton.sim.check;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
@@ -12,13 +13,14 @@ import dev.baton.sim.world.Witness;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * When a Release lets earlier members go, no member holds a garbled batch from before the Seal. The
- * one exception is a stand-in on a lent seat that never stored that batch, and so takes no copy
- * away.
+ * When a Release lets earlier members go, no member's history has a garbled batch from before the
+ * Seal. A store frees expired and compacted batches only later, and those are no history. The one
+ * exception is a stand-in on a lent seat that never stored that batch, and so takes no copy away.
  */
 final class ReleasedHistoryIsRight implements Witness {
   private record Copy(Member holder, PartitionId key, long offset) {}
@@ -31,6 +33,7 @@ final class ReleasedHistoryIsRight implements Witness {
     final Set<Integer> keepers = new HashSet<>();
     final Set<Integer> seatedByLoan = new HashSet<>();
     Map<PartitionId, Long> lastOffsetsAtSeal = Map.of();
+    Map<PartitionId, List<Chunk>> retained = Map.of();
     Leg leg = Leg.getDefaultInstance();
     long index;
   }
@@ -78,6 +81,11 @@ final class ReleasedHistoryIsRight implements Witness {
   }
 
   @Override
+  public void releasing(PartitionId partition, Map<PartitionId, List<Chunk>> retained) {
+    chain(partition).retained = retained;
+  }
+
+  @Override
   public void applied(Member by, PartitionId partition, long index, Entry entry) {
     if (!entry.hasSeal() && !entry.hasRelease() && !entry.getPlan().getLends()) {
       return;
@@ -105,12 +113,18 @@ final class ReleasedHistoryIsRight implements Witness {
   private void check(Chain chain, Copy copy) {
     Violation.unless(
         copy.offset > chain.lastOffsetsAtSeal.getOrDefault(copy.key, -1L)
+            || !isRetained(chain, copy)
             || !chain.leg.getMembersList().contains(copy.holder)
             || chain.keepers.stream().allMatch(node -> stoodInWithout(chain, node, copy)),
         this,
         () ->
             "nodes %s were let go while node %d had a garbled batch of %s at %d"
                 .formatted(chain.keepers, copy.holder.getNode(), copy.key, copy.offset));
+  }
+
+  private static boolean isRetained(Chain chain, Copy copy) {
+    return chain.retained.getOrDefault(copy.key, List.of()).stream()
+        .anyMatch(it -> it.getFirstOffset() <= copy.offset && copy.offset < it.getEndOffset());
   }
 
   private boolean stoodInWithout(Chain chain, int node, Copy copy) {

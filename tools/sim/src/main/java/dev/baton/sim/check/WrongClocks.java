@@ -33,7 +33,7 @@ public final class WrongClocks implements Witness {
 
   /** How long before its append a batch may be dated. */
   public long backdatedMs() {
-    return Math.max(greatest(behindMs, tolerated), Math.min(greatest(behindMs, 0), MAX_DELAY_MS));
+    return Math.min(greatest(behindMs, 0), greatest(behindMs, tolerated) + MAX_DELAY_MS);
   }
 
   /** How long after its append a batch may be dated, which only keeps it for longer. */

@@ -96,10 +96,7 @@ public final class TopicAdmin {
         through,
         "configure " + topic.getName() + " with " + set,
         (server, done) -> server.broker().topics().configure(topic, set, List.of(), done),
-        reply -> {
-          reply.filter(Replies::isOk).ifPresent(_ -> acknowledged.run());
-          next.accept(reply);
-        });
+        ifOk(acknowledged, next));
   }
 
   /** Sets configs that govern compaction. */
@@ -110,13 +107,20 @@ public final class TopicAdmin {
       next.accept(Optional.empty());
       return;
     }
-    checks.configAsked(number, set);
+    Runnable acknowledged = checks.configAsked(number, set);
     ask(
         through,
         "configure " + topic.getName() + " with " + new TreeMap<>(set),
         (server, done) ->
             server.broker().topics().configure(topic, new TreeMap<>(set), List.of(), done),
-        next);
+        ifOk(acknowledged, next));
+  }
+
+  private static Consumer<Optional<Reply>> ifOk(Runnable first, Consumer<Optional<Reply>> next) {
+    return reply -> {
+      reply.filter(Replies::isOk).ifPresent(_ -> first.run());
+      next.accept(reply);
+    };
   }
 
   private void ask(

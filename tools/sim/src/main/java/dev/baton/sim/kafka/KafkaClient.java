@@ -72,6 +72,7 @@ final class KafkaClient {
   private final int hastyTimeoutMs;
   private int correlationId;
   private int nextStallMs;
+  private int hangUps;
   private boolean dead;
 
   KafkaClient(KafkaClients clients, Library library) {
@@ -91,7 +92,9 @@ final class KafkaClient {
     hangUp();
   }
 
+  /** Also drops the requests that still wait to learn where to go. */
   void hangUp() {
+    hangUps++;
     List.copyOf(connections.values()).forEach(KafkaConnection::close);
   }
 
@@ -131,7 +134,14 @@ final class KafkaClient {
     }
     int node = to instanceof Node(int id) ? id : nodes.getOrDefault(to, -1);
     if (node < 0) {
-      locate(to, () -> ask(to, request, done));
+      int hangUpsBefore = hangUps;
+      locate(
+          to,
+          () -> {
+            if (hangUps == hangUpsBefore) {
+              ask(to, request, done);
+            }
+          });
       return;
     }
     Consumer<Optional<AbstractResponse>> next =

@@ -24,6 +24,7 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeState.Stage;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.TransferRequest;
+import dev.baton.core.state.History;
 import dev.baton.groups.Coordinators;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.cleaner.CleanerWorker;
@@ -39,6 +40,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node: the production core, storage and coordinators, wired to the simulation. */
@@ -375,8 +377,17 @@ public final class Incarnation {
         realm.askedToRetire(entry.getCatalogChange().getRetire().getCluster());
       } else if (entry.getCatalogChange().hasAbandon()) {
         realm.askedToRetire(entry.getCatalogChange().getAbandon().getCluster());
+      } else if (entry.hasRelease()) {
+        reportRelease(partition);
       }
       realm.witnesses().forEach(witness -> witness.applied(member, partition, index, entry));
+    }
+
+    private void reportRelease(PartitionId partition) {
+      var retained =
+          Objects.requireNonNull(node.state(partition)).content().histories().stream()
+              .collect(Collectors.toMap(History::key, History::chunks));
+      realm.witnesses().forEach(witness -> witness.releasing(partition, retained));
     }
 
     @Override

@@ -4,16 +4,21 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** Hears the observers of all nodes. It is called from inside a node, so it must not act on one. */
 public interface Witness {
   default void applied(Member by, PartitionId partition, long index, Entry entry) {}
+
+  /** Comes just before a Release is {@link #applied}, with the chunks that each key then has. */
+  default void releasing(PartitionId partition, Map<PartitionId, List<Chunk>> retained) {}
 
   default void leading(Member leader, PartitionId partition, long leg, long term) {}
 

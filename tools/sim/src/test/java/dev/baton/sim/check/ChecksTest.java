@@ -1,5 +1,7 @@
 package dev.baton.sim.check;
 
+import static dev.baton.core.model.CleanupPolicy.CLEANUP_POLICY;
+import static dev.baton.core.model.CleanupPolicy.MIN_COMPACTION_LAG_MS;
 import static dev.baton.sim.check.CommitsAreLinearizable.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +12,7 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Deliver;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Leg;
@@ -23,6 +26,7 @@ import dev.baton.sim.check.CommitsAreLinearizable.Register;
 import dev.baton.sim.world.Garbling;
 import dev.baton.sim.world.Violation;
 import java.util.List;
+import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +38,7 @@ class ChecksTest {
   private static final Member RESTARTED = NODE.toBuilder().setIncarnation(2).build();
 
   private long nowMs;
+  private long retainedFrom;
   private final Checks checks = new Checks(() -> nowMs);
 
   @Test
@@ -225,6 +230,52 @@ class ChecksTest {
   }
 
   @Test
+  void aGarbledBatchCountsOnlyWhileItIsRetained() {
+    store(Garbling.garble(stored(send(0), 0, 0)));
+    store(Garbling.garble(stored(send(1), 2, 0)));
+
+    retainedFrom = 4;
+    letAnotherGo(1);
+    retainedFrom = 2;
+    assertBreaks("ReleasedHistoryIsRight", () -> letAnotherGo(2));
+  }
+
+  private void letAnotherGo(int leg) {
+    Member other = NODE.toBuilder().setNode(2).build();
+    checks.witnesses().forEach(witness -> witness.leading(other, PARTITION, leg + 1, 1));
+    Leg next = Leg.newBuilder().setNumber(leg + 1).addMembers(NODE).build();
+    apply(2L * leg, Entry.newBuilder().setLeg(leg).setSeal(Seal.newBuilder().setNext(next)));
+    apply(
+        2L * leg + 1, Entry.newBuilder().setLeg(leg + 1).setRelease(Release.getDefaultInstance()));
+  }
+
+  @Test
+  void aLagFromBeforeCompactionHoldsIfTheRequestToReplaceItGotNoAnswer() {
+    askForConfigs(Map.of(CLEANUP_POLICY, "delete", MIN_COMPACTION_LAG_MS, "200")).run();
+    askForConfigs(Map.of(CLEANUP_POLICY, "compact", MIN_COMPACTION_LAG_MS, "3000"));
+    assertThat(checks.compaction.leastAsked(PARTITION, MIN_COMPACTION_LAG_MS)).isEqualTo(3_000);
+
+    askForConfigs(Map.of(CLEANUP_POLICY, "compact"));
+    assertThat(checks.compaction.leastAsked(PARTITION, MIN_COMPACTION_LAG_MS)).isEqualTo(200);
+  }
+
+  private Runnable askForConfigs(Map<String, String> configs) {
+    return checks.configAsked(PARTITION.topic(), configs);
+  }
+
+  @Test
+  void theSecondSlowestClockIsHeardLateToo() {
+    checks.clocks.clockSet(1, -60_000);
+    assertThat(checks.clocks.backdatedMs()).isEqualTo(10_000);
+
+    checks.clocks.clockSet(2, -11_000);
+    assertThat(checks.clocks.backdatedMs()).isEqualTo(21_000);
+
+    checks.clocks.clockSet(3, -59_000);
+    assertThat(checks.clocks.backdatedMs()).isEqualTo(60_000);
+  }
+
+  @Test
   void soIsThatOfAStandInOnlyIfItHadTheBatch() {
     Batch batch = stored(send(0), 0, 0);
     Member standIn = NODE.toBuilder().setNode(2).build();
@@ -324,6 +375,10 @@ class ChecksTest {
   }
 
   private void apply(long index, Entry.Builder entry) {
+    if (entry.hasRelease()) {
+      Chunk all = Chunk.newBuilder().setFirstOffset(retainedFrom).setEndOffset(100).build();
+      checks.witnesses().forEach(it -> it.releasing(PARTITION, Map.of(PARTITION, List.of(all))));
+    }
     checks.witnesses().forEach(witness -> witness.applied(NODE, PARTITION, index, entry.build()));
   }
 
