@@ -3,7 +3,7 @@
 A known issue, shown on real processes by the model tester whose part was recovery. A consumer that had read 100 lost
 records skipped the first 100 new ones.
 
-**Cause.** `SalvagedState` leapt the index, the leg and the epoch, but not the offsets.
+**Cause.** `abandon` leapt the index, the leg and the epoch, but not the offsets.
 
 **Fix.** At feature level 4 it leaves the same gaps as `recover`, and lets idempotent producers go on as that does.
 

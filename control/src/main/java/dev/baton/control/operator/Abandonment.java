@@ -10,8 +10,8 @@ import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.Inventory;
 import dev.baton.control.salvage.LostRecords;
+import dev.baton.control.salvage.NextLeg;
 import dev.baton.control.salvage.RecoveryJumps;
-import dev.baton.control.salvage.SalvagedState;
 import dev.baton.control.salvage.Stranding;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Losses.Kind;
@@ -415,7 +415,7 @@ final class Abandonment {
           item,
           Kind.LATEST_WRITES,
           "has no log, and goes on at offset 0, or as far as the stores of nodes %s go, without its commits, deletions and scheduled messages; next offset %d%s"
-                  .formatted(holders, SalvagedState.resumeOffset(order, 0), later)
+                  .formatted(holders, NextLeg.of(order).resumeOffset(0), later)
               + TransactionLosses.describe(item.id(), null, inventory));
     } else if (copies.isEmpty()) {
       List<Integer> nodes = nodesOf(heir).toList();
@@ -424,7 +424,7 @@ final class Abandonment {
           item,
           Kind.EVERYTHING,
           (item.id().isData()
-                  ? "starts empty at offset " + SalvagedState.offsetAfterTotalLoss(order) + later
+                  ? "starts empty at offset " + NextLeg.of(order).resumeOffset(0) + later
                   : "its groups' members must join again")
               + TransactionLosses.describe(item.id(), null, inventory));
     } else {
@@ -454,7 +454,7 @@ final class Abandonment {
 
   private static String offsets(Inquiry.Salvage.Builder order, Copy best, String later) {
     long end = best.getSpansList().getLast().getEnd();
-    long next = SalvagedState.resumeOffset(order, end);
+    long next = NextLeg.of(order).resumeOffset(end);
     return ", at offset "
         + end
         + (order.getSurveyedCount() > 0 ? ", or further if a store goes further" : "")

@@ -10,8 +10,8 @@ import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ControlState;
 import dev.baton.core.proto.DataState;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Gap;
-import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Records;
@@ -22,33 +22,30 @@ import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.PartitionState;
-import dev.baton.core.state.RouteFold;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.LongUnaryOperator;
-import java.util.function.UnaryOperator;
 
 /**
- * The state from which a partition goes on in place, after its members have lost too many disks.
+ * The state from which a partition goes on after {@code recover} or {@code abandon}: the best log,
+ * what the stores hold beyond it, and the seal that the lost members never will write.
  *
  * <p>The lost disks may have gone further than any survivor heard, and may turn up again. So every
  * counter leaps past what they can have reached, the offsets too: one that a consumer may have read
  * is never given to another record. See {@link RecoveryJumps}.
  */
 public final class RecoveredState {
-  private final Inquiry.Recover order;
+  private final NextLeg order;
   private final Snapshot committed;
-  private final Snapshot.Builder next;
   private final long leaps;
   private final long timeS;
 
-  private RecoveredState(Snapshot committed, Snapshot kept, Inquiry.Recover order) {
+  private RecoveredState(Snapshot committed, NextLeg order) {
     this.order = order;
     this.committed = committed;
-    this.next = kept.toBuilder();
-    this.leaps = RecoveryJumps.between(committed.getRoute(), order.getNext().getNumber());
-    this.timeS = order.getLeapTimeS();
+    this.leaps = RecoveryJumps.between(committed.getRoute(), order.leg().getNumber());
+    this.timeS = order.timeS();
   }
 
   /** Whether a recovery has raised the floor over this leg, and then failed to start the next. */
@@ -92,35 +89,22 @@ public final class RecoveredState {
    *
    * @param stored the records that the store holds beyond the log
    */
-  static Snapshot of(
-      SurvivingLog log, StoreSurvey.Beyond stored, Inquiry.Recover order, BatchSink store) {
-    return keeping(
-        log.fold(store), stored, kept -> new RecoveredState(log.committed(), kept, order).build());
-  }
-
-  /**
-   * Adds what the stores hold beyond a state.
-   *
-   * @param leap makes the next state of the result, with a gap behind all its records
-   */
-  static Snapshot keeping(
-      PartitionState logged, StoreSurvey.Beyond stored, UnaryOperator<Snapshot> leap) {
+  static Snapshot of(SurvivingLog log, StoreSurvey.Beyond stored, NextLeg order, BatchSink store) {
+    PartitionState logged = log.fold(store);
+    var recovery = new RecoveredState(log.committed(), order);
     PartitionState folded = stored.transactions().map(PartitionState::new).orElse(logged);
-    if (!stored.chunks().isEmpty()) {
-      noteSequences(stored.sequences(), folded.data());
-      stored.deliveries().applyTo(folded.data());
+    if (stored.chunks().isEmpty()) {
+      return recovery.goOnFrom(folded.snapshot().toBuilder()).build();
     }
+    long logEnd = folded.data().records().nextOffset();
+    noteSequences(stored.sequences(), folded.data());
+    stored.deliveries().applyTo(folded.data());
     Snapshot.Builder kept = folded.snapshot().toBuilder();
-    if (!stored.chunks().isEmpty()) {
-      append(stored.chunks(), kept.getDataBuilder(), folded.data().records().nextOffset());
-    }
-    Snapshot.Builder next = leap.apply(kept.build()).toBuilder();
-    if (!stored.chunks().isEmpty() && stored.notedFrom() > folded.data().records().nextOffset()) {
-      next.getDataBuilder()
-          .getGapsBuilderList()
-          .getLast()
-          .setUnnotedFrom(folded.data().records().nextOffset())
-          .setUnnotedTo(stored.notedFrom());
+    append(stored.chunks(), kept.getDataBuilder(), logEnd);
+    Snapshot.Builder next = recovery.goOnFrom(kept);
+    if (stored.notedFrom() > logEnd) {
+      Gap.Builder gap = next.getDataBuilder().getGapsBuilderList().getLast();
+      gap.setUnnotedFrom(logEnd).setUnnotedTo(stored.notedFrom());
     }
     return next.build();
   }
@@ -150,55 +134,94 @@ public final class RecoveredState {
         : blank.setKeyed(KeyedWrite.getDefaultInstance());
   }
 
-  private Snapshot build() {
-    if (next.hasData()) {
-      long leg = order.getNext().getNumber();
-      leaveGaps(
-          next.getDataBuilder(),
-          committed,
-          leg,
-          end -> RecoveryJumps.resumeOffset(end, leg, timeS, order.getFewUntimedLeaps()));
+  private Snapshot.Builder goOnFrom(Snapshot.Builder kept) {
+    if (kept.hasData()) {
+      prepare(kept.getDataBuilder());
+    }
+    long reached = Math.max(kept.getIndex(), order.lost().getVersion());
+    Snapshot.Builder next = seal(kept);
+    leapContent(next);
+    long leg = order.leg().getNumber();
+    // No entry has this ballot, so no replica takes its own tail to have committed.
+    next.clearTerms()
+        .addAllTerms(committed.getTermsList())
+        .addTermsBuilder()
+        .setLeg(leg - 1)
+        .setTerm(Ballot.FIRST_TERM)
+        .setIndex(committed.getIndex() + 1);
+    long index = RecoveryJumps.index(reached, leaps, timeS);
+    RecoveryJumps.timed(next.getRouteBuilder(), timeS).setVersion(index);
+    return next.setIndex(index);
+  }
+
+  /** Only the last chunk may be open, and it must not be: new records begin far beyond its end. */
+  private void prepare(DataState.Builder data) {
+    data.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true));
+    data.getLanesBuilderList()
+        .forEach(lane -> lane.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true)));
+    if (order.startsEmpty()) {
+      long offset = order.resumeOffset(0);
+      data.setStartOffset(offset).setEndOffset(offset);
+      for (int number = 0; number < PartitionId.LANES; number++) {
+        laneOf(data, number).setEndOffset(offset);
+      }
+    }
+  }
+
+  /** It is folded in as any other, so that a change of cluster is accounted for as in a move. */
+  private Snapshot.Builder seal(Snapshot.Builder kept) {
+    Route before = routeToSeal(kept.getRoute());
+    long lostLeg = before.getLeg().getNumber();
+    var state = new PartitionState(kept.clearTerms().setRoute(before).build());
+    var seal = Seal.newBuilder().setNext(order.leg().toBuilder().setNumber(lostLeg + 1));
+    state.apply(
+        Entry.newBuilder().setLeg(lostLeg).setTerm(Ballot.FIRST_TERM).setSeal(seal).build(),
+        BatchSink.NONE);
+    Snapshot.Builder sealed = state.snapshot().toBuilder();
+    int epoch = before.getLeaderEpoch();
+    Route.Builder route =
+        sealed
+            .getRouteBuilder()
+            .setLeg(order.leg())
+            .setRecovered(sealed.hasData())
+            .setLeaderEpoch(
+                before.hasUpstream() ? epoch : RecoveryJumps.epoch(epoch, leaps, timeS));
+    order.former().ifPresent(former -> route.clearFormer().addAllFormer(former));
+    if (sealed.hasData() && !before.getLeg().getCluster().equals(order.leg().getCluster())) {
+      sealed.getDataBuilder().getCrossingsBuilderList().getLast().setSalvaged(true);
+    }
+    return sealed;
+  }
+
+  /** No plan stands, nor one that is still on its way. */
+  private Route routeToSeal(Route own) {
+    Route lost = order.lost();
+    Route.Builder route =
+        lost.toBuilder()
+            .clearPlanned()
+            .clearCopyFirst()
+            .clearUpstream()
+            .setPlacementVersion(lost.getPlacementVersion() + 1)
+            .setLeaderEpoch(Math.max(lost.getLeaderEpoch(), own.getLeaderEpoch()));
+    Route latest = own.getVersion() > lost.getVersion() ? own : lost;
+    if (latest.hasUpstream()) {
+      route.setUpstream(afterLoss(latest.getUpstream()));
+    }
+    return route.build();
+  }
+
+  private void leapContent(Snapshot.Builder next) {
+    if (next.hasData() && !order.startsEmpty()) {
+      leaveGaps(next.getDataBuilder(), committed, order.leg().getNumber(), order::resumeOffset);
     } else if (next.hasCatalog()) {
       RecoveryJumps.leap(next.getCatalogBuilder(), leaps, timeS);
     } else if (next.hasKeyed()) {
-      markRebuilt(next.getKeyedBuilder(), route().getLeaderEpoch());
+      markRebuilt(next.getKeyedBuilder(), next.getRoute().getLeaderEpoch());
     } else if (next.hasControl()) {
       ControlState.Builder control = next.getControlBuilder();
       control.setNextProducerBlock(
           RecoveryJumps.producerBlock(control.getNextProducerBlock(), leaps, timeS));
     }
-    long reached = Math.max(next.getIndex(), order.getLost().getVersion());
-    // No entry has this ballot, so no replica takes its own tail to have committed.
-    next.clearTerms()
-        .addAllTerms(committed.getTermsList())
-        .addTermsBuilder()
-        .setLeg(order.getNext().getNumber() - 1)
-        .setTerm(Ballot.FIRST_TERM)
-        .setIndex(committed.getIndex() + 1);
-    long index = RecoveryJumps.index(reached, leaps, timeS);
-    return next.setRoute(RecoveryJumps.timed(route(), timeS).setVersion(index))
-        .setIndex(index)
-        .build();
-  }
-
-  private Route.Builder route() {
-    Route lost = order.getLost();
-    Route.Builder before = lost.toBuilder().clearPlanned().clearCopyFirst();
-    before.getLegBuilder().setNumber(order.getNext().getNumber() - 1);
-    before.setPlacementVersion(lost.getPlacementVersion() + 1);
-    int epoch = Math.max(lost.getLeaderEpoch(), next.getRoute().getLeaderEpoch());
-    Route latest = next.getRoute().getVersion() > lost.getVersion() ? next.getRoute() : lost;
-    if (latest.hasUpstream()) {
-      before.setUpstream(afterLoss(latest.getUpstream()));
-    } else {
-      before.clearUpstream();
-    }
-    return RouteFold.seal(before.build(), Seal.newBuilder().setNext(order.getNext()).build())
-        .setRecovered(next.hasData())
-        .clearFormer()
-        .addAllFormer(order.getFormerList())
-        .setLeaderEpoch(latest.hasUpstream() ? epoch : RecoveryJumps.epoch(epoch, leaps, timeS))
-        .setSealOffset(next.getData().getEndOffset());
   }
 
   /** A partition stays on its side of an adoption. Where that is Kafka, it is copied afresh. */
@@ -210,7 +233,7 @@ public final class RecoveredState {
   }
 
   /** The data partitions may have commits of groups that this copy of their shard lacks. */
-  static void markRebuilt(KeyedWrite.Builder shard, int epoch) {
+  private static void markRebuilt(KeyedWrite.Builder shard, int epoch) {
     shard
         .addPairsBuilder()
         .setKey(GroupShard.REBUILT_KEY)
@@ -218,19 +241,17 @@ public final class RecoveredState {
   }
 
   /** The lost disks may have used lanes that the survivor never did, so every lane gets a gap. */
-  static void leaveGaps(
+  private static void leaveGaps(
       DataState.Builder data, Snapshot committed, long leg, LongUnaryOperator resumeOffset) {
     DataState before = committed.getData();
     var blank =
         Gap.newBuilder().setLeg(leg).setLeaderEpoch(committed.getRoute().getLeaderEpoch()).build();
-    data.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true));
     if (data.hasTransactions()) {
       data.getTransactionsBuilder().getOpenBuilderList().forEach(it -> it.setBeforeLoss(true));
     }
     data.addGaps(gap(blank, resumeOffset, data.getEndOffset(), before.getEndOffset()));
     for (int number = 0; number < PartitionId.LANES; number++) {
       ScheduleLane.Builder lane = laneOf(data, number);
-      lane.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true));
       lane.addGaps(
           gap(
               blank,

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -144,9 +145,7 @@ public final class Salvager {
       PartitionId partition, Inquiry.Recover order, Asker asker, Consumer<Finding.Builder> done) {
     Replica replica = replicas.get(partition);
     BiConsumer<SurvivingLog, StoreSurvey.Beyond> goOn =
-        (log, stored) ->
-            adopt(
-                partition, order, () -> RecoveredState.of(log, stored, order, host.store()), done);
+        adopter(partition, () -> NextLeg.of(order), () -> isCurrent(partition, order), done);
     SurvivingLog log =
         replica == null || order.getCopy().getLast().getIndex() == 0
             ? new SurvivingLog(RecoveredState.blank(order.getCopy().getRoute()).build(), List.of())
@@ -166,27 +165,30 @@ public final class Salvager {
     return List.copyOf(nodes);
   }
 
-  private void adopt(
+  /** Makes this node's replica of a log and what the stores hold beyond it, if the order stands. */
+  private BiConsumer<SurvivingLog, StoreSurvey.Beyond> adopter(
       PartitionId partition,
-      Inquiry.Recover order,
-      Supplier<Snapshot> state,
+      Supplier<NextLeg> next,
+      BooleanSupplier isCurrent,
       Consumer<Finding.Builder> done) {
-    if (!isCurrent(partition, order)) {
-      done.accept(complied(false));
-      return;
-    }
-    Snapshot recovered = state.get();
-    // No journal will replay the tail's records once the state has passed them.
-    host.store()
-        .flush(
-            () -> {
-              boolean current = isCurrent(partition, order);
-              if (current) {
-                replicas.adopt(recovered);
-                surveys.forget(partition);
-              }
-              host.journal().whenDurable(() -> done.accept(complied(current)));
-            });
+    return (log, stored) -> {
+      if (!isCurrent.getAsBoolean()) {
+        done.accept(complied(false));
+        return;
+      }
+      Snapshot recovered = RecoveredState.of(log, stored, next.get(), host.store());
+      // No journal will replay the tail's records once the state has passed them.
+      host.store()
+          .flush(
+              () -> {
+                boolean current = isCurrent.getAsBoolean();
+                if (current) {
+                  replicas.adopt(recovered);
+                  surveys.forget(partition);
+                }
+                host.journal().whenDurable(() -> done.accept(complied(current)));
+              });
+    };
   }
 
   private boolean isCurrent(PartitionId partition, Inquiry.Recover order) {
@@ -273,30 +275,22 @@ public final class Salvager {
 
   private void goOn(
       PartitionId partition, Inquiry.Salvage order, Asker asker, Consumer<Finding.Builder> done) {
-    BiConsumer<SurvivingLog, StoreSurvey.Beyond> adopt =
-        (log, stored) -> {
-          boolean current = isCurrent(partition, order);
-          if (current) {
-            Inquiry.Salvage latest = withLatestRoute(partition, order);
-            replicas.adopt(
-                RecoveredState.keeping(
-                    log.fold(host.store()), stored, kept -> SalvagedState.after(kept, latest)));
-            surveys.forget(partition);
-          }
-          done.accept(complied(current));
-        };
+    BiConsumer<SurvivingLog, StoreSurvey.Beyond> goOn =
+        adopter(
+            partition,
+            () -> NextLeg.of(withLatestRoute(partition, order)),
+            () -> isCurrent(partition, order),
+            done);
     Replica replica = copyFor(partition, order);
+    Snapshot copy =
+        replica == null
+            ? RecoveredState.blank(order.getLost()).build()
+            : replica.state().snapshot();
+    var log = new SurvivingLog(copy, List.of());
     if (order.getSurveyedCount() == 0) {
-      Snapshot copy =
-          replica == null ? SalvagedState.empty(partition, order) : replica.state().snapshot();
-      adopt.accept(new SurvivingLog(copy, List.of()), StoreSurvey.Beyond.NOTHING);
+      goOn.accept(log, StoreSurvey.Beyond.NOTHING);
     } else {
-      Snapshot copy =
-          replica == null
-              ? RecoveredState.blank(order.getLost()).build()
-              : replica.state().snapshot();
-      surveys.survey(
-          partition, new SurvivingLog(copy, List.of()), order.getSurveyedList(), asker, adopt);
+      surveys.survey(partition, log, order.getSurveyedList(), asker, goOn);
     }
   }
 

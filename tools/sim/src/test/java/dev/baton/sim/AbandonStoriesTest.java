@@ -93,6 +93,25 @@ class AbandonStoriesTest extends Stories {
     scenario.recover();
   }
 
+  /** As in a backup that copied the journal first. The log's last chunk is still open. */
+  @Test
+  void aSurvivorKeepsWhatItsStoreHoldsBeyondItsJournal() {
+    start(3, 3);
+    hold();
+    scenario.write(partition, 10);
+    scenario.runFor(1_000);
+    long lostTo = loseWrites();
+    List<Batch> all = readUnchecked(0);
+    Incarnation standby = realm.cluster(OLD).getFirst().process();
+    standby.run(() -> all.forEach(batch -> standby.store().add(partition, batch)));
+
+    loseAndAbandon(NEW, OLD);
+
+    assertThat(readUnchecked(0)).isEqualTo(all);
+    assertThat(writeUnchecked("new", 1)).isGreaterThan(lostTo);
+    new Recovery(scenario).demandThatAllVerifies();
+  }
+
   @Test
   void aLostClusterThatComesBackLearnsThatItIsRetired() {
     start(3, 3);

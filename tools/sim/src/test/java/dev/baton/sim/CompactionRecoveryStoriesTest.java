@@ -5,6 +5,8 @@ import static dev.baton.core.model.CleanupPolicy.DELETE_RETENTION_MS;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Losses;
@@ -20,6 +22,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.state.Chunks;
+import dev.baton.sim.check.RecoveryKeepsWhatIsLeft;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
@@ -53,6 +56,30 @@ class CompactionRecoveryStoriesTest extends CompactionStories {
     scenario.runFor(3_000);
     assertThat(survivors()).containsExactly("a@2", "b@3");
     demandThatAllVerifies();
+  }
+
+  /** The source stored the batch as it was sent. The target has only ever had it cleaned. */
+  @Test
+  void aMovedRecordIsOwedUntilItsLastCleanedCopyIsLost() {
+    begin(3, 3);
+    allowLosses();
+    var check = new RecoveryKeepsWhatIsLeft();
+    realm.addWitness(check);
+    List.of(leader(), follower(0)).forEach(Machine::wipe);
+    recover();
+    write("a,b", "a");
+    compact();
+    scenario.runUntil("a pass ends", () -> swaps() > 0);
+    move(false);
+    List<Machine> target = members();
+
+    check.diskLost(target.get(0).id());
+    check.diskLost(target.get(1).id());
+    assertThatThrownBy(() -> check.expectation(partition).accept(List.of()))
+        .hasMessageContaining("was on a surviving disk");
+
+    check.diskLost(target.get(2).id());
+    assertThatCode(() -> check.expectation(partition).accept(List.of())).doesNotThrowAnyException();
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.WriteOff;
+import dev.baton.sim.world.KeyedPayload;
 import dev.baton.sim.world.Violation;
 import dev.baton.sim.world.Witness;
 import java.util.ArrayList;
@@ -53,6 +54,9 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   /** What nodes have dropped since a recovery. Others must have it, until more disks are lost. */
   private final Map<Integer, Set<Stored>> handedOver = new HashMap<>();
 
+  /** What nodes hold in cleaned chunks. One that has joined since the pass has no other form. */
+  private final Map<Integer, Set<Stored>> cleaned = new HashMap<>();
+
   private final Set<PartitionId> recoveredSinceLoss = new HashSet<>();
 
   /** What each node has stored, and no flush has covered yet. A crash may take nothing else. */
@@ -94,7 +98,13 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   @Override
   public void stored(Member by, PartitionId key, Batch batch, boolean isNew) {
     var place = new Place(key, batch.getBaseOffset());
-    if (key.equals(key.owner()) && !onOldDisks.contains(by.getNode()) && !isFromOldDisk(place)) {
+    if (key.isCleaned() && KeyedPayload.isCompacted(batch)) {
+      KeyedPayload payload = KeyedPayload.of(batch);
+      of(by.getNode(), cleaned)
+          .add(new Stored(new Place(key.owner(), payload.origin()), payload.sent()));
+    } else if (key.equals(key.owner())
+        && !onOldDisks.contains(by.getNode())
+        && !isFromOldDisk(place)) {
       var stored = new Stored(place, batch.getPayload());
       if (of(by.getNode(), byNode).add(stored)) {
         of(by.getNode(), unflushed).add(stored);
@@ -118,6 +128,7 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
       Set<Stored> into = of(by.getNode(), recoveredSinceLoss.contains(key) ? handedOver : letGo);
       held.stream().filter(it -> it.place().partition().equals(key)).forEach(into::add);
       held.removeAll(of(by.getNode(), letGo));
+      of(by.getNode(), cleaned).removeIf(it -> it.place().partition().cleaned().equals(key));
     }
   }
 
@@ -157,6 +168,7 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   public void diskLost(int node) {
     Set<Stored> gone = of(node, byNode);
     gone.removeAll(of(node, handedOver));
+    gone.addAll(lastCleanedCopies(node));
     byNode.remove(node);
     handedOver.remove(node);
     handedOver.forEach(
@@ -168,6 +180,14 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
         });
     recovered.removeAll(gone);
     recoveredSinceLoss.clear();
+  }
+
+  /** Nodes do not answer for their cleaned chunks, so only the loss of the last one excuses. */
+  private Set<Stored> lastCleanedCopies(int lost) {
+    Set<Stored> last = of(lost, cleaned);
+    cleaned.remove(lost);
+    cleaned.values().forEach(last::removeAll);
+    return last;
   }
 
   /** The node will replay records that were given up, so nothing is expected of its store. */
