@@ -23,6 +23,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.port.Slices;
@@ -78,6 +79,7 @@ public final class Controller {
   private @Nullable Round round;
   private Scheduler.@Nullable Timer nextRound;
   private boolean nextRoundIsLate;
+  private boolean isCopyingBlocks;
 
   /** Whether more has happened since the last round began than steps of a move. */
   private boolean hasOwnWork;
@@ -188,10 +190,26 @@ public final class Controller {
     nextRound = null;
     hasOwnWork = false;
     if (isInCharge()) {
+      copyBlocks();
       round = new Round();
       round.start();
     } else {
       mover.halt();
+    }
+  }
+
+  private void copyBlocks() {
+    if (!isCopyingBlocks) {
+      isCopyingBlocks = true;
+      catalog
+          .userBlocks(host)
+          .copyToCatalog(
+              reply -> {
+                isCopyingBlocks = false;
+                if (!Replies.isOk(reply)) {
+                  lookAgain();
+                }
+              });
     }
   }
 

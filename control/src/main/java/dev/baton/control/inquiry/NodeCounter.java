@@ -99,7 +99,7 @@ public final class NodeCounter {
     NodeCount.Builder count =
         NodeCount.newBuilder().setDiskFreeBytes(disk.freeBytes()).setDiskBytes(disk.totalBytes());
     Optional.ofNullable(replicas.control())
-        .ifPresent(it -> count.setBlockedUsers(it.blockedUsers()));
+        .ifPresent(_ -> count.setBlockedUsers(catalog.blockedUsers()));
     // After a move back, the source may still be copying for the move before.
     if (host.cluster().equals(move.getTo())) {
       count

@@ -13,8 +13,8 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * Finds the users that a move's source blocks and its target does not. Blocks are kept in a
- * cluster's control partition, which no move takes.
+ * Finds the users that a move's source blocks and its target does not. A block binds only its own
+ * cluster until that retires, and its user could follow the partitions sooner.
  */
 record BlocksLeftBehind(
     NodeDirectory directory, Access access, Move move, Map<Integer, NodeCount> counts) {

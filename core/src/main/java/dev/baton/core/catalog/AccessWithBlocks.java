@@ -10,10 +10,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The realm's users and ACLs, in a cluster that has {@link UserBlocks blocked} some users. */
-record AccessWithBlocks(Access realm, BlockedUsers blocked) implements Access {
+record AccessWithBlocks(Access realm, BlockedUsers own, BlockedUsers inherited) implements Access {
   @Override
   public long version() {
-    return realm.version() + blocked.getVersion();
+    return realm.version() + own.getVersion() + inherited.getVersion();
   }
 
   @Override
@@ -28,7 +28,7 @@ record AccessWithBlocks(Access realm, BlockedUsers blocked) implements Access {
 
   @Override
   public boolean isBlocked(String name) {
-    return blocked.getNamesList().contains(name);
+    return own.getNamesList().contains(name) || inherited.getNamesList().contains(name);
   }
 
   @Override
@@ -43,6 +43,6 @@ record AccessWithBlocks(Access realm, BlockedUsers blocked) implements Access {
 
   @Override
   public Access snapshot() {
-    return new AccessWithBlocks(realm.snapshot(), blocked);
+    return new AccessWithBlocks(realm.snapshot(), own, inherited);
   }
 }

@@ -12,6 +12,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.AdoptedKafka;
+import dev.baton.core.proto.BlockedUsers;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.KafkaAnswer;
@@ -19,6 +20,7 @@ import dev.baton.core.proto.KafkaQuestion;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.state.BlockTable;
 import dev.baton.core.state.CatalogContent;
 import dev.baton.core.state.ControlContent;
 import dev.baton.core.state.PartitionState;
@@ -203,10 +205,18 @@ public final class CatalogCopy implements Catalog {
 
   @Override
   public Access access() {
-    ControlContent control = replicas.control();
-    return control == null || control.blockedUsers().getVersion() == 0
+    BlockedUsers own = blockedUsers();
+    BlockedUsers inherited = content().blocks().inherited();
+    return own.getVersion() == 0 && inherited.getVersion() == 0
         ? content().access()
-        : new AccessWithBlocks(content().access(), control.blockedUsers());
+        : new AccessWithBlocks(content().access(), own, inherited);
+  }
+
+  /** Those of this node's cluster. The catalog's copy is the newer if control has gone back. */
+  public BlockedUsers blockedUsers() {
+    ControlContent control = replicas.control();
+    BlockedUsers copy = content().blocks().of(shared.cluster());
+    return control == null ? copy : BlockTable.newer(control.blockedUsers(), copy);
   }
 
   @Override

@@ -47,6 +47,10 @@ public final class SharedState {
     return new MinInSyncRaise(host, calls, done);
   }
 
+  String cluster() {
+    return host.cluster();
+  }
+
   long newChangeId() {
     return host.random().nextLong();
   }

@@ -9,10 +9,14 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.proto.BlockedUsers;
+import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.ControlChange;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.state.BlockTable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -22,8 +26,14 @@ import java.util.function.Consumer;
  * <p>The block is kept in the cluster's control partition. A node that is cut from the catalog
  * renews its lease only by a quorum read of that partition, so within one lease it either has the
  * block or serves nobody.
+ *
+ * <p>The catalog gets a copy as soon as it is within reach, so a block outlasts the loss of control
+ * or of the whole cluster. See {@link BlockTable}.
  */
 public final class UserBlocks {
+  /** An order is acknowledged without the catalog's copy after this, as a cut must not delay it. */
+  private static final long COPY_TIMEOUT_MS = 1_000;
+
   private final Host host;
   private final Replicas replicas;
   private final SharedState shared;
@@ -56,17 +66,62 @@ public final class UserBlocks {
     }
   }
 
-  /** The version is read before the sender is found waiting, so a later order outranks this one. */
+  /** Answers {@code OK} once the catalog has this cluster's blocks, or if it can have none yet. */
+  public void copyToCatalog(Consumer<Reply> done) {
+    BlockedUsers own = catalog.blockedUsers();
+    if (catalog.featureLevel() < FeatureLevel.LASTING_BLOCKS
+        || own.equals(catalog.content().blocks().of(host.cluster()))) {
+      done.accept(Replies.OK);
+      return;
+    }
+    var copy = CatalogChange.CopyBlocks.newBuilder().setCluster(host.cluster()).setUsers(own);
+    // Unlike an order, a copy can do no harm after its sender has given up.
+    catalog.onBehalfOf(Sender.SELF).change(CatalogChange.newBuilder().setCopyBlocks(copy), done);
+  }
+
+  /** Versions are read before the sender is found waiting, so a later order outranks this one. */
   private void write(String user, boolean blocked, Consumer<Reply> done) {
+    long seenVersion = requireNonNull(replicas.control()).blockedUsers().getVersion();
     var block =
         ControlChange.BlockUser.newBuilder()
             .setUser(user)
             .setBlocked(blocked)
-            .setSeenVersion(requireNonNull(replicas.control()).blockedUsers().getVersion());
-    var entry =
-        Entry.newBuilder()
-            .setFeatureLevel(FeatureLevel.PROOFS)
-            .setControlChange(ControlChange.newBuilder().setBlockUser(block));
-    shared.call(PartitionId.control(host.cluster()), Requests.write(entry), sender, done);
+            .setSeenVersion(seenVersion);
+    var entry = Entry.newBuilder().setFeatureLevel(FeatureLevel.PROOFS);
+    if (catalog.blockedUsers().getVersion() > seenVersion) {
+      entry.setFeatureLevel(FeatureLevel.LASTING_BLOCKS);
+      block.setRestored(catalog.blockedUsers());
+    }
+    entry.setControlChange(ControlChange.newBuilder().setBlockUser(block));
+    Runnable finish = blocked ? () -> done.accept(Replies.OK) : () -> liftInherited(user, done);
+    shared.call(
+        PartitionId.control(host.cluster()),
+        Requests.write(entry),
+        sender,
+        Replies.then(_ -> awaitCopy(finish), done));
+  }
+
+  /** If the copy fails, the controller makes it later. */
+  private void awaitCopy(Runnable next) {
+    var pending = new AtomicBoolean(true);
+    Runnable once =
+        () -> {
+          if (pending.getAndSet(false)) {
+            next.run();
+          }
+        };
+    host.scheduler().after(COPY_TIMEOUT_MS, once);
+    copyToCatalog(_ -> once.run());
+  }
+
+  private void liftInherited(String user, Consumer<Reply> done) {
+    BlockedUsers inherited = catalog.content().blocks().inherited();
+    if (inherited.getNamesList().contains(user)) {
+      var lift =
+          CatalogChange.LiftBlock.newBuilder().setUser(user).setSeenVersion(inherited.getVersion());
+      catalog.change(CatalogChange.newBuilder().setLiftBlock(lift), done);
+    } else {
+      done.accept(Replies.OK);
+    }
   }
 }

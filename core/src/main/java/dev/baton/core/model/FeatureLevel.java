@@ -66,6 +66,9 @@ public final class FeatureLevel {
   /** A timeline keeps the first of many restarts in a row. */
   public static final int OLDER_RESTARTS = 10;
 
+  /** The catalog has a copy of each cluster's blocked users. */
+  public static final int LASTING_BLOCKS = 11;
+
   public static final int LATEST = 11;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

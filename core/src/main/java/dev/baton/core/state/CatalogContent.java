@@ -34,6 +34,7 @@ public final class CatalogContent implements Content {
   private final MaintenanceTable maintenance;
   private final AuditTrail audit;
   private final AccessTable access;
+  private final BlockTable blocks;
   private final Map<String, Cluster> clusters = new LinkedHashMap<>();
   private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
   private final FormerAddresses formerAddresses;
@@ -50,6 +51,7 @@ public final class CatalogContent implements Content {
     maintenance = new MaintenanceTable(this, state.getMaintenance());
     audit = new AuditTrail(state.getActionsList());
     access = new AccessTable(state.getAccess());
+    blocks = new BlockTable(state);
     state.getClustersList().forEach(cluster -> clusters.put(cluster.getName(), cluster));
     formerAddresses = new FormerAddresses(state.getFormerAddressesList());
     state.getNodesList().forEach(node -> nodes.put(node.getId(), node));
@@ -80,6 +82,10 @@ public final class CatalogContent implements Content {
 
   public AccessTable access() {
     return access;
+  }
+
+  public BlockTable blocks() {
+    return blocks;
   }
 
   public RecentChanges recent() {
@@ -228,6 +234,11 @@ public final class CatalogContent implements Content {
           maintenance.featureLevel() >= FeatureLevel.CLUSTER_LEASES
               ? access.applyBehindFences(change.getAccess())
               : access.apply(change.getAccess());
+      case COPY_BLOCKS ->
+          isRetired(change.getCopyBlocks().getCluster())
+              ? Replies.refused("the cluster has retired")
+              : blocks.copy(change.getCopyBlocks());
+      case LIFT_BLOCK -> blocks.lift(change.getLiftBlock());
       case ACTION -> audit.add(change.getAction());
       case MAINTENANCE -> maintenance.apply(change.getMaintenance());
       case CHANGE_NOT_SET -> throw new IllegalStateException("a catalog change of an unknown kind");
@@ -250,6 +261,7 @@ public final class CatalogContent implements Content {
             .setMaintenance(maintenance.state())
             .setMove(move);
     topics.writeTo(state);
+    blocks.writeTo(state);
     if (Adoptions.exists(kafka)) {
       state.setAdoptedKafka(kafka);
     }
@@ -331,7 +343,7 @@ public final class CatalogContent implements Content {
   private Reply abandon(CatalogChange.Abandon abandon) {
     String lost = abandon.getCluster();
     if (!isRetired(lost)) {
-      clusters.computeIfPresent(lost, (_, cluster) -> cluster.toBuilder().setRetired(true).build());
+      markRetired(lost);
       home = home.equals(lost) ? abandon.getHeir() : home;
       move =
           Move.newBuilder()
@@ -358,8 +370,12 @@ public final class CatalogContent implements Content {
     if (Adoptions.isNamedBy(kafka, retire.getCluster())) {
       kafka = kafka.toBuilder().setRetired(true).build();
     }
-    clusters.computeIfPresent(
-        retire.getCluster(), (_, cluster) -> cluster.toBuilder().setRetired(true).build());
+    markRetired(retire.getCluster());
     return Replies.OK;
+  }
+
+  private void markRetired(String name) {
+    clusters.computeIfPresent(name, (_, cluster) -> cluster.toBuilder().setRetired(true).build());
+    blocks.onRetired(name);
   }
 }

@@ -95,7 +95,8 @@ public final class ControlContent implements Content {
     if (order.getSeenVersion() != blockedUsers.getVersion()) {
       return Replies.of(Status.NOT_YET, "another user has just been blocked or unblocked");
     }
-    var names = new TreeSet<>(blockedUsers.getNamesList());
+    BlockedUsers before = BlockTable.newer(blockedUsers, order.getRestored());
+    var names = new TreeSet<>(before.getNamesList());
     if (order.getBlocked()) {
       names.add(order.getUser());
     } else {
@@ -105,10 +106,7 @@ public final class ControlContent implements Content {
       return Replies.refused("a cluster blocks at most " + MAX_BLOCKED_USERS + " users");
     }
     blockedUsers =
-        BlockedUsers.newBuilder()
-            .setVersion(blockedUsers.getVersion() + 1)
-            .addAllNames(names)
-            .build();
+        BlockedUsers.newBuilder().setVersion(before.getVersion() + 1).addAllNames(names).build();
     return Replies.OK;
   }
 

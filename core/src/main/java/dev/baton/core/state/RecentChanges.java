@@ -106,6 +106,8 @@ public final class RecentChanges {
               ACCESS,
               ACTION,
               CLOCK_STEP,
+              COPY_BLOCKS,
+              LIFT_BLOCK,
               CHANGE_NOT_SET ->
               List.of();
         });
@@ -179,7 +181,16 @@ public final class RecentChanges {
               change.getMaintenance().getAssign().getNodesList().stream()
                   .map(node -> "duty " + node)
                   .toList();
-          case PURGE_TOPIC, JOIN, RETIRE, ABANDON, ACTION, CLOCK_STEP, CHANGE_NOT_SET -> List.of();
+          case PURGE_TOPIC,
+              JOIN,
+              RETIRE,
+              ABANDON,
+              ACTION,
+              CLOCK_STEP,
+              COPY_BLOCKS,
+              LIFT_BLOCK,
+              CHANGE_NOT_SET ->
+              List.of();
         };
     return new ArrayList<>(names.stream().map(String::hashCode).toList());
   }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster renews its leases without the catalog, but never without a revocation. */
 class LeaseStoriesTest extends OperatorStories {
@@ -218,6 +221,74 @@ class LeaseStoriesTest extends OperatorStories {
     staying.run(() -> staying.operator().retire(OLD, List.of(), replies::add));
     scenario.runUntil("an answer", () -> !replies.isEmpty());
     assertThat(replies.getFirst().getStatus()).isEqualTo(Status.OK);
+  }
+
+  /** The catalog is on the old cluster. */
+  @ParameterizedTest
+  @ValueSource(strings = {OLD, NEW})
+  void aBlockOutlastsTheClusterThatIsAbandoned(String lost) {
+    start(3, 3);
+    List.of("ann", "bob").forEach(this::addUser);
+    setBlock(lost, "ann", true);
+    setBlock(lost, "bob", true);
+    setBlock(lost, "bob", false);
+    String heir = lost.equals(OLD) ? NEW : OLD;
+    assertThat(realm.cluster(heir)).noneMatch(it -> blocks(it, "ann"));
+
+    abandon(lost, heir);
+
+    assertThat(realm.cluster(heir)).allMatch(it -> blocks(it, "ann") && !blocks(it, "bob"));
+    setBlock(heir, "ann", false);
+    scenario.runFor(1_000);
+    assertThat(realm.cluster(heir)).noneMatch(it -> blocks(it, "ann"));
+  }
+
+  @Test
+  void soDoesOneFromACutThatHasEnded() {
+    start(3, 3);
+    moveOurTopic();
+    addUser("ann");
+    Wires.Mend cut = cutTheClustersApart();
+    setBlock(NEW, "ann", true);
+    scenario.runFor(30_000);
+    cut.mend();
+    scenario.runFor(5_000);
+
+    abandon(NEW, OLD);
+
+    assertThat(realm.cluster(OLD)).allMatch(it -> blocks(it, "ann"));
+  }
+
+  @Test
+  void aBlockOutlastsARecoveryFromAnOlderCopyOfControl() {
+    start(3, 3);
+    List.of("ann", "bob").forEach(this::addUser);
+    Machine stale = realm.cluster(NEW).getLast();
+    stale.powerOff();
+    scenario.runFor(3_000);
+    setBlock(NEW, "ann", true);
+    realm.cluster(NEW).subList(0, 2).forEach(Machine::wipe);
+    realm.heal();
+    scenario.runFor(3_000);
+
+    scenario.recoverLostDisks();
+    assertThat(realm.cluster(NEW)).allMatch(it -> blocks(it, "ann"));
+
+    setBlock(NEW, "bob", true);
+    scenario.runFor(1_000);
+    assertThat(realm.cluster(NEW)).allMatch(it -> blocks(it, "ann") && blocks(it, "bob"));
+  }
+
+  private void abandon(String lost, String heir) {
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    realm.retired(lost);
+    Incarnation via = requireNonNull(realm.cluster(heir).getFirst().process());
+    var rounds = new ArrayList<Losses>();
+    for (int ms = 0; rounds.stream().noneMatch(Losses::abandoned); ms += 500) {
+      assertThat(ms).as("simulated ms, with %s", rounds).isLessThan(30_000);
+      via.run(() -> via.operator().abandon(scenario.abandonment(lost, true), rounds::add, _ -> {}));
+      scenario.runFor(500);
+    }
   }
 
   @Test
