@@ -23,6 +23,7 @@ import org.apache.kafka.common.requests.BrokerRegistrationRequest;
 import org.apache.kafka.common.requests.UnregisterBrokerRequest;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.metadata.BrokerRegistration;
+import org.apache.kafka.server.common.KRaftVersion;
 import org.apache.kafka.server.common.MetadataVersion;
 
 /**
@@ -141,7 +142,11 @@ final class Registrations {
     return registered.equals(addresses);
   }
 
-  /** It claims only the features' present levels, so Kafka refuses to raise any of them. */
+  /**
+   * It claims only the features' present levels, so Kafka refuses to raise any of them. The
+   * quorum's own level is not in the image, and Baton follows a static quorum as it does a dynamic
+   * one.
+   */
   static BrokerRegistrationRequestData registration(
       NodeInfo node, long realmId, OwnListeners own, KafkaView view) {
 
@@ -170,16 +175,22 @@ final class Registrations {
     levels.put(
         MetadataVersion.FEATURE_NAME,
         view.image().features().metadataVersionOrThrow().featureLevel());
-    levels.forEach(
-        (name, level) ->
-            request
-                .features()
-                .add(
-                    new BrokerRegistrationRequestData.Feature()
-                        .setName(name)
-                        .setMinSupportedVersion(level)
-                        .setMaxSupportedVersion(level)));
+    levels.forEach((name, level) -> request.features().add(feature(name, level, level)));
+    request
+        .features()
+        .add(
+            feature(
+                KRaftVersion.FEATURE_NAME,
+                KRaftVersion.KRAFT_VERSION_0.featureLevel(),
+                KRaftVersion.KRAFT_VERSION_1.featureLevel()));
     return request;
+  }
+
+  private static BrokerRegistrationRequestData.Feature feature(String name, short min, short max) {
+    return new BrokerRegistrationRequestData.Feature()
+        .setName(name)
+        .setMinSupportedVersion(min)
+        .setMaxSupportedVersion(max);
   }
 
   private CompletableFuture<Void> heartbeat(

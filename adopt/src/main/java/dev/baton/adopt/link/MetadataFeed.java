@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -48,11 +49,10 @@ final class MetadataFeed implements AutoCloseable {
   /** A connection answers in order, so a question must not share the long poll's. */
   private final KafkaLink probes;
 
-  private final List<Node> bootstrap;
+  private final Controllers controllers;
   private final String clusterId;
   private final Consumer<MetadataImage> listener;
   private MetadataLog log = new MetadataLog();
-  private int failures;
   private volatile Position published = new Position(0, 0);
   private volatile CompletableFuture<Void> nextImage = new CompletableFuture<>();
   private volatile int quorumEpoch;
@@ -65,10 +65,10 @@ final class MetadataFeed implements AutoCloseable {
   MetadataFeed(KafkaSettings settings, String clusterId, Consumer<MetadataImage> listener) {
     this.clusterId = clusterId;
     this.listener = listener;
-    bootstrap = settings.controllers();
-    controller = bootstrap.getFirst();
     link = new KafkaLink("metadata", settings.forControllers(), TIMEOUT_MS);
     probes = new KafkaLink("metadata-end", settings.forControllers(), TIMEOUT_MS);
+    controllers = new Controllers(settings.controllers(), probes);
+    controller = controllers.next();
   }
 
   void start() {
@@ -135,7 +135,7 @@ final class MetadataFeed implements AutoCloseable {
           LOG.warn("Lost Kafka's metadata log: {}", cause.toString());
         }
         problem = "cannot read Kafka's metadata log: " + cause.getMessage();
-        controller = bootstrap.get(Math.floorMod(++failures, bootstrap.size()));
+        controller = controllers.next();
         pause(RETRY_PAUSE_MS);
       }
     }
@@ -172,6 +172,7 @@ final class MetadataFeed implements AutoCloseable {
             new Position(log.endOffset(), log.lastEpoch()), problem.isEmpty() ? MAX_WAIT_MS : 0);
     var answer = (FetchResponseData) link.send(controller, request).join().data();
     FetchResponseData.PartitionData got = partitionOf(answer);
+    controllers.learnFrom(controller);
     if (got.errorCode() != Errors.NONE.code()) {
       if (!turnToLeader(answer, got.currentLeader())) {
         throw Errors.forCode(got.errorCode()).exception();
@@ -191,12 +192,13 @@ final class MetadataFeed implements AutoCloseable {
       FetchResponseData answer, FetchResponseData.LeaderIdAndEpoch leader) {
     boolean isNews = leader.leaderEpoch() > quorumEpoch;
     quorumEpoch = Math.max(quorumEpoch, leader.leaderEpoch());
-    FetchResponseData.NodeEndpoint named = answer.nodeEndpoints().find(leader.leaderId());
-    if (named != null && leader.leaderEpoch() == quorumEpoch && named.nodeId() != controller.id()) {
-      controller = new Node(named.nodeId(), named.host(), named.port());
-      return true;
-    }
-    return isNews;
+    Optional<Node> named =
+        Optional.ofNullable(answer.nodeEndpoints().find(leader.leaderId()))
+            .map(it -> new Node(it.nodeId(), it.host(), it.port()))
+            .or(() -> controllers.withId(leader.leaderId()))
+            .filter(it -> leader.leaderEpoch() == quorumEpoch && it.id() != controller.id());
+    controller = named.orElse(controller);
+    return named.isPresent() || isNews;
   }
 
   private void take(Records records, long highWatermark, long askedAtNanos) {

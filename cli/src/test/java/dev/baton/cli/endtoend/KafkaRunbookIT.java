@@ -32,7 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * docs/coming-from-kafka.md, on a real Kafka that has TLS, SCRAM, ACLs and a controller by itself.
+ * docs/coming-from-kafka.md, on a real Kafka that has TLS, SCRAM, ACLs and a controller by itself,
+ * with the dynamic quorum of Kafka's quick start.
  */
 class KafkaRunbookIT {
   private static final List<TopicPartition> PARTITIONS =
@@ -120,7 +121,7 @@ class KafkaRunbookIT {
     String plain =
         "%s required username=\"broker\" password=\"%s\" user_broker=\"%2$s\";"
             .formatted(PlainLoginModule.class.getName(), password);
-    var options = new ArrayList<>(List.of("--controllers", "1"));
+    var options = new ArrayList<>(List.of("--controllers", "1", "--dynamic"));
     for (String user : List.of("broker", "shop", "stranger")) {
       options.addAll(
           List.of(
