@@ -141,6 +141,7 @@ public final class Adoption implements KafkaSide, AutoCloseable {
           .setLostController(running.kafka.viewAgeMs() > LOST_AFTER_MS)
           .addAllSilentBrokers(running.relay.silentBrokers())
           .setCatalog(running.envoy.refusal());
+      running.importer.laggingStandbys().ifPresent(notes::setStandbys);
       running.groups.obstacle().ifPresent(notes::setGroups);
       Optional<String> late = running.outlook.lateChange();
       if (!late.equals(lateChange)) {

@@ -60,6 +60,23 @@ class AdoptedLeadersTest extends OnFakeRealm {
   }
 
   @Test
+  void aBatchMustFitASegmentUntilKafkaIsRetired() throws IOException {
+    realm.beginAdoption();
+    realm.run(
+        () ->
+            realm.publish(
+                realm.topic(TOPIC).toBuilder().putConfigs("segment.bytes", "900").build()));
+
+    assertThat(Samples.write(client, 0, Samples.batch(700)).errorCode()).isZero();
+    assertThat(Errors.forCode(Samples.write(client, 0, Samples.batch(900)).errorCode()))
+        .isEqualTo(Errors.RECORD_LIST_TOO_LARGE);
+
+    realm.retireKafka();
+    realm.run(realm::tellOfChange);
+    assertThat(Samples.write(client, 0, Samples.batch(900)).errorCode()).isZero();
+  }
+
+  @Test
   void aConsumerIsToldWhichOfKafkasBrokersLeadsAgain() throws Exception {
     try (var adopting = new FakeRealm(new AnyBroker());
         var consumer = new RawClient(adopting.old)) {

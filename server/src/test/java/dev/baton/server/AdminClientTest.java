@@ -94,7 +94,7 @@ class AdminClientTest {
                 new MoveStatus.Progress(0, 0, 0, 0, 0),
                 List.of(new MoveStatus.Stuck("sealed", "why", "help", 9, 1, List.of("a-0"))),
                 new MoveCounts(1, 2, 3),
-                new MoveStatus.WayBack(1, 2, 3, 4)));
+                new MoveStatus.WayBack(1, 2, 3, 4, "a lag")));
     assertThat(client.moveStatus()).isEqualTo(first.move);
   }
 

@@ -36,6 +36,7 @@ public final class Importer implements AutoCloseable {
 
   private final Context context;
   private final long maxBufferedBytes;
+  private final StandbyLag lag;
   private final Map<PartitionId, Takeover> led = new LinkedHashMap<>();
   private final Map<Takeover.Source, Fetcher> fetchers = new HashMap<>();
   private Broker.Watch routes = () -> {};
@@ -45,6 +46,7 @@ public final class Importer implements AutoCloseable {
   Importer(Context context, long maxBufferedBytes) {
     this.context = context;
     this.maxBufferedBytes = maxBufferedBytes;
+    lag = new StandbyLag(context);
     context.standbys.onProgress(this::onStandbyProgress);
     tick();
   }
@@ -75,6 +77,11 @@ public final class Importer implements AutoCloseable {
     routes.cancel();
     led.values().forEach(Takeover::stop);
     led.clear();
+  }
+
+  /** What keeps held partitions from going back, if that has lasted. Call it at a steady beat. */
+  public Optional<String> laggingStandbys() {
+    return lag.review(led.keySet());
   }
 
   Context context() {

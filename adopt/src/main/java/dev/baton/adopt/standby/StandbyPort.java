@@ -1,6 +1,7 @@
 package dev.baton.adopt.standby;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Topic;
@@ -53,6 +54,9 @@ public final class StandbyPort {
               .add(FetchResponse.partitionResponse(wanted.partition(), Errors.UNKNOWN_TOPIC_ID));
         } else {
           var id = new PartitionId(topic.getNumber(), wanted.partition());
+          // A broker gives the partition up if it gets more than fits one segment.
+          wanted.setPartitionMaxBytes(
+              Math.min(wanted.partitionMaxBytes(), Adoptions.segmentBytes(topic)));
           var read = new StandbyRead(broker, standbys, request.replicaState(), id, wanted);
           parts.partitions().add(read.answer());
           reads.add(read);

@@ -235,6 +235,18 @@ class ImporterTest implements LocalLogs {
   }
 
   @Test
+  void brokersThatStopFetchingAHeldPartitionAreNamed() {
+    adopt();
+    assertThat(importer.laggingStandbys()).isEmpty();
+    scheduler.runFor(StandbyLag.TOLERATED_MS);
+    assertThat(importer.laggingStandbys().orElseThrow()).contains("1 held partitions");
+
+    fetched(100, 1);
+    fetched(101, 1);
+    assertThat(importer.laggingStandbys()).isEmpty();
+  }
+
+  @Test
   void aPartitionDoesNotGoBackToOneBrokerOfThree() {
     kafka.minInSync = 1;
     adopt();

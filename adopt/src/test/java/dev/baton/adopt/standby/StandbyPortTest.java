@@ -18,7 +18,9 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -30,8 +32,10 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Baton's log has Kafka's epoch 4 up to offset 10, and then one record of its own. */
+/** Baton's log has Kafka's epoch 4 up to offset 10, and then records of its own. */
 class StandbyPortTest {
   private static final int FOLLOWER = 100;
   private static final int EPOCH = 5;
@@ -40,6 +44,8 @@ class StandbyPortTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final Standbys standbys = new Standbys(scheduler);
   private Route route = route(Phase.ADOPTED, EPOCH);
+  private Map<String, String> configs = Map.of();
+  private int ownRecords = 1;
 
   @Test
   void aBrokerGetsBatonsRecordsWithTheirOffsetsAndKafkasEpoch() {
@@ -78,6 +84,16 @@ class StandbyPortTest {
     assertThat(standbys.of(PARTITION, FOLLOWER)).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"segment.bytes", "internal.segment.bytes"})
+  void anAnswerFitsOneOfTheBrokersSegments(String config) {
+    ownRecords = 100;
+    assertThat(FetchResponse.recordsSize(fetch(EPOCH, CUT))).isGreaterThan(5_000);
+
+    configs = Map.of(config, "1000");
+    assertThat(FetchResponse.recordsSize(fetch(EPOCH, CUT))).isBetween(900, 1_000);
+  }
+
   private static Route route(Phase phase, int epoch) {
     return Route.newBuilder()
         .setLeaderEpoch(epoch)
@@ -91,6 +107,7 @@ class StandbyPortTest {
             .setCurrentLeaderEpoch(leaderEpoch)
             .setLastFetchedEpoch(EPOCH - 1)
             .setLogStartOffset(0)
+            .setPartitionMaxBytes(1 << 20)
             .setFetchOffset(offset);
     var request = new FetchRequestData().setMaxWaitMs(500);
     request.replicaState().setReplicaId(FOLLOWER).setReplicaEpoch(77);
@@ -115,16 +132,18 @@ class StandbyPortTest {
                     ? 1L
                     : Topic.newBuilder()
                         .setNumber(PARTITION.topic())
+                        .putAllConfigs(configs)
                         .addFirstLegs(route.getLeg())
                         .build());
     var payload = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
-    Batch own =
+    long end = CUT + ownRecords;
+    Batch.Builder each =
         Batch.newBuilder()
-            .setBaseOffset(CUT)
             .setCount(1)
             .setLeaderEpoch(EPOCH)
-            .setPayload(ByteString.copyFrom(payload.buffer()))
-            .build();
+            .setPayload(ByteString.copyFrom(payload.buffer()));
+    List<Batch> own =
+        LongStream.range(CUT, end).mapToObj(it -> each.setBaseOffset(it).build()).toList();
     return fake(
         Broker.class,
         (_, method, arguments) ->
@@ -133,13 +152,12 @@ class StandbyPortTest {
               case "catalog" -> catalog;
               case "route" -> route;
               case "startOffset" -> 0L;
-              case "endOffset" -> CUT + 1;
+              case "endOffset" -> end;
               case "call" ->
                   answer(
                       arguments,
                       Reply.newBuilder().setEndedEpoch(EPOCH - 1).setEpochEndOffset(CUT).build());
-              case "read" ->
-                  answer(arguments, new Broker.Reading(Status.OK, List.of(own), 0, CUT + 1));
+              case "read" -> answer(arguments, new Broker.Reading(Status.OK, own, 0, end));
               default -> throw new UnsupportedOperationException(method.getName());
             });
   }

@@ -38,6 +38,15 @@ class ObjectionsTest {
   }
 
   @Test
+  void segmentsMayBeAsSmallAsEarlierReleasesAllow() {
+    sides.createInKafka("orders");
+    sides.topics.add(Topic.newBuilder().setName("orders").setReplicas(3).build());
+    sides.configureInKafka("orders", "segment.bytes", "14");
+    sides.brokerConfigs.put("log.segment.bytes", "1024");
+    assertThat(blockers()).isEmpty();
+  }
+
+  @Test
   void nodesMustBeThreeWithIdsOfTheirOwn() {
     nodes = List.of(0, 12, 13);
     assertThat(blockers()).contains("Kafka has a node 0 too");

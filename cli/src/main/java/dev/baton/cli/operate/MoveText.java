@@ -152,6 +152,9 @@ public final class MoveText {
   }
 
   private static String cost(MoveStatus move, MoveStatus.WayBack back) {
+    if (back.obstacle() != null) {
+      return "would wait, as " + back.obstacle();
+    }
     if (back.bytesToCopy() < 0) {
       return "not known, as some leaders have not counted";
     }

@@ -2,6 +2,7 @@ package dev.baton.control.operator;
 
 import dev.baton.control.placement.Survey;
 import dev.baton.core.api.Adopter.KafkaSide.Findings;
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.Sizes;
@@ -25,12 +26,27 @@ record KafkaFit(Map<Integer, NodeCount> counts, Findings found) {
   }
 
   static Optional<String> oversizedBatch(Topic topic, long limit) {
-    long asked = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
-    return asked <= limit
+    long asked = largestBatch(topic);
+    return Math.min(asked, BatchLimit.MAX_BYTES) <= limit
         ? Optional.empty()
         : Optional.of(
             "%s takes batches of %d bytes, and its nodes' heaps only %d; enlarge them, or lower max.message.bytes"
                 .formatted(topic.getName(), asked, limit));
+  }
+
+  /** No heap helps these, and many clusters raise the config only so that it is out of the way. */
+  static Stream<String> batchesOverMaximum(List<Survey.Item> taken) {
+    return taken.stream()
+        .map(Survey.Item::topic)
+        .filter(topic -> largestBatch(topic) > BatchLimit.MAX_BYTES)
+        .map(
+            topic ->
+                "%s takes batches of %d bytes, and Baton refuses those of over %d"
+                    .formatted(topic.getName(), largestBatch(topic), BatchLimit.MAX_BYTES));
+  }
+
+  private static long largestBatch(Topic topic) {
+    return Math.min(TopicSetting.MAX_MESSAGE_BYTES.of(topic), Adoptions.segmentBytes(topic));
   }
 
   /** Of all partitions, as groups come at the release, when no wave can go back. */

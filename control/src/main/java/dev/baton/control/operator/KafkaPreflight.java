@@ -206,6 +206,12 @@ record KafkaPreflight(
                   fit.oversizedCommits(Survey.of(catalog, host.routes()))),
               move.getTo() + " can hold the offsets and the batches"));
       checks.add(
+          Check.of(
+              "batches",
+              Result.WARNING,
+              KafkaFit.batchesOverMaximum(taken),
+              "Baton takes batches as large as Kafka does"));
+      checks.add(
           move.getHold()
               ? new Check(
                   "way back", Result.OK, "Kafka keeps its copies up to date until the release")

@@ -116,6 +116,13 @@ final class KafkaReach implements KafkaOracle {
                     + notes.getCatalog(),
                 "settle that in Kafka"));
       }
+      if (!notes.getStandbys().isEmpty()) {
+        problems.add(
+            new Problem(
+                "node " + node,
+                notes.getStandbys() + ", so those cannot go back",
+                "start Kafka's brokers, or restart those that have marked a partition as failed"));
+      }
       if (!notes.getGroups().isEmpty()) {
         problems.add(
             new Problem(

@@ -138,6 +138,13 @@ final class KafkaWatch {
                     List.of("__consumer_offsets")));
   }
 
+  Optional<String> laggingStandbys() {
+    return counts.values().stream()
+        .map(it -> it.getKafka().getStandbys())
+        .filter(it -> !it.isEmpty())
+        .findFirst();
+  }
+
   static boolean takesGroups(Move move) {
     return move.getWithKafka()
         && new KafkaMove(move).isToBaton()

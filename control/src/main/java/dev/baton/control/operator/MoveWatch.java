@@ -202,7 +202,8 @@ final class MoveWatch {
         tally.returning,
         counted ? sum(NodeCount::getWayBackBytes) : -1,
         tally.withStandbys,
-        tally.withStandbys == 0 ? 0 : sum(NodeCount::getStandbyBytes));
+        tally.withStandbys == 0 ? 0 : sum(NodeCount::getStandbyBytes),
+        tally.kafka.laggingStandbys().orElse(null));
   }
 
   private boolean isMissed(int node) {

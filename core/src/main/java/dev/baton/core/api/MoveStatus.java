@@ -81,8 +81,14 @@ public record MoveStatus(
    * @param bytesToCopy by all the nodes that they return to, or -1 if a leader has not said
    * @param heldPartitions those that have standbys, from any wave
    * @param heldBytes what the standbys that answered keep, before compression
+   * @param obstacle what it would wait for, or null
    */
-  public record WayBack(int partitions, long bytesToCopy, int heldPartitions, long heldBytes) {}
+  public record WayBack(
+      int partitions,
+      long bytesToCopy,
+      int heldPartitions,
+      long heldBytes,
+      @Nullable String obstacle) {}
 
   public int total() {
     return planned + shadowing + sealed + draining + held + released;

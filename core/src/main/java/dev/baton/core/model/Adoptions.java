@@ -1,10 +1,13 @@
 package dev.baton.core.model;
 
+import static dev.baton.core.model.CleanupPolicy.SEGMENT_BYTES;
+
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.ImportState;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.UpstreamOrBuilder;
 
@@ -113,6 +116,12 @@ public final class Adoptions {
   /** The offset up to which a copy must have been checked against Kafka before its cut. */
   public static long needsCheckTo(ImportState copy) {
     return Math.max(copy.getTransactionalTo(), copy.getDoubtedTo());
+  }
+
+  /** The most that one of Kafka's brokers appends at once, as a leader and as a follower. */
+  public static int segmentBytes(Topic topic) {
+    String configured = TopicSetting.text(topic, SEGMENT_BYTES, "" + (1 << 30));
+    return Integer.parseInt(TopicSetting.text(topic, "internal.segment.bytes", configured));
   }
 
   public static String tooLarge(long offset, int batchBytes, long limitBytes) {

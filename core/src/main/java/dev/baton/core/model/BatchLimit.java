@@ -8,6 +8,9 @@ public final class BatchLimit {
   /** Every node takes this, which is more than a topic does by default. */
   public static final int MIN_BYTES = 5 << 18;
 
+  /** A link between nodes must hold one besides its window, whatever the heaps. */
+  public static final int MAX_BYTES = 32 << 20;
+
   private static final int HEAP_DIVISOR = 48;
 
   private BatchLimit() {}

@@ -1,6 +1,7 @@
 package dev.baton.kafka.admin;
 
 import dev.baton.core.api.Catalog;
+import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.HostPattern;
 import dev.baton.core.model.RealmSettings;
 import dev.baton.core.proto.Acl;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
@@ -23,13 +25,23 @@ public final class ForeignSettings {
   /** {@code refused} has a reason for each config that Baton would not honour. */
   public record Sorted(Map<String, String> accepted, List<String> refused) {}
 
+  /** Earlier releases of Kafka allow segments of under 1 MiB, and their topics outlive upgrades. */
+  private static final ConfigKey ANY_SEGMENT =
+      new ConfigKey(
+          CleanupPolicy.SEGMENT_BYTES, ConfigDef.Type.INT, "", ConfigDef.Range.atLeast(1));
+
   private ForeignSettings() {}
 
   /** For a topic of that replication factor, in a cluster of that many nodes. */
   public static Sorted ofTopic(
       Catalog catalog, int replicas, int nodes, Map<String, String> given) {
     var rules = new TopicConfigs(catalog, Topic.newBuilder().setReplicas(replicas).build(), nodes);
-    return sort(given, rules::checkValue);
+    return sort(
+        given,
+        (name, value) ->
+            name.equals(ANY_SEGMENT.name())
+                ? ANY_SEGMENT.parse(value)
+                : rules.checkValue(name, value));
   }
 
   /** What is accepted has the name under which the realm's configs keep it. */

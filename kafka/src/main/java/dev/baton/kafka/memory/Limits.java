@@ -35,10 +35,7 @@ public final class Limits {
   public static final int PRODUCE_BYTES =
       Math.max(partOfHeap(8, 32 << 20), partOfHeap(10, 100 << 20));
 
-  /** A link between nodes must hold one besides its window, whatever the heaps. */
-  public static final int LARGEST_BATCH_BYTES = 32 << 20;
-
-  public static final long BATCH_BYTES = Math.min(BatchLimit.of(HEAP_BYTES), LARGEST_BATCH_BYTES);
+  public static final long BATCH_BYTES = Math.min(BatchLimit.of(HEAP_BYTES), BatchLimit.MAX_BYTES);
 
   public static final int REQUEST_FIELDS = partOfHeap(2 << 10, 250_000);
 

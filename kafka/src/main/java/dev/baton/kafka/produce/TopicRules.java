@@ -2,6 +2,7 @@ package dev.baton.kafka.produce;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.CleanupPolicy;
 import dev.baton.core.model.TopicSetting;
@@ -11,6 +12,7 @@ import dev.baton.kafka.memory.Limits;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
@@ -22,17 +24,23 @@ final class TopicRules {
   final Topic topic;
   final boolean hasAppendTimes;
 
+  /** Whether the brokers of an adopted Kafka may have to copy the topic's batches. */
+  final boolean isSharedWithKafka;
+
   /** Null if batches keep their producers' codecs. */
   final @Nullable Recompressor recompressor;
 
   private final boolean compacts;
   private final long maxBatchBytes;
+  private final long segmentBytes;
   private final long maxExpandedRecordBytes;
   private final long maxBeforeMs;
   private final long maxAfterMs;
 
-  TopicRules(Topic topic) {
+  TopicRules(Topic topic, boolean isSharedWithKafka) {
     this.topic = topic;
+    this.isSharedWithKafka = isSharedWithKafka;
+    segmentBytes = isSharedWithKafka ? Adoptions.segmentBytes(topic) : UNBOUNDED;
     compacts = CleanupPolicy.compacts(topic);
     maxBatchBytes = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
     maxExpandedRecordBytes = number(topic, "max.decompressed.message.bytes", UNBOUNDED);
@@ -47,7 +55,7 @@ final class TopicRules {
   }
 
   long largestBatchBytes() {
-    return Math.min(maxBatchBytes, Limits.BATCH_BYTES);
+    return Math.min(Math.min(maxBatchBytes, segmentBytes), Limits.BATCH_BYTES);
   }
 
   boolean recompresses(PartitionWrite write) {
@@ -58,7 +66,10 @@ final class TopicRules {
   @Nullable ApiException objectionTo(PartitionWrite write, Scheduler clock) {
     int bytes = requireNonNull(write.sent).size();
     if (bytes > largestBatchBytes()) {
-      return new RecordTooLargeException(whyTooLarge(bytes));
+      return bytes > segmentBytes && bytes <= maxBatchBytes
+          ? new RecordBatchTooLargeException(
+              "The batch has %d bytes, and segment.bytes is %d".formatted(bytes, segmentBytes))
+          : new RecordTooLargeException(whyTooLarge(bytes));
     }
     if (write.hasKeyless && compacts) {
       return new InvalidRecordException(
@@ -88,9 +99,9 @@ final class TopicRules {
     if (bytes > maxBatchBytes) {
       return "The batch has %d bytes, and max.message.bytes is %d".formatted(bytes, maxBatchBytes);
     }
-    return bytes > Limits.LARGEST_BATCH_BYTES
+    return bytes > BatchLimit.MAX_BYTES
         ? "The batch has %d bytes, and Baton takes %d at most"
-            .formatted(bytes, Limits.LARGEST_BATCH_BYTES)
+            .formatted(bytes, BatchLimit.MAX_BYTES)
         : BatchLimit.refusal(bytes, Limits.BATCH_BYTES);
   }
 

@@ -1,5 +1,6 @@
 package dev.baton.kafka.produce;
 
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -17,12 +18,16 @@ final class TopicRulesCache {
   @SuppressWarnings("ReferenceEquality") // The catalog keeps a topic's object until it changes.
   TopicRules of(Topic topic) {
     TopicRules rules = byNumber.get(topic.getNumber());
-    if (rules == null || rules.topic != topic) {
+    if (rules == null || rules.topic != topic || (rules.isSharedWithKafka && !isAdopting())) {
       forgetDeletedTopics();
-      rules = new TopicRules(topic);
+      rules = new TopicRules(topic, isAdopting());
       byNumber.put(topic.getNumber(), rules);
     }
     return rules;
+  }
+
+  private boolean isAdopting() {
+    return Adoptions.isUnderWay(mirror.catalog().adoptedKafka());
   }
 
   private void forgetDeletedTopics() {
