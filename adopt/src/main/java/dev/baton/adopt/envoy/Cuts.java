@@ -4,9 +4,11 @@ import dev.baton.core.model.CutWindow;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicIdPartition;
 
 /**
@@ -31,6 +33,8 @@ final class Cuts {
   private final Map<TopicIdPartition, Sent> sent = new LinkedHashMap<>();
   private final Map<TopicIdPartition, Backoff> backoffs = new HashMap<>();
   private final CutWindow window = new CutWindow(SLOW_MS);
+  private Set<TopicCut.Key> begun = Set.of();
+  private boolean isPaused;
   private double allowance;
   private long restsUntilMs = Long.MIN_VALUE;
   private int room;
@@ -43,8 +47,10 @@ final class Cuts {
   void advance(long toMs, int perSecond) {
     allowance = Math.min(perSecond, allowance + perSecond * (toMs - nowMs) / 1000.0);
     nowMs = toMs;
+    isPaused = perSecond == 0;
     sent.values().removeIf(it -> nowMs - it.atMs() >= RESEND_MS);
     backoffs.values().removeIf(it -> nowMs - it.untilMs() > MAX_BACKOFF_MS);
+    begun = underWay.keySet().stream().map(TopicCut.Key::of).collect(Collectors.toSet());
     // A partition that is stuck must not hold up the others.
     room =
         window.size()
@@ -93,6 +99,32 @@ final class Cuts {
   }
 
   /**
+   * Whether these partitions of one topic may begin now. A topic that is larger than the window
+   * goes alone, and later ones wait for what it has taken beyond the move's rate. One that has
+   * begun in part is not held back, as the others wait for the rest.
+   */
+  boolean begin(List<TopicIdPartition> together) {
+    if (together.isEmpty()
+        || isPaused
+        || together.stream().anyMatch(it -> backsOff(it) || sent.containsKey(it))) {
+      return false;
+    }
+    boolean fits =
+        allowance >= 1 && nowMs >= restsUntilMs && room >= Math.min(together.size(), window.size());
+    if (!fits && !begun.contains(TopicCut.Key.of(together.getFirst()))) {
+      return false;
+    }
+    allowance -= together.size();
+    room -= together.size();
+    return true;
+  }
+
+  private boolean backsOff(TopicIdPartition partition) {
+    Backoff backoff = backoffs.get(partition);
+    return backoff != null && nowMs < backoff.untilMs();
+  }
+
+  /**
    * Whether to send the step now. A cancelled cut may have stopped writes, so the pause before the
    * next try doubles each time.
    */
@@ -102,16 +134,7 @@ final class Cuts {
     if (last != null && last.partitionEpoch() == partitionEpoch && last.step().equals(step)) {
       return false;
     }
-    if (step instanceof Step.Begin) {
-      if (allowance < 1
-          || nowMs < restsUntilMs
-          || room <= 0
-          || (backoff != null && nowMs < backoff.untilMs())) {
-        return false;
-      }
-      allowance--;
-      room--;
-    } else if (step instanceof Step.Cancel && (backoff == null || nowMs >= backoff.untilMs())) {
+    if (step instanceof Step.Cancel && !backsOff(partition)) {
       long lengthMs =
           backoff == null ? FIRST_BACKOFF_MS : Math.min(2 * backoff.lengthMs(), MAX_BACKOFF_MS);
       backoffs.put(partition, new Backoff(lengthMs, nowMs + lengthMs));

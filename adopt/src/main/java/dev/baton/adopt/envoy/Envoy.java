@@ -12,9 +12,11 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -260,6 +262,7 @@ public final class Envoy {
     Outlook.Look look = outlook.new Look(cuts);
     var orders = new Orders(calls, cuts, look.brokers);
     if (!hasRival(look.view)) {
+      var gathered = new HashSet<Map.Entry<TopicCut.Key, TopicCut.Stage>>();
       for (TopicIdPartition partition : changed) {
         Comparison seen = look.compare(partition);
         if (seen != null && seen.isChangingSides()) {
@@ -267,8 +270,15 @@ public final class Envoy {
         } else {
           cuts.noteAtRest(partition);
         }
-        if (seen != null) {
-          orders.add(partition, seen.kafka(), seen.next());
+        if (seen == null) {
+          continue;
+        }
+        Step step = seen.next();
+        TopicCut.Stage stage = TopicCut.Stage.of(seen, step);
+        if (stage == TopicCut.Stage.NONE) {
+          orders.add(partition, seen.kafka(), step);
+        } else if (gathered.add(Map.entry(TopicCut.Key.of(partition), stage))) {
+          orders.addTogether(stage, look.due(stage, partition, seen));
         }
       }
     }

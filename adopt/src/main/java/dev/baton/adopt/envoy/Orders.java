@@ -70,6 +70,21 @@ final class Orders {
     }
   }
 
+  /** They share a lane, and so go in one request or wait as one. */
+  void addTogether(TopicCut.Stage stage, List<Comparison> due) {
+    List<TopicIdPartition> ids =
+        due.stream()
+            .map(it -> new TopicIdPartition(it.kafka().topicId(), it.kafka().name()))
+            .toList();
+    if (stage == TopicCut.Stage.BEGIN && !calls.isIdle(TO_BATON)) {
+      postponed.addAll(ids);
+    } else if (stage != TopicCut.Stage.BEGIN || cuts.begin(ids)) {
+      for (int i = 0; i < ids.size(); i++) {
+        add(ids.get(i), due.get(i).kafka(), due.get(i).next());
+      }
+    }
+  }
+
   /** Those whose lanes were busy. */
   List<TopicIdPartition> postponed() {
     return postponed;

@@ -14,7 +14,9 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.CutWindow;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.KafkaAnswer;
 import dev.baton.core.proto.KafkaQuestion;
@@ -34,6 +36,8 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -293,6 +297,7 @@ public final class Outlook implements Adopter.KafkaSide {
     final KafkaView view = kafka.view();
     final Brokers brokers = Brokers.of(view);
     private final Objections objections = objections(view, configs.last(view));
+    private final Map<Integer, Optional<String>> ofTopics = new HashMap<>();
     private final Cuts cuts;
 
     Look(Cuts cuts) {
@@ -310,14 +315,35 @@ public final class Outlook implements Adopter.KafkaSide {
           .findFirst();
     }
 
+    /** See {@link TopicCut#due}. A partition of Kafka's internal topics goes by itself. */
+    List<Comparison> due(TopicCut.Stage stage, TopicIdPartition id, Comparison seen) {
+      Topic topic = counterpartOf(id);
+      if (topic == null) {
+        return List.of(seen);
+      }
+      Stream<Comparison> together =
+          IntStream.range(0, topic.getFirstLegsCount())
+              .filter(it -> CutWindow.groupOf(it) == CutWindow.groupOf(id.partition()))
+              .boxed()
+              .flatMap(
+                  it ->
+                      Stream.ofNullable(
+                          compare(new TopicIdPartition(id.topicId(), it, id.topic()))));
+      return TopicCut.due(
+          stage, together.iterator(), it -> adopter.isToTake(Routes.partition(it.route())));
+    }
+
+    private @Nullable Topic counterpartOf(TopicIdPartition id) {
+      return new RetiredTopics(view, broker.catalog()).counterpartOf(id.topicId(), id.topic());
+    }
+
     /** Null if Kafka has no such partition. */
     @Nullable Comparison compare(TopicIdPartition id) {
       KafkaPartition theirs = view.partition(id.topicId(), id.partition());
       if (theirs == null) {
         return null;
       }
-      Topic topic =
-          new RetiredTopics(view, broker.catalog()).counterpartOf(id.topicId(), id.topic());
+      Topic topic = counterpartOf(id);
       Route route =
           topic == null ? null : broker.route(new PartitionId(topic.getNumber(), id.partition()));
       if (topic == null || route == null) {
@@ -336,7 +362,10 @@ public final class Outlook implements Adopter.KafkaSide {
       Optional<String> objection =
           upstream.getCaughtUp() && upstream.getPhase() == Upstream.Phase.SHADOWING
               ? objectionToCluster()
-                  .or(() -> objections.toTopic(topic).findFirst())
+                  .or(
+                      () ->
+                          ofTopics.computeIfAbsent(
+                              topic.getNumber(), _ -> objections.toTopic(topic).findFirst()))
                   .or(() -> adopter.misfit(topic, route, brokers.ofKafka(theirs.replicas()).size()))
               : Optional.empty();
       return new Comparison(

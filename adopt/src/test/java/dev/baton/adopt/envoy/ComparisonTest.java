@@ -7,6 +7,7 @@ import static dev.baton.core.proto.Upstream.Phase.RETURNED;
 import static dev.baton.core.proto.Upstream.Phase.SHADOWING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.adopt.envoy.TopicCut.Stage;
 import dev.baton.adopt.link.KafkaPartition;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
@@ -59,6 +60,48 @@ class ComparisonTest {
     assertThat(next()).isEqualTo(REST);
     adopted();
     assertThat(next()).isEqualTo(REST);
+  }
+
+  @Test
+  void aTopicBeginsOnlyOnceAllThatTheMoveTakesHaveCaughtUp() {
+    Comparison ready = comparison();
+    assertThat(due(Stage.BEGIN, ready, true)).hasSize(2);
+    upstream.setCaughtUp(false);
+    assertThat(due(Stage.BEGIN, ready, false)).isEmpty();
+    wish.setOnBaton(false);
+    assertThat(due(Stage.BEGIN, ready, true)).isEmpty();
+    assertThat(due(Stage.BEGIN, ready, false)).containsExactly(ready);
+  }
+
+  @Test
+  void aTopicsLeadersAreElectedTogether() {
+    Comparison late = comparison();
+    joined();
+    Comparison ready = comparison();
+    assertThat(due(Stage.BEGIN, late, true)).containsExactly(late);
+    assertThat(due(Stage.ELECT, late, true)).isEmpty();
+    isr = K;
+    assertThat(due(Stage.ELECT, ready, true)).isEmpty();
+    joined();
+    assertThat(due(Stage.ELECT, ready, true)).hasSize(2);
+    adopted();
+    assertThat(due(Stage.ELECT, ready, true)).containsExactly(ready);
+  }
+
+  @Test
+  void aTopicIsHandedBackTogetherUnlessThatKeepsWritesClosedForLong() {
+    adopted();
+    Comparison untold = comparison();
+    wish.setOnBaton(false);
+    upstream.setPhase(RETURNED);
+    Comparison closed = comparison();
+    isr = List.of(12, 0, 1, 2);
+    assertThat(due(Stage.HAND_BACK, comparison(), true)).hasSize(2);
+    assertThat(due(Stage.HAND_BACK, untold, false)).hasSize(1);
+    assertThat(due(Stage.HAND_BACK, untold, true)).isEmpty();
+    assertThat(due(Stage.HAND_BACK, closed, false)).isEmpty();
+    electedMs = TopicCut.MAX_HAND_BACK_WAIT_MS;
+    assertThat(due(Stage.HAND_BACK, closed, false)).hasSize(1);
   }
 
   @Test
@@ -316,6 +359,11 @@ class ComparisonTest {
   private List<Integer> expectReassignment(Integer... target) {
     assertThat(next()).isEqualTo(new Step.Reassign(List.of(target)));
     return List.of(target);
+  }
+
+  /** Of a topic that has the other partition, and one as the fields now describe it. */
+  private List<Comparison> due(Stage stage, Comparison other, boolean isToTake) {
+    return TopicCut.due(stage, List.of(other, comparison()).iterator(), _ -> isToTake);
   }
 
   private Step next() {

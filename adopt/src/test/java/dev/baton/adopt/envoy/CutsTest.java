@@ -94,13 +94,46 @@ class CutsTest {
     assertThat(cuts.electedMs(partition(0))).isEqualTo(300);
   }
 
+  @Test
+  void aTopicBeyondTheWindowGoesAloneAndTheNextPaysForIt() {
+    cuts.noteChangingSides(partition(0), false);
+    cuts.advance(1_000, 10);
+    assertThat(cuts.begin(partitions(1, 30))).isFalse();
+    cuts.noteAtRest(partition(0));
+    cuts.advance(1_100, 10);
+    assertThat(cuts.begin(partitions(1, 30))).isTrue();
+    cuts.advance(3_100, 10);
+    assertThat(begin(10, 20)).isZero();
+    cuts.advance(3_200, 10);
+    assertThat(begin(10, 20)).isOne();
+  }
+
+  @Test
+  void theRestOfATopicNeedsNoRoomButStopsAtAClosedGate() {
+    List<TopicIdPartition> all = partitions(1, 30);
+    all.subList(1, 30).forEach(it -> cuts.noteChangingSides(it, false));
+    cuts.advance(1_000, 0);
+    assertThat(cuts.begin(all.subList(0, 1))).isFalse();
+    cuts.advance(2_000, 10);
+    assertThat(begin(10, 20)).isZero();
+    assertThat(cuts.begin(all.subList(0, 1))).isTrue();
+  }
+
   private long begin(int from, int to) {
     return IntStream.range(from, to)
-        .filter(index -> cuts.admit(partition(index), 1, BEGIN))
+        .mapToObj(CutsTest::partition)
+        .filter(it -> cuts.begin(List.of(it)) && cuts.admit(it, 1, BEGIN))
         .count();
   }
 
-  private static TopicIdPartition partition(int index) {
-    return new TopicIdPartition(Uuid.ONE_UUID, index, "orders");
+  /** Each is the only one of its topic. */
+  private static TopicIdPartition partition(int topic) {
+    return partitions(topic, 1).getFirst();
+  }
+
+  private static List<TopicIdPartition> partitions(int topic, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> new TopicIdPartition(new Uuid(7, topic), index, "topic" + topic))
+        .toList();
   }
 }

@@ -4,9 +4,11 @@ import dev.baton.core.model.CutWindow;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Upstream;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Partitions go in groups, with a rest between. A follower of Kafka's that hears of an election
  * before the new leader pauses for a second, and a write that waits for it holds up its whole
  * connection. In a steady stream of elections, a producer's next writes then meet the next pause.
+ *
+ * <p>Once one partition of a topic has been told, the others follow at once, whatever the pace, as
+ * the envoy hands them back together.
  */
 final class ReturnPace {
   /** A partition whose replicas on Kafka are down must not hold up the others for longer. */
@@ -42,9 +47,12 @@ final class ReturnPace {
     }
   }
 
+  private record Together(int topic, int group) {}
+
   private final Function<PartitionId, @Nullable Route> routes;
   private final CutWindow window = new CutWindow(SLOW_MS);
   private final Map<PartitionId, Return> underWay = new LinkedHashMap<>();
+  private final Set<Together> begun = new HashSet<>();
   private double nextAtMs = Double.NEGATIVE_INFINITY;
   private long groupEndsAtMs = Long.MIN_VALUE;
   private long restsUntilMs = Long.MIN_VALUE;
@@ -58,19 +66,28 @@ final class ReturnPace {
     if (nowMs != reviewedAtMs) {
       reviewedAtMs = nowMs;
       underWay.entrySet().removeIf(it -> review(it.getKey(), it.getValue(), nowMs));
+      if (underWay.isEmpty()) {
+        begun.clear();
+      }
     }
+    var together = new Together(partition.topic(), CutWindow.groupOf(partition.index()));
+    if (!begun.contains(together) && !hasRoom(nowMs)) {
+      return false;
+    }
+    begun.add(together);
+    nextAtMs = Math.max(nextAtMs, (double) nowMs - BURST_MS) + 1000.0 / perSecond;
+    underWay.put(partition, new Return(nowMs));
+    return true;
+  }
+
+  private boolean hasRoom(long nowMs) {
     if (nextAtMs > nowMs) {
       return false;
     }
     if (underWay.isEmpty() && nowMs >= restsUntilMs) {
       groupEndsAtMs = nowMs + GROUP_MS;
     }
-    if (nowMs >= groupEndsAtMs || underWay.size() >= window.size()) {
-      return false;
-    }
-    nextAtMs = Math.max(nextAtMs, (double) nowMs - BURST_MS) + 1000.0 / perSecond;
-    underWay.put(partition, new Return(nowMs));
-    return true;
+    return nowMs < groupEndsAtMs && underWay.size() < window.size();
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.baton.control.operator;
 import dev.baton.control.controller.TopicAdmin;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.lifecycle.ClusterBootstrap;
+import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Drainer;
 import dev.baton.control.placement.HealthGate;
 import dev.baton.control.placement.Survey;
@@ -47,6 +48,7 @@ final class NodeAdopter implements Adopter {
   private final KafkaReach reach;
   private final Drainer drainer;
   private KafkaNotes notes = KafkaNotes.getDefaultInstance();
+  private MoveScope scope = new MoveScope(Move.getDefaultInstance());
   private boolean isGateOpen;
   private long gateDueMs = Long.MIN_VALUE;
   private long gatedNonce;
@@ -130,6 +132,17 @@ final class NodeAdopter implements Adopter {
           HealthGate.check(host, move, Survey.of(catalog.content(), host.routes())).isEmpty();
     }
     return isGateOpen && move.getState() == Move.State.RUNNING;
+  }
+
+  @Override
+  public boolean isToTake(PartitionId partition) {
+    scope = scope.move().equals(move()) ? scope : new MoveScope(move());
+    Topic topic = catalog.topic(partition.topic());
+    Route route = host.routes().get(partition);
+    return move().getState() == Move.State.RUNNING
+        && topic != null
+        && route != null
+        && scope.isToTake(new Survey.Item(partition, topic, route));
   }
 
   @Override

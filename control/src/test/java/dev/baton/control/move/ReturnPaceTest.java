@@ -15,6 +15,7 @@ class ReturnPaceTest {
   private final Upstream.Builder all = Upstream.newBuilder().setPhase(Phase.ADOPTED);
   private final ReturnPace pace = new ReturnPace(_ -> Route.newBuilder().setUpstream(all).build());
   private int perSecond = 1_000;
+  private int partitionsOfATopic = 1;
   private long nowMs;
   private int told;
 
@@ -49,10 +50,23 @@ class ReturnPaceTest {
     assertThat(tellAfter(1)).isEqualTo(CutWindow.MIN_SIZE);
   }
 
+  @Test
+  void aTopicGoesBackWholeAndTheNextPaysForIt() {
+    partitionsOfATopic = 30;
+    perSecond = 2;
+    assertThat(tellAfter(0)).isEqualTo(30);
+    all.setPhase(Phase.SHADOWING).setCaughtUp(true);
+    assertThat(tellAfter(12_000)).isZero();
+    assertThat(tellAfter(1_000)).isEqualTo(30);
+  }
+
   private int tellAfter(long ms) {
     nowMs += ms;
     int before = told;
-    while (pace.admit(new PartitionId(100, told), perSecond, nowMs)) {
+    while (pace.admit(
+        new PartitionId(100 + told / partitionsOfATopic, told % partitionsOfATopic),
+        perSecond,
+        nowMs)) {
       told++;
     }
     return told - before;

@@ -36,6 +36,9 @@ public interface Adopter {
 
   void attach(KafkaSide side);
 
+  /** Whether a running move has yet to take the partition from the side that it is on. */
+  boolean isToTake(PartitionId partition);
+
   /** False while the move is paused or cancelled, or a health gate is closed. */
   boolean allowsCuts();
 

@@ -8,6 +8,9 @@ public final class CutWindow {
   public static final int MIN_SIZE = 4;
   private static final int MAX_SIZE = 100;
 
+  /** A request to Kafka's controller may change 10,000 partitions, and several topics share one. */
+  private static final int MAX_TOGETHER = 1_000;
+
   private final long slowMs;
   private int size = MIN_SIZE;
   private long shrunkAtMs = Long.MIN_VALUE;
@@ -15,6 +18,13 @@ public final class CutWindow {
   /** Beyond {@code slowMs}, partitions are taken to wait for each other in Kafka or Baton. */
   public CutWindow(long slowMs) {
     this.slowMs = slowMs;
+  }
+
+  /**
+   * A topic's partitions change sides together, beyond the window, if this is the same for them.
+   */
+  public static int groupOf(int index) {
+    return index / MAX_TOGETHER;
   }
 
   public int size() {
