@@ -9,6 +9,80 @@ job_adopt() {
   report_waits load
 }
 
+# One line of each release that Baton accepts. After a colon comes an earlier metadata.version.
+: "${KAFKA_RELEASES:=3.7.2 3.8.1 3.9.1 4.0.2 4.1.0 4.2.2 4.3.2 4.4.0 4.4.0:3.7}"
+
+# It stops at the first release that fails.
+job_adopt_faults() {
+  local release
+  for release in $KAFKA_RELEASES; do
+    echo "Kafka $release"
+    KAFKA_VERSION=${release%:*} adopt_under_faults "$release" "$@"
+    ((status == 0)) || return 0
+    KAFKA_VERSION=${release%:*} servers_down
+    rm -rf "$work/realm" "$work/kafka"
+  done
+}
+
+# adopt_under_faults RELEASE BENCH_OPTION...: the quorum is dynamic wherever the release allows.
+adopt_under_faults() {
+  local level=${1#*:} kafka=(--controllers 3) load=(--topics 12) fault
+  [[ $1 != *:* ]] || kafka+=(--metadata-version "$level")
+  [[ $level == 3.[78]* ]] || kafka+=(--dynamic)
+  [[ $level != 3.* ]] || load+=(--group-protocol classic)
+  kafka_and_realm_up "${kafka[@]}"
+  start_load load --client-log "$work/clients.log" --read-back "$new_bootstrap" "${load[@]}" "${@:2}"
+  begin load
+  local take=(move start --from kafka --to new --hold --handoffs-per-second 6)
+  for fault in broker_dies controller_dies node_dies; do
+    meanwhile=$fault adoption_step "Adopted while a ${fault/_/ }" "${take[@]}"
+    meanwhile=$fault adoption_step "Given back while a ${fault/_/ }" move back
+  done
+  fault=controller_dies
+  [[ ${kafka[*]} != *--dynamic* ]] || fault=controller_is_replaced
+  meanwhile=$fault adoption_step "Adopted while a ${fault//_/ }" "${take[@]}"
+  adoption_step "Compared" move report
+  release_and_kill_kafka
+  finish load
+  report load summary
+}
+
+broker_dies() { kafka_process_dies 1; }
+
+controller_dies() { kafka_process_dies "$(active_controller)"; }
+
+# Each node notes the quorum's leader in a file.
+active_controller() { jq .leaderId "$work/kafka/0/data/__cluster_metadata-0/quorum-state"; }
+
+# It stays away until Kafka has fenced it, which takes 9 s.
+kafka_process_dies() {
+  await_mid_move
+  kill -KILL "$(<"$work/kafka/$1/pid")"
+  sleep 12
+  taskset -c "$SERVER_CORES" scripts/kafka-local up "$work/kafka" --heap "$HEAP" >/dev/null
+}
+
+# Baton's file names only the one that goes, so nodes must then find a new leader by themselves.
+controller_is_replaced() {
+  taskset -c "$SERVER_CORES" scripts/kafka-local replace "$work/kafka" --heap "$HEAP" >/dev/null
+  kill -KILL "$(<"$work/kafka/$(active_controller)/pid")"
+}
+
+node_dies() {
+  await_mid_move
+  kill_node 1002
+  sleep 3
+  restart_node 1002
+}
+
+await_mid_move() {
+  local deadline=$((SECONDS + 60))
+  until [[ $(admin /v1/move | jq '.held + .released > 0') == true ]]; do
+    ((SECONDS < deadline)) || fail "no partition has moved: $(admin /v1/move | jq -c .stuck)"
+    sleep 0.1
+  done
+}
+
 job_adopt_applications() {
   local libraries
   libraries=$(application_libraries)
@@ -51,29 +125,33 @@ adopt_and_kill_kafka() {
   adoption_step "Adopted" move start --from kafka --to new --hold
   adoption_step "Given back" move back
   adoption_step "Adopted again" move start --from kafka --to new --hold
-  adoption_step "Released" move release --accept clients # Which Kafka 3.9 needs.
+  release_and_kill_kafka
+}
+
+release_and_kill_kafka() {
+  adoption_step "Released" move release --accept clients # Which Kafka 3 needs.
   adoption_step "Retired" retire kafka --wait --timeout "$MOVE_TIMEOUT"
   ((status)) || { scripts/kafka-local down "$work/kafka" && sleep 10; }
 }
 
-# Sets `bootstrap` to Kafka's addresses, and `new_bootstrap` to Baton's.
+# kafka_and_realm_up [KAFKA_LOCAL_OPTION...]: sets `bootstrap` to Kafka's addresses, and `new_bootstrap` to Baton's.
 kafka_and_realm_up() {
   # shellcheck disable=SC2317,SC2329 # It replaces the one that clean_up calls.
   servers_down() {
     scripts/kafka-local down "$work/kafka"
     "$baton" local down "$work/realm" &>/dev/null || true
   }
-  bootstrap=$(source scripts/measuring/kafka.sh && system=kafka brokers_up --brokers "$OLD_NODES")
+  bootstrap=$(source scripts/measuring/kafka.sh && system=kafka brokers_up --brokers "$OLD_NODES" "$@")
   printf 'bootstrap.servers=%s\nbootstrap.controllers=127.0.0.1:%s\n' "$bootstrap" $((KAFKA_PORT + 100)) >"$work/kafka.properties"
   baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster new --nodes "$NEW_NODES" \
     --store packs --adopt "$work/kafka.properties"
   new_bootstrap=$(sed -n 's/^kafka.listen=//p' "$work"/realm/new/*/node.properties | paste -sd,)
 }
 
-# adoption_step TITLE COMMAND_WORD...: does nothing once a step has failed.
+# adoption_step TITLE COMMAND_WORD...: does nothing once a step has failed. `meanwhile` may name a fault.
 adoption_step() {
   ((status == 0)) || return 0
-  if { "$baton" "${@:2}" --local "$work/realm" &&
+  if { "$baton" "${@:2}" --local "$work/realm" && "${meanwhile:-true}" &&
     "$baton" move wait --local "$work/realm" --phase 'done' --timeout "$MOVE_TIMEOUT"; } &>"$work/move.log"; then
     echo "$1 after $(seconds_since "$began") s"
   else
