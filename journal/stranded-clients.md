@@ -64,6 +64,8 @@ The consumer committed as the old nodes closed their ports, and then asked for m
 Java's `unsubscribe` polls once, without waiting, and `NetworkClient.isReady` holds every request back while a metadata update is due. So the request stays in the client, which the bench does not call again until a reset succeeds.
 Against one Apache Kafka broker, Java 4.4 was still a member a second after `unsubscribe` in 4 tries of 20 with `metadata.max.age.ms=100`, and in none of 20 with the default.
 
+One held leave fails every reset until the session ends, which would explain the 31 to 57 errors of later stress runs. So `Rewinder` now asks for its commit after it unsubscribes, which sends the leave. No stress run has confirmed that yet.
+
 ## On real processes
 
 `scripts/clients faults --steps dropped-move` or `rejected-move`, at 10 messages a second, with the firewall up for 50 s. Each is one run, on three shared cores.

@@ -16,5 +16,8 @@ a barrier that asks about the next, until the next pass has swapped those chunks
 
 **What is left.** It then goes ahead, so a pass that needs longer to get past it still ends. A request that deletes up to the end never waits, as it would take later records too.
 
-**Tests.** `CompactionStoriesTest.steadyDeletionsAndCompactionBothMakeProgress`, which now asks for its turn as a port does, and three in `CompactedTopicTest`.
+**Tried for that, and taken back.** After a deletion that could not wait, the next pass took one new chunk, and each success doubled that. With reads of 200 ms and a wait of 3 s,
+`alsoIfAPassOverAllRecordsTakesLongerThanADeletionWaits` still had no swap. Why was not traced. It is expected to fail.
+
+**Tests.** `CompactionStoriesTest.steadyDeletionsAndCompactionBothMakeProgress`, which sends all 200 deletions through the port's own `DeletionTurn` and demands that each succeeds, and three in `CompactedTopicTest`.
 On real processes, 30 s of writes and deletions showed cleaned records at 9 looks, and at none with the last release. The longest deletion took 1.8 s.

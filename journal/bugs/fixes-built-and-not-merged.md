@@ -1,13 +1,12 @@
-# Open bugs whose fixes are built, and not merged
+# Two fixes were taken back before a release, and finished after it
 
-**Found by** model testers, and confirmed by tests that fail. These commits are in the history, with those tests, and none of this code is in the tree.
-Neither has passed the whole test suite, random seeds or a run on real nodes.
+253dbb68 and d1fc0c75 had passed only their own tests, so 0.8.0 went without them. A second reading kept half of them as they were.
 
-| Commit | Bug | Its fix |
-|---|---|---|
-| 253dbb68 | A [left-out member](left-out-member-stays-full.md) stays full, or frees its inputs before it has the outputs | It exchanges them one chunk at a time, and `SwapsAreSafe` checks its copies |
-| | The answer to a retry counts a full member that skipped the batch | It does not count that member |
-| | Records that a transaction held, and that expire just after its commit, get no grace | They get it |
-| d1fc0c75 | A [foreign epoch](old-restart-rewinds-foreign-epoch.md) rewinds a consumer | An epoch that does not fit is dropped when the commit is written |
+| Bug | What became of its fix |
+|---|---|
+| A [left-out member](left-out-member-stays-full.md) stayed full, or freed its inputs too soon | Kept |
+| [A retry counted a member that lacked its batch](retry-counts-member-that-skipped.md) | Replaced: it missed a change of leader, and new members |
+| [What a transaction had held expired just after its commit](late-expiry-gets-no-grace.md) | Widened to a short retention, and to one that is set later |
+| A [foreign epoch](old-restart-rewinds-foreign-epoch.md) rewound a consumer | Widened to transactions and admin clients |
 
-Shrinking a pass's window after a forced deletion was [also tried](deletions-starve-compaction.md), and gave no swaps.
+None changes an entry or the fold, so none needs a feature level.

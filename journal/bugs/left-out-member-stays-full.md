@@ -1,9 +1,14 @@
-# A full member that compaction has left out stays full
+# A full member that compaction had left out stayed full, or gave up its copy
 
-**Open, with no attempt and no test yet. Found by** a model tester of the fixes for storage.
+**Found by** a model tester of the fixes for storage. The lost copy was found by reading.
 
-**How it shows.** After every key had a tombstone, the member was still full, in 2 runs of 2, as on the release before. And once it had restarted, it kept 258 MB of a table that was trimmed from 300 MB to 20, in 3 runs of 3.
+**How it showed.** After every key had a tombstone, the member was still full. Once it had restarted, it kept 258 MB of a table that was trimmed from 300 MB to 20.
+Given a little room, it freed all of its inputs before it had the outputs, which left live records on two disks.
 
-**Cause,** by reading. `isLeftBehind` declines even tiny offers. `Sweeper.removeTrimmed` needs a map that is only in memory.
+**Cause.** `Sweeper` could only keep or free everything, and a low disk copies no history. What it knew of the inputs' offsets was only in memory.
 
-**Its checks.** `SwapsAreSafe` excuses any minority that says that it keeps its inputs, and does not check that it does. By reading, a member that is no longer full frees them to make room for the outputs (`needsRoomToCopy`).
+**Fix.** `InputExchange` reads those offsets from the store. It frees the inputs that end before the first chunk that is lacking, then copies, flushes and checks that chunk, and so on.
+
+**Cost.** It may use a sixteenth more of the reserve than an offer, and takes at least 2 s for a chunk. A member with no room for one chunk stays as it is, also if it was restored from before a pass.
+
+**Tests.** `LeftOutMemberStoriesTest`. `SwapsAreSafe` now follows each live record on such a member (`KeptInputs`), and caught the old rule.

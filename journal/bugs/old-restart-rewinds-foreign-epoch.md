@@ -15,5 +15,10 @@ validates.
 
 **Test.** `RecreatedTopicStoriesTest.soIsOneLongAfterARestartUnlessAConsumerMayHaveReadIt`.
 
-**What remains.** A copy that is made within that day, or before a restart, keeps its epoch until the group's next commit. So does the default of 0
-that a member of a Go library may send. Dropping every such 0 was built and taken back: `KafkaComparisonIT` showed that Kafka gives it back.
+**Second fix.** A copy from before a restart was only read without its epoch, and the restart ended that. Now a commit whose epoch does not fit is stored without it (`soIsOneThatWasCopiedBeforeARestart`).
+Sarama and kafka-go never commit a record's epoch, and an admin client reads no records. So theirs is dropped whenever the offset lies past it (`soIsThatOfAMemberWhoseLibraryReadsNoEpochs`),
+and always in Sarama's transactions. That costs an optional field between nodes.
+
+**What remains.** A copy that is made within that day keeps its epoch until the group's next commit, if its sender looks like a consumer, as Java's admin client does under a client id of its user's.
+It is byte for byte a position in lost records, which would skip without its epoch. `soIsOneThatIsCopiedJustAfterARestart` is expected to fail. Copies that an earlier release stored keep theirs too.
+Dropping every default epoch of 0 was built and taken back: `KafkaComparisonIT` showed that Kafka gives it back.

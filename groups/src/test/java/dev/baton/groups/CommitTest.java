@@ -364,6 +364,31 @@ final class CommitTest extends RealmFixture {
     assertThat(storedForZero(Connection.ofJava(realm.one), 5)).isZero();
   }
 
+  @Test
+  void thePartitionHearsIfALibraryReadsNoEpochs() {
+    storedForZero(Connection.ofSarama(realm.one), 1);
+    assertThat(realm.lastWrite.getEpochIsUnread()).isTrue();
+
+    storedForZero(new Connection(realm.one), 2);
+    assertThat(realm.lastWrite.getEpochIsUnread()).isFalse();
+  }
+
+  @Test
+  void orIfAnAdminClientSetsTheOffset() {
+    var java = Connection.ofJava(realm.one);
+    storedForZero(java, 1);
+    assertThat(realm.lastWrite.getEpochIsUnread()).isFalse();
+
+    java.clientId = "adminclient-1";
+    storedForZero(java, 2);
+    assertThat(realm.lastWrite.getEpochIsUnread()).isTrue();
+
+    var librdkafka = Connection.ofLibrdkafka(realm.one);
+    librdkafka.admin = true;
+    storedForZero(librdkafka, 3);
+    assertThat(realm.lastWrite.getEpochIsUnread()).isTrue();
+  }
+
   private static int storedForZero(Connection by, long offset) {
     var request = Connection.commitRequest(Member.NONE, 0, offset);
     request.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(0);

@@ -66,6 +66,7 @@ final class Connection {
   boolean seeksByCommit;
   boolean rejoinsToFollow;
   String assignor = "range";
+  String clientId = "app";
 
   /** What it gives itself as its group's leader. */
   List<TopicPartition> assigned = List.of();
@@ -169,7 +170,7 @@ final class Connection {
             admin,
             seeksByCommit,
             rejoinsToFollow),
-        new RequestHeader(call.key(), call.version(), "app", 0),
+        new RequestHeader(call.key(), call.version(), clientId, 0),
         parsed,
         response -> {
           R decoded = type.cast(call.decodeResponse(call.encode(response)));

@@ -30,6 +30,7 @@ final class FakeRealm {
   final List<FakeNode> serving = new ArrayList<>(List.of(one, two, three));
   final List<FakeNode> shedding = new ArrayList<>();
   final AdoptedKafka.Builder kafka = AdoptedKafka.newBuilder();
+  Request lastWrite = Request.getDefaultInstance();
   long catalogVersion;
   long lastProducerId;
   int partitionEpoch;
@@ -90,6 +91,7 @@ final class FakeRealm {
   }
 
   Reply apply(PartitionId partition, Request request) {
+    lastWrite = request.hasWrite() ? request : lastWrite;
     if (topics.values().stream().noneMatch(topic -> topic.getNumber() == partition.topic())) {
       return Replies.of(Status.NOT_FOUND);
     }

@@ -57,6 +57,21 @@ class TransactionalOffsetTest extends TransactionFixture {
   }
 
   @Test
+  void theEpochOfALibraryThatReadsNoneIsDropped() {
+    var java = start(false);
+    java.leaderEpoch = 0;
+    succeeds(java.offset(Member.NONE, 10));
+    succeeds(java.commit());
+    assertThat(stable(0).committedLeaderEpoch()).isZero();
+
+    var sarama = java.on(Connection.ofSarama(realm.one));
+    sarama.leaderEpoch = 0;
+    succeeds(sarama.offset(Member.NONE, 20));
+    succeeds(sarama.commit());
+    assertThat(stable(0).committedLeaderEpoch()).isEqualTo(-1);
+  }
+
+  @Test
   void aReadAfterTheCommitShowsTheOffsetThoughItsMarkerIsLate() {
     var producer = start(true);
     succeeds(producer.offset(Member.NONE, 10));

@@ -38,6 +38,9 @@ final class TransactionalProducer {
   long producerId = -1;
   short epoch = -1;
 
+  /** That of its offsets. */
+  int leaderEpoch = -1;
+
   TransactionalProducer(Connection connection, boolean isKip890) {
     this.connection = connection;
     this.isKip890 = isKip890;
@@ -125,7 +128,8 @@ final class TransactionalProducer {
                 it ->
                     new TxnOffsetCommitRequestPartition()
                         .setPartitionIndex(it)
-                        .setCommittedOffset(offset))
+                        .setCommittedOffset(offset)
+                        .setCommittedLeaderEpoch(leaderEpoch))
             .toList();
     var request =
         new TxnOffsetCommitRequestData()

@@ -1,6 +1,5 @@
 package dev.baton.core.compaction;
 
-import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.history.HistoryPeers;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
@@ -12,7 +11,6 @@ import dev.baton.core.proto.OfferReport;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.state.Slots;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +32,7 @@ public final class Offers {
     this.host = resources.host;
     this.peers = peers;
     this.led = led;
-    this.sweeper = new Sweeper(host);
+    this.sweeper = new Sweeper(resources, peers);
   }
 
   /** Takes the next step, if any. Calling it too often does no harm. */
@@ -77,7 +75,6 @@ public final class Offers {
   /** One pass, as this node takes part in it. */
   private final class Part {
     private final Replica replica;
-    private final PartitionId key;
     private final long index;
     private final @Nullable Checker checker;
 
@@ -90,7 +87,6 @@ public final class Offers {
 
     Part(Replica replica, CleaningPass pass) {
       this.replica = replica;
-      this.key = replica.id().cleaned();
       this.index = pass.getIndex();
       this.checker =
           pass.getClean().getChecker() == host.node()
@@ -129,83 +125,47 @@ public final class Offers {
     }
 
     private void copy(CleaningPass pass) {
-      for (Chunk chunk : written(pass)) {
-        long from = host.store().firstMissing(key, chunk.getFirstOffset());
-        if (from < chunk.getEndOffset()) {
-          int bytes = (int) Math.min(chunk.getBytes(), Resources.READ_BYTES);
-          resources.copies.add(
-              bytes,
-              spent ->
-                  peers.fetchPacked(
-                      replica,
-                      key,
-                      from,
-                      bytes,
-                      0,
-                      batches -> {
-                        long got = batches.payloadBytes();
-                        whileOffered(pass, () -> store(pass, batches, from, chunk.getEndOffset()))
-                            .run();
-                        spent.accept(got);
-                      }));
-          return;
-        }
-      }
-      host.store()
-          .flush(List.of(key), whileOffered(pass, () -> verify(pass, written(pass).iterator())));
+      new ChunkCopy(
+              resources,
+              peers,
+              replica,
+              written(pass),
+              () -> isOffered(pass),
+              bytes -> resources.takeRoom(bytes) == null,
+              outcome -> onCopied(pass, outcome))
+          .start();
     }
 
-    private void store(CleaningPass pass, PackedBatches batches, long from, long to) {
-      if (batches.isEmpty()) {
-        fail("node " + host.node() + " could not copy the cleaned records");
-      } else if (resources.takeRoom(batches.payloadBytes()) != null) {
-        failForRoom();
+    private void onCopied(CleaningPass pass, ChunkCopy.Outcome outcome) {
+      switch (outcome) {
+        case HELD -> check(pass);
+        case NO_HOLDER -> fail("node " + host.node() + " could not copy the cleaned records");
+        case NO_ROOM -> failForRoom();
+        case WRONG_DIGEST ->
+            fail("node " + host.node() + " has a wrong digest for the cleaned records");
+        case UNWANTED -> {}
+      }
+    }
+
+    private void check(CleaningPass pass) {
+      Runnable passed = () -> host.journal().whenDurable(() -> succeed(pass));
+      if (checker == null) {
+        passed.run();
       } else {
-        host.store().addCopied(key, batches, from, to);
-        host.store().whenRoom(whileOffered(pass, () -> copy(pass)));
+        checker.check(pass, passed);
       }
     }
 
-    private void verify(CleaningPass pass, Iterator<Chunk> chunks) {
-      if (!chunks.hasNext()) {
-        Runnable passed = () -> host.journal().whenDurable(whileOffered(pass, this::succeed));
-        if (checker == null) {
-          passed.run();
-        } else {
-          checker.check(pass, passed);
-        }
-        return;
+    private boolean isOffered(CleaningPass pass) {
+      CleaningPass now = passOf(replica);
+      return now != null && now.getFirstSlot() == pass.getFirstSlot();
+    }
+
+    private void succeed(CleaningPass pass) {
+      if (isOffered(pass)) {
+        holdsOffer = true;
+        report();
       }
-      Chunk chunk = chunks.next();
-      Runnable next = () -> verify(pass, chunks);
-      Runnable wrong =
-          () -> fail("node " + host.node() + " has a wrong digest for the cleaned records");
-      resources.reads.add(
-          chunk.getBytes(),
-          spent ->
-              host.store()
-                  .digest(
-                      key,
-                      chunk.getFirstOffset(),
-                      chunk.getEndOffset(),
-                      digest -> {
-                        spent.accept(chunk.getBytes());
-                        whileOffered(pass, digest == chunk.getDigest() ? next : wrong).run();
-                      }));
-    }
-
-    private Runnable whileOffered(CleaningPass pass, Runnable step) {
-      return () -> {
-        CleaningPass now = passOf(replica);
-        if (now != null && now.getFirstSlot() == pass.getFirstSlot()) {
-          step.run();
-        }
-      };
-    }
-
-    private void succeed() {
-      holdsOffer = true;
-      report();
     }
 
     private void failForRoom() {

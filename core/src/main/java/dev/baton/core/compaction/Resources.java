@@ -46,11 +46,28 @@ public final class Resources {
    * reserve, as only compaction may be able to free that disk.
    */
   public @Nullable String takeRoom(long bytes) {
-    if (space.freeBytes() - bytes < space.reserveBytes() / 2) {
-      return noRoom();
+    return take(bytes, space.reserveBytes() / 2) ? null : noRoom();
+  }
+
+  /** An {@link InputExchange} may use a little more, as an offer that failed has used that up. */
+  boolean takeRoomToExchange(long bytes) {
+    return take(bytes, keptFromExchangeBytes());
+  }
+
+  boolean hasRoomToExchange(long bytes) {
+    return space.freeBytes() - bytes >= keptFromExchangeBytes();
+  }
+
+  private long keptFromExchangeBytes() {
+    return space.reserveBytes() / 16 * 7;
+  }
+
+  private boolean take(long bytes, long keptBytes) {
+    if (space.freeBytes() - bytes < keptBytes) {
+      return false;
     }
     space = new DiskSpace(space.freeBytes() - bytes, space.totalBytes());
-    return null;
+    return true;
   }
 
   String noRoom() {

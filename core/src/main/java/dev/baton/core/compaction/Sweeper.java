@@ -2,6 +2,7 @@ package dev.baton.core.compaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.history.HistoryPeers;
 import dev.baton.core.history.Holes;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
@@ -13,7 +14,6 @@ import dev.baton.core.proto.NodeState;
 import dev.baton.core.state.CleanedChunks;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
-import dev.baton.core.state.Slots;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,53 +29,54 @@ import java.util.Set;
  * journal, it also waits for a {@linkplain Manifests manifest}. It leaves alone the slots that its
  * state has yet to reach: a restart replays to an older state than the store may have.
  *
- * <p>It frees nothing while the store lacks records that are listed. After a restore, what it has
- * of them from another pass may be all that is left.
+ * <p>While the store lacks records that are listed, it keeps what it has of them from another pass.
+ * A swap may have counted on that, and after a restore it may be all that is left. A low disk is
+ * then freed by an {@link InputExchange}.
  */
 final class Sweeper {
   private static final long RECHECK_MS = 1_000;
 
   private record Listed(CleanedChunks cleaned, long retainedFrom, boolean needsManifest) {}
 
-  private record Range(PartitionId key, long from, long to) {}
+  record Range(PartitionId key, long from, long to) {
+    boolean isWithin(Range other) {
+      return key.equals(other.key) && other.from <= from && to <= other.to;
+    }
 
+    /** Whether any of it is. */
+    boolean isHeldIn(RecordStore store) {
+      return store.firstHeld(key, from) < to;
+    }
+  }
+
+  private final Resources resources;
+  private final HistoryPeers peers;
   private final Host host;
   private final RecordStore store;
   private final Map<PartitionId, Listed> swept = new HashMap<>();
-  private final Set<Replica> waiting = new HashSet<>();
+  private final Map<Replica, InputExchange> waiting = new HashMap<>();
 
-  Sweeper(Host host) {
-    this.host = host;
+  /** Those whose stores may hold a copy that has yet to be checked. */
+  private final Set<Replica> exchanging = new HashSet<>();
+
+  Sweeper(Resources resources, HistoryPeers peers) {
+    this.resources = resources;
+    this.peers = peers;
+    this.host = resources.host;
     this.store = host.store();
   }
 
   void sweep(Replica replica) {
-    DataContent data = replica.state().data();
-    int level = host.directory().nodeState().getFeatureLevel();
-    var listed =
-        new Listed(
-            data.cleaned(), data.records().retainedFrom(), level >= FeatureLevel.TRANSACTIONS);
-    if (replica.isDropped() || listed.equals(swept.get(replica.id()))) {
-      return;
-    }
-    if (Holes.inRecords(store, data) && !needsRoomToCopy(replica)) {
-      removeTrimmed(replica);
-      if (waiting.add(replica)) {
-        host.scheduler()
-            .after(
-                RECHECK_MS,
-                () -> {
-                  waiting.remove(replica);
-                  sweep(replica);
-                });
-      }
-      return;
-    }
-    swept.put(replica.id(), listed);
-    if (listed.needsManifest()) {
-      removeBehindManifest(replica, unlisted(replica.id(), listed));
-    } else {
-      remove(replica, unlisted(replica.id(), listed));
+    if (!sweepAll(replica) && !waiting.containsKey(replica)) {
+      waiting.put(
+          replica,
+          new InputExchange(
+              resources,
+              peers,
+              replica,
+              () -> unlisted(replica.id(), listed(replica)),
+              inputs -> free(replica, inputs)));
+      recheckLater(replica);
     }
   }
 
@@ -93,40 +94,71 @@ final class Sweeper {
         && Routes.nodes(replica.route().getLeg()).contains(host.node());
   }
 
-  /** Whether one may have. It then takes no more offers, as it could free nothing for them. */
+  /** Whether one may have. It then takes no more offers, but needs its room for an exchange. */
   boolean isLeftBehind(Replica replica) {
-    return keepsInputs(replica)
-        && Holes.in(store, requireNonNull(replica.state().data().cleaned().stored()));
+    return keepsInputs(replica) && lacksCleanedChunks(replica);
   }
 
-  /** Retention frees a disk that is left behind too. */
-  private void removeTrimmed(Replica replica) {
-    Listed held = swept.get(replica.id());
-    if (held == null) {
-      return;
+  /** Returns false if it must wait. */
+  private boolean sweepAll(Replica replica) {
+    Listed listed = listed(replica);
+    if (replica.isDropped() || listed.equals(swept.get(replica.id()))) {
+      return true;
     }
-    long startOffset = replica.state().data().startOffset();
-    List<Range> trimmed =
-        held.cleaned().chunks().stream()
-            .takeWhile(it -> it.getEndOffset() <= startOffset)
-            .map(Slots::asStored)
-            .map(it -> new Range(replica.id().cleaned(), it.getFirstOffset(), it.getEndOffset()))
-            .filter(this::isHeld)
-            .toList();
-    if (!trimmed.isEmpty()) {
-      remove(replica, trimmed);
+    if (exchanging.contains(replica)
+        || (Holes.inRecords(store, replica.state().data()) && !needsRoomToCopy(replica))) {
+      return false;
     }
+    swept.put(replica.id(), listed);
+    free(replica, unlisted(replica.id(), listed));
+    return true;
+  }
+
+  private void recheckLater(Replica replica) {
+    host.scheduler().after(RECHECK_MS, () -> recheck(replica));
+  }
+
+  private void recheck(Replica replica) {
+    if (sweepAll(replica)) {
+      waiting.remove(replica);
+    } else if (host.directory().nodeState().getDiskLow()) {
+      exchanging.add(replica);
+      requireNonNull(waiting.get(replica))
+          .step(
+              () -> {
+                exchanging.remove(replica);
+                recheckLater(replica);
+              });
+    } else {
+      recheckLater(replica);
+    }
+  }
+
+  private Listed listed(Replica replica) {
+    DataContent data = replica.state().data();
+    int level = host.directory().nodeState().getFeatureLevel();
+    return new Listed(
+        data.cleaned(), data.records().retainedFrom(), level >= FeatureLevel.TRANSACTIONS);
   }
 
   private boolean needsRoomToCopy(Replica replica) {
-    return host.directory().nodeState().getDiskLow()
-        && !isLeftBehind(replica)
-        && (keepsUpWithPass(replica.state().data().cleaned()) || isLeaderWhole(replica));
+    if (!host.directory().nodeState().getDiskLow()) {
+      return false;
+    }
+    if (lacksCleanedChunks(replica)) {
+      return !mayHaveBeenLeftOut(replica) && isLeaderWhole(replica);
+    }
+    // A pass has read all of its uncleaned inputs, and needs room on every member to go on.
+    return replica.state().data().cleaned().pass() != null || isLeaderWhole(replica);
   }
 
-  /** A pass has read all of its uncleaned inputs, and needs room on every member to go on. */
-  private boolean keepsUpWithPass(CleanedChunks cleaned) {
-    return cleaned.pass() != null && !Holes.in(store, requireNonNull(cleaned.stored()));
+  private boolean mayHaveBeenLeftOut(Replica replica) {
+    return Routes.nodes(replica.route().getLeg()).contains(host.node())
+        || Routes.formerNodes(replica.route()).contains(host.node());
+  }
+
+  private boolean lacksCleanedChunks(Replica replica) {
+    return Holes.in(store, requireNonNull(replica.state().data().cleaned().stored()));
   }
 
   /** Whether its leader has room, and has been able to copy all that it lacked. */
@@ -138,22 +170,34 @@ final class Sweeper {
         && leader.getShortfallsCount() == 0;
   }
 
+  private void free(Replica replica, List<Range> ranges) {
+    if (listed(replica).needsManifest()) {
+      removeBehindManifest(replica, ranges);
+    } else {
+      remove(replica, ranges);
+    }
+  }
+
   private void removeBehindManifest(Replica replica, List<Range> unlisted) {
     var manifests = new Manifests(store, replica.id());
     long index = replica.state().index();
     long latest = manifests.latestBefore(Long.MAX_VALUE);
     // The upper half of an index changes with each recovery, which may overrule a manifest.
     boolean isOverruled = latest >> Integer.SIZE != index >> Integer.SIZE;
-    if (!isOverruled && unlisted.stream().noneMatch(this::isHeld)) {
+    if (!isOverruled && unlisted.stream().noneMatch(it -> it.isHeldIn(store))) {
       return;
     }
     if (latest < index) {
       manifests.add(replica.state());
     }
     unlisted.add(new Range(replica.id().manifests(), 0, index));
-    store.flush(List.of(replica.id(), replica.id().manifests()), () -> remove(replica, unlisted));
+    // Outputs that came as copies of history may not have been flushed.
+    store.flush(
+        List.of(replica.id(), replica.id().cleaned(), replica.id().manifests()),
+        () -> remove(replica, unlisted));
   }
 
+  /** The first is that of the uncleaned records. */
   private static List<Range> unlisted(PartitionId partition, Listed listed) {
     History slots = requireNonNull(listed.cleaned().stored());
     var ranges = new ArrayList<Range>();
@@ -171,14 +215,10 @@ final class Sweeper {
     replica.whenStateIsDurable(
         () -> {
           for (Range range : ranges) {
-            if (!replica.isDropped() && isHeld(range)) {
+            if (!replica.isDropped() && range.isHeldIn(store)) {
               store.remove(range.key(), range.from(), range.to());
             }
           }
         });
-  }
-
-  private boolean isHeld(Range range) {
-    return store.firstHeld(range.key(), range.from()) < range.to();
   }
 }

@@ -47,6 +47,11 @@ public final class HistoryPeers {
     void ask(int node, Consumer<T> answer);
   }
 
+  /** Says whether this node stores a batch. */
+  interface StoredCheck {
+    void check(PartitionId partition, long index, long offset, Consumer<Boolean> done);
+  }
+
   private record AskedDigest(Member by, long id) {}
 
   private final Host host;
@@ -64,6 +69,7 @@ public final class HistoryPeers {
 
   private PeerReads.Source searcher = (_, _, _, done) -> done.accept(HistoryReply.newBuilder());
   private Predicate<PartitionId> isWhole = _ -> false;
+  private StoredCheck isStored = (_, _, _, done) -> done.accept(false);
   private Predicate<PartitionId> isCompacted = _ -> false;
   private final PendingReplies<HistoryReply> replies = new PendingReplies<>(NOTHING);
   private final PendingReplies<PackedBatches> transferred = new PendingReplies<>(NO_BATCHES);
@@ -234,6 +240,33 @@ public final class HistoryPeers {
     isWhole = answer;
   }
 
+  /** See {@link BatchCopies}. */
+  void askIfStored(
+      int node, PartitionId partition, long index, long offset, Consumer<Boolean> done) {
+    if (host.directory().isUp(node)) {
+      // The last release reads the batch instead, or says if it has all history. Either proves it.
+      var request =
+          HistoryRequest.newBuilder()
+              .setStoredAsOfIndex(index)
+              .setOffset(offset)
+              .setMaxBytes(1)
+              .setUrgent(true)
+              .setIfWhole(offset < 0);
+      askOnLink(
+          node,
+          partition,
+          request,
+          reply -> done.accept(reply.getWhole() || reply.getBatchesCount() > 0));
+    } else {
+      done.accept(false);
+    }
+  }
+
+  /** Names what answers other nodes' {@link #askIfStored}. */
+  void onAskedIfStored(StoredCheck answer) {
+    isStored = answer;
+  }
+
   /** How many copies' reads fit in a quarter of the memory, if each brings the largest batch. */
   long roomForTransfers() {
     return Math.max(heapBytes / 4 / (16 << 20), 1);
@@ -282,7 +315,13 @@ public final class HistoryPeers {
 
   public void onRequest(Member from, PartitionId key, HistoryRequest request) {
     var reply = HistoryReply.newBuilder().setId(request.getId());
-    if (request.getIfWhole()) {
+    if (request.hasStoredAsOfIndex()) {
+      isStored.check(
+          key,
+          request.getStoredAsOfIndex(),
+          request.getOffset(),
+          stored -> send(from, reply.setWhole(stored)));
+    } else if (request.getIfWhole()) {
       send(from, reply.setWhole(isWhole.test(key)));
     } else if (request.hasDigestTo()) {
       var asked = new AskedDigest(from, request.getId());

@@ -233,6 +233,12 @@ public final class HistoryRepair {
             history -> history.chunks().stream().map(chunk -> new Piece(history.key(), chunk)));
   }
 
+  /** No journal has copies, so a crash would lose them. */
+  boolean mayHaveUnflushedCopies(PartitionId partition) {
+    Progress state = progress.get(partition);
+    return state != null && (state.unflushed || state.busy);
+  }
+
   private boolean isWhole(PartitionId partition) {
     Replica replica = replicas.get(partition);
     return replica != null && !replica.isDropped() && verifier.firstHole(replica, Map.of()) == null;

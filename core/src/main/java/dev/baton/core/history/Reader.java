@@ -36,6 +36,7 @@ public final class Reader {
   private final HistoryRepair repair;
   private final ReadLeases leases;
   private final AbortSearch aborts;
+  private final BatchCopies copies;
 
   public Reader(
       Host host,
@@ -51,6 +52,7 @@ public final class Reader {
     this.peers = peers;
     this.repair = repair;
     this.aborts = new AbortSearch(host, this);
+    this.copies = new BatchCopies(host, replicas, peers, repair);
     peers.onSearch(this::searchForPeer);
     peers.onAskedIfCompacted(this::isCompacted);
   }
@@ -168,6 +170,10 @@ public final class Reader {
 
   public ReadLeases leases() {
     return leases;
+  }
+
+  public BatchCopies copies() {
+    return copies;
   }
 
   public AbortSearch aborts() {

@@ -43,9 +43,6 @@ final class Feed {
   /** Nothing follows a snapshot until it is answered, since it could be overtaken. */
   boolean awaitsSnapshot;
 
-  /** The receiver may lack records up to here: it has had a snapshot, or its disk was full. */
-  long unstoredIndex;
-
   /** An entry has arrived damaged, and may well do so again. */
   boolean rests;
 

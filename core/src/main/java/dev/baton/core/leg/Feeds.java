@@ -59,6 +59,9 @@ final class Feeds {
   /** In this term a member has been sent records that its full disk did not store. */
   private boolean hasLeftAHole;
 
+  /** A member may lack records up to here, for a snapshot, a full disk or an earlier leader. */
+  private long unstoredIndex;
+
   /** The term that this replica leads, or zero. */
   private long term;
 
@@ -81,6 +84,7 @@ final class Feeds {
   void setTerm(long term) {
     this.term = term;
     hasLeftAHole = false;
+    unstoredIndex = log.lastIndex();
     round++;
     for (Feed feed : feeds) {
       feed.toMember = false;
@@ -173,6 +177,10 @@ final class Feeds {
 
   boolean hasLeftAHole() {
     return hasLeftAHole;
+  }
+
+  long unstoredIndex() {
+    return unstoredIndex;
   }
 
   long settledIndex() {
@@ -427,7 +435,7 @@ final class Feeds {
     feed.rewoundInRound = ++round;
     feed.sentIndex = persistent.commitIndex();
     feed.windowStart = feed.sentIndex;
-    feed.unstoredIndex = feed.sentIndex;
+    mayLackThrough(feed, feed.sentIndex);
     AppendMessage append = append(feed, feed.sentIndex);
     append.snapshot = persistent.state().snapshotToEncode();
     // A tree may change while the snapshot is on its way, so the assignment follows its answer.
@@ -460,8 +468,14 @@ final class Feeds {
     }
   }
 
+  private void mayLackThrough(Feed feed, long index) {
+    if (feed.toMember) {
+      unstoredIndex = Math.max(unstoredIndex, index);
+    }
+  }
+
   private void noteUnstored(Feed feed, long after, long index) {
-    feed.unstoredIndex = index;
+    mayLackThrough(feed, index);
     if (feed.toMember
         && !hasLeftAHole
         && replica.id().isData()

@@ -26,11 +26,7 @@ public final class InSyncReplicas {
 
   private static final long REVIEW_MS = 100;
 
-  /**
-   * @param isRetry its batch lies somewhere before the index, so a snapshot has to do for a copy
-   */
-  private record Waiter(
-      long index, int copies, boolean isRetry, long sinceMs, Consumer<Boolean> done) {}
+  private record Waiter(long index, int copies, long sinceMs, Consumer<Boolean> done) {}
 
   /** A member that was waited for in vain is out of sync while it lacks this entry. */
   private record Overdue(long index, long sinceMs) {}
@@ -58,6 +54,11 @@ public final class InSyncReplicas {
   /** How far the member has confirmed the log in this term. */
   public long syncedIndex(int node) {
     return matchIndex.applyAsLong(node);
+  }
+
+  /** Whether each member that has synced an entry after this one has also stored its records. */
+  public boolean areStoredAfter(long index) {
+    return index >= replica.feeds().unstoredIndex();
   }
 
   public int membersInSync() {
@@ -108,12 +109,12 @@ public final class InSyncReplicas {
   /**
    * Says whether this many members have synced all that has committed by now, once that is known.
    */
-  public void await(int copies, boolean isRetry, Consumer<Boolean> done) {
+  public void await(int copies, Consumer<Boolean> done) {
     if (ended) {
       done.accept(false);
       return;
     }
-    waiters.add(new Waiter(replica.persistent().commitIndex(), copies, isRetry, nowMs(), done));
+    waiters.add(new Waiter(replica.persistent().commitIndex(), copies, nowMs(), done));
     review();
   }
 
@@ -150,11 +151,8 @@ public final class InSyncReplicas {
   private boolean isMet(Waiter waiter) {
     int count = 0;
     for (Member member : replica.persistent().leg().getMembersList()) {
-      Feed feed = replica.feeds().to(member.getNode());
-      boolean skipped =
-          isFull(member.getNode())
-              || (feed != null && feed.unstoredIndex >= waiter.index() && !waiter.isRetry());
-      count += !skipped && matchIndex.applyAsLong(member.getNode()) >= waiter.index() ? 1 : 0;
+      int node = member.getNode();
+      count += !isFull(node) && matchIndex.applyAsLong(node) >= waiter.index() ? 1 : 0;
     }
     return count >= waiter.copies();
   }

@@ -39,6 +39,13 @@ public final class Requests {
     return write(Entry.newBuilder().setBegin(begin));
   }
 
+  /** See {@code Barrier.confirms_copies}. The offset is negative if it is unknown. */
+  public static Request confirmCopies(long offset) {
+    return Request.newBuilder()
+        .setBarrier(Request.Barrier.newBuilder().setConfirmsCopies(true).setCopiesOfOffset(offset))
+        .build();
+  }
+
   /** See {@code Barrier.pending_commit}. */
   public static Request promiseOf(Commit pending) {
     return Request.newBuilder()

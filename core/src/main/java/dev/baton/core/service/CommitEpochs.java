@@ -35,16 +35,17 @@ final class CommitEpochs {
   }
 
   /**
-   * Whether a new commit is a copy from elsewhere, which would later pass for a position that a
-   * restart has cut short. It is stored without its epoch.
+   * Whether a new commit's epoch is not of its offset, so that it would later pass for a position
+   * that a restart has cut short. It is stored without its epoch, as after the next restart nothing
+   * shows that.
+   *
+   * @param isUnread its sender is an admin client, or never commits the epoch of a record
    */
-  boolean isCopied(Commit commit) {
-    return commit.getGeneration() == 0
-        && !commit.getDecided()
-        && commit.getLeaderEpoch() >= 0
-        && commit.getLeaderEpoch() < replica.route().getRestart().getLeaderEpoch()
-        && isPastItsEpoch(commit)
-        && clocks.passedMs() > replica.route().getRestart().getAtMs() + SETTLED_MS;
+  boolean isCopied(Commit commit, boolean isUnread) {
+    if (!commit.hasOffset() || commit.getLeaderEpoch() < 0) {
+      return false;
+    }
+    return misleads(commit) || (isPastItsEpoch(commit) && (isUnread || isLateReset(commit)));
   }
 
   /** Given this stored commit's epoch, Java would drop all Metadata as out of date, or go back. */
@@ -65,6 +66,12 @@ final class CommitEpochs {
         && (commit.getGeneration() > 0 || isKnownAsRecreated)
         && IntStream.range(PartitionId.FIRST_USER_TOPIC, replica.id().topic())
             .anyMatch(topic -> host.routes().isPurged(new PartitionId(topic, 0)));
+  }
+
+  private boolean isLateReset(Commit commit) {
+    return commit.getGeneration() == 0
+        && !commit.getDecided()
+        && clocks.passedMs() > replica.route().getRestart().getAtMs() + SETTLED_MS;
   }
 
   private boolean hasPastEpoch(Commit commit) {

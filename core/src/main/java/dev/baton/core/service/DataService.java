@@ -44,7 +44,6 @@ final class DataService implements Service {
   private static final Reply CANNOT_KEEP_UP =
       Replies.of(Status.OVERLOADED, "the partition's members cannot keep up");
   private static final Reply NOT_STORED = Replies.refused("the batch is not stored");
-  private static final Reply COPIES_CONFIRMED = Reply.newBuilder().setCopiesConfirmed(true).build();
 
   private final Host host;
   private final Replica replica;
@@ -105,7 +104,7 @@ final class DataService implements Service {
             clocks,
             retention,
             scheduledDelivery);
-    this.minInSync = new MinInSync(host, calls, replica, term);
+    this.minInSync = new MinInSync(host, calls, replica, term, reader.copies());
     this.replica = replica;
     this.term = term;
     this.clocks = clocks;
@@ -156,7 +155,7 @@ final class DataService implements Service {
       crossed.expect(request.getBarrier().getWriter(), request.getBarrier().getCrossedBatch());
       done.accept(Replies.OK);
     } else if (request.getBarrier().getConfirmsCopies()) {
-      term.barrier(Replies.then(_ -> minInSync.confirmEarlier(COPIES_CONFIRMED, done), done));
+      confirmCopies(request.getBarrier(), done);
     } else if (request.hasBarrier()) {
       if (request.getBarrier().getReadReplica() != 0) {
         term.noteReadReplica(request.getBarrier().getReadReplica());
@@ -194,6 +193,12 @@ final class DataService implements Service {
 
   private Reply answer(Request.Barrier barrier, Reply passed) {
     return lookups.onAnswer(barrier, withBounds(passed, barrier), host.scheduler().nowMs());
+  }
+
+  private void confirmCopies(Request.Barrier asked, Consumer<Reply> done) {
+    long offset = asked.hasCopiesOfOffset() ? asked.getCopiesOfOffset() : -1;
+    Reply confirmed = Reply.newBuilder().setCopiesConfirmed(true).setOffset(offset).build();
+    term.barrier(Replies.then(_ -> minInSync.confirmEarlier(confirmed, done), done));
   }
 
   private void deleteRecords(Request request, Consumer<Reply> done) {
@@ -246,10 +251,11 @@ final class DataService implements Service {
     } else if (writes.isQueueFull()) {
       done.accept(CANNOT_KEEP_UP);
     } else {
+      long absentAtIndex = replica.state().index();
       writes.whenRoomFor(
           records.getSerializedSize(),
           scheduledDelivery.waitForClocks(records),
-          () -> appendOrRefuse(records, done),
+          () -> appendOrRefuse(records, absentAtIndex, done),
           () -> done.accept(Replies.of(Status.NO_LEADER)));
     }
   }
@@ -334,7 +340,7 @@ final class DataService implements Service {
     return minInSync.exceedsMajority() && !records.getAnyQuorum();
   }
 
-  private void appendOrRefuse(Records sent, Consumer<Reply> done) {
+  private void appendOrRefuse(Records sent, long absentAtIndex, Consumer<Reply> done) {
     Records records = scheduledDelivery.settleTimes(sent);
     boolean needsMore = needsMoreCopies(records);
     Reply tooFew = needsMore ? minInSync.refusal() : null;
@@ -363,7 +369,7 @@ final class DataService implements Service {
     } else if (records.getScheduledCount() > 0 && !scheduleBudget.admits(replica, records)) {
       done.accept(Replies.of(Status.OVERLOADED, "too many scheduled messages are pending"));
     } else {
-      append(sent, needsMore ? reply -> minInSync.confirm(sent, reply, done) : done);
+      append(sent, needsMore ? reply -> minInSync.confirm(sent, absentAtIndex, reply, done) : done);
     }
   }
 
@@ -505,7 +511,7 @@ final class DataService implements Service {
             : groupBudget.admit(replica, commit);
     if (refusal != null) {
       done.accept(refusal);
-    } else if (epochs.isCopied(commit)) {
+    } else if (epochs.isCopied(commit, request.getEpochIsUnread())) {
       Entry.Builder bare =
           request.getWrite().toBuilder().setCommit(commit.toBuilder().setLeaderEpoch(-1));
       log.handle(request.toBuilder().setWrite(bare).build(), done);

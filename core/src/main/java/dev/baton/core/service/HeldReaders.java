@@ -12,8 +12,9 @@ final class HeldReaders {
   private static final long MAX_GRACE_MS = 300_000;
 
   private record Stop(long offset, long firstSeenMs, long lastSeenMs) {
-    long graceMs() {
-      return Math.clamp(lastSeenMs - firstSeenMs, MIN_GRACE_MS, MAX_GRACE_MS);
+    long graceMs(long retentionMs) {
+      long leastMs = Math.min(MIN_GRACE_MS, retentionMs);
+      return Math.clamp(lastSeenMs - firstSeenMs, leastMs, MAX_GRACE_MS);
     }
   }
 
@@ -24,13 +25,13 @@ final class HeldReaders {
     stops.add(new Stop(offset, nowMs - heldMs, nowMs));
   }
 
-  /** Takes a look at the partition. No consumer gets longer than the topic's retention. */
+  /** Takes a look at the partition. A long wait counts in full, however short the retention. */
   void note(long stableOffset, long endOffset, long retentionMs, long nowMs) {
     if (stableOffset < endOffset) {
       boolean isKnown = !stops.isEmpty() && stops.getLast().offset() == stableOffset;
       stops.add(new Stop(stableOffset, isKnown ? stops.removeLast().firstSeenMs() : nowMs, nowMs));
     }
-    stops.removeIf(it -> nowMs - it.lastSeenMs() > Math.min(it.graceMs(), retentionMs));
+    stops.removeIf(it -> nowMs - it.lastSeenMs() > it.graceMs(retentionMs));
   }
 
   /** The first offset that such a consumer may not have had time to read. */

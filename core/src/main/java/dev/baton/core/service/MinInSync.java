@@ -1,15 +1,17 @@
 package dev.baton.core.service;
 
 import dev.baton.core.call.Calls;
+import dev.baton.core.history.BatchCopies;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.InSyncReplicas;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
-import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +23,23 @@ import org.jspecify.annotations.Nullable;
 final class MinInSync {
   private final Host host;
   private final Calls calls;
-  private final PartitionId partition;
-  private final int members;
+  private final Replica replica;
+  private final Leadership term;
+  private final BatchCopies stores;
+  private final List<Integer> members;
+  private final int memberCount;
   private final InSyncReplicas copies;
 
   private int configured;
 
-  MinInSync(Host host, Calls calls, Replica replica, Leadership term) {
+  MinInSync(Host host, Calls calls, Replica replica, Leadership term, BatchCopies stores) {
     this.host = host;
     this.calls = calls;
-    this.partition = replica.id();
-    this.members = replica.route().getLeg().getMembersCount();
+    this.replica = replica;
+    this.term = term;
+    this.stores = stores;
+    this.members = Routes.nodes(replica.route().getLeg());
+    this.memberCount = members.size();
     this.copies = term.copies();
   }
 
@@ -47,27 +55,52 @@ final class MinInSync {
     return copies.membersThatStayInSync() >= wanted() ? null : shortfall(Status.OVERLOADED);
   }
 
-  /** Passes on that the batch has just been stored, once enough members have it. */
-  void confirm(Records batch, Reply outcome, Consumer<Reply> done) {
+  /**
+   * Passes on that the batch is stored, once enough members have it.
+   *
+   * @param absentAtIndex the state did not have the batch at this entry
+   */
+  void confirm(Records batch, long absentAtIndex, Reply outcome, Consumer<Reply> done) {
     if (!Replies.isOk(outcome)) {
       done.accept(outcome);
     } else if (batch.hasProducerId()) {
-      copies.await(wanted(), false, answer(outcome, done));
+      count(absentAtIndex, outcome.getOffset(), answer(outcome, done));
     } else {
       Consumer<Boolean> counted =
           met -> done.accept(met ? outcome : shortfall(Status.MAY_BE_STORED));
-      var plain = new UnconfirmedBatch(host.scheduler(), calls, partition, counted);
-      copies.await(wanted(), false, plain::onCounted);
+      var plain =
+          new UnconfirmedBatch(host.scheduler(), calls, replica.id(), outcome.getOffset(), counted);
+      count(absentAtIndex, outcome.getOffset(), plain::onCounted);
     }
   }
 
-  /** Passes on the outcome once enough members have all that is folded in by now. */
+  /** The same for a batch that was stored at any earlier time, at the outcome's offset. */
   void confirmEarlier(Reply outcome, Consumer<Reply> done) {
     if (Replies.isOk(outcome)) {
-      copies.await(wanted(), true, answer(outcome, done));
+      count(-1, outcome.getOffset(), answer(outcome, done));
     } else {
       done.accept(outcome);
     }
+  }
+
+  private void count(long absentAtIndex, long offset, Consumer<Boolean> done) {
+    int wanted = wanted();
+    long index = replica.state().index();
+    copies.await(
+        wanted,
+        isSynced -> {
+          if (!isSynced || wanted == 0 || copies.areStoredAfter(absentAtIndex)) {
+            done.accept(isSynced);
+          } else {
+            host.stripes().onLoop(() -> askMembers(index, offset, wanted, done));
+          }
+        });
+  }
+
+  /** The barrier tells them that the entry has committed, so they have folded it when asked. */
+  private void askMembers(long index, long offset, int wanted, Consumer<Boolean> done) {
+    List<Integer> synced = members.stream().filter(it -> copies.syncedIndex(it) >= index).toList();
+    term.barrier(_ -> stores.count(replica.id(), synced, index, offset, wanted, done));
   }
 
   private Consumer<Boolean> answer(Reply outcome, Consumer<Reply> done) {
@@ -76,14 +109,14 @@ final class MinInSync {
 
   /** Zero if a majority is enough. */
   private int wanted() {
-    int least = copies.isMinimumInDoubt() ? Math.max(configured, members) : configured;
-    return least > members / 2 + 1 ? least : 0;
+    int least = copies.isMinimumInDoubt() ? Math.max(configured, memberCount) : configured;
+    return least > memberCount / 2 + 1 ? least : 0;
   }
 
   private Reply shortfall(Status status) {
     return Replies.of(
         status,
         "min.insync.replicas is %d, and %d of the partition's %d replicas are in sync"
-            .formatted(wanted(), Math.min(copies.membersInSync(), wanted() - 1), members));
+            .formatted(wanted(), Math.min(copies.membersInSync(), wanted() - 1), memberCount));
   }
 }

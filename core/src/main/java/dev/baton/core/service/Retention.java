@@ -72,6 +72,7 @@ final class Retention {
   private @Nullable Sighting misdated;
 
   private boolean hasLooked;
+  private boolean watchesReaders;
   private boolean isOldestHeldBack;
   private boolean yieldsToPass;
 
@@ -129,6 +130,10 @@ final class Retention {
   }
 
   void onAppended() {
+    if (!watchesReaders && data().stableOffset() < data().endOffset()) {
+      watchesReaders = true;
+      host.stripes().onLoop(this::watchReaders);
+    }
     if (isOldestHeldBack) {
       return;
     }
@@ -180,15 +185,18 @@ final class Retention {
     }
     var now = new Moment(clocks.agedToMs(), host.scheduler().nowMs());
     Chunk oldest = data().firstChunk();
-    boolean expires = keepMs != Long.MAX_VALUE || keepBytes != Long.MAX_VALUE;
     List<Chunk> expired = expiredAt(now);
-    noteReaders(!expired.isEmpty(), now);
+    if (watchesReaders) {
+      noteReaders();
+    } else {
+      watchReaders();
+    }
     if (trimmableBefore(expired) > 0 || crowdingBefore(expired) > 0) {
       long end = expired.getLast().getEndOffset();
       trimming =
           () -> trim(expiredAt(now).stream().takeWhile(it -> it.getEndOffset() <= end).toList());
       checks.whenConfirmed(trimming);
-    } else if (expires && oldest != null && oldest.getEndOffset() > heldFrom()) {
+    } else if (!expired.isEmpty()) {
       isOldestHeldBack = true;
       expiry = host.scheduler().after(LOOK_MS, this::enforce);
     } else if (oldest != null && keepMs != Long.MAX_VALUE) {
@@ -197,17 +205,32 @@ final class Retention {
   }
 
   /**
-   * A new leader cannot know who has waited, or for how long. So it takes whatever has expired and
-   * is still there for held back, since the oldest record was written.
+   * While a transaction is open, as what it holds back may expire just after its end, even under a
+   * retention that is set only then.
    */
-  private void noteReaders(boolean someHaveExpired, Moment now) {
-    long heldFrom = someHaveExpired ? data().startOffset() : data().stableOffset();
-    Chunk oldest = data().firstChunk();
-    if (!hasLooked && oldest != null && heldFrom < data().endOffset() && data().hadTransactions()) {
-      readers.inherit(heldFrom, now.wallMs() - oldest.getFirstAppendMs(), now.steadyMs());
+  private void watchReaders() {
+    boolean leads = term.takesWrites();
+    watchesReaders = leads && data().stableOffset() < data().endOffset();
+    if (leads) {
+      noteReaders();
+    }
+    if (watchesReaders) {
+      host.scheduler().after(LOOK_MS, this::watchReaders);
+    }
+  }
+
+  /**
+   * A new leader cannot know who has waited, or for how long. So it takes all records for held
+   * back, since the oldest was written.
+   */
+  private void noteReaders() {
+    long nowMs = host.scheduler().nowMs();
+    Chunk oldest = hasLooked ? null : data().firstChunk();
+    if (oldest != null && data().hadTransactions()) {
+      readers.inherit(data().startOffset(), clocks.agedToMs() - oldest.getFirstAppendMs(), nowMs);
     }
     hasLooked = true;
-    readers.note(data().stableOffset(), data().endOffset(), keepMs, now.steadyMs());
+    readers.note(data().stableOffset(), data().endOffset(), keepMs, nowMs);
   }
 
   /**

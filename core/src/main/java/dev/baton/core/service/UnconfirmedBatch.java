@@ -2,8 +2,8 @@ package dev.baton.core.service;
 
 import dev.baton.core.call.Calls;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Requests;
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.Request;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,22 +19,25 @@ final class UnconfirmedBatch {
   /** Most libraries give a request up after 30 s. */
   private static final long LONGEST_WAIT_MS = 20_000;
 
-  private static final Request COUNT_COPIES =
-      Request.newBuilder().setBarrier(Request.Barrier.newBuilder().setConfirmsCopies(true)).build();
-
   private final Scheduler scheduler;
   private final Calls calls;
   private final PartitionId partition;
+  private final long offset;
   private final Consumer<Boolean> done;
   private final long untilMs;
   private Scheduler.@Nullable Timer limit;
   private boolean isAnswered;
 
   UnconfirmedBatch(
-      Scheduler scheduler, Calls calls, PartitionId partition, Consumer<Boolean> done) {
+      Scheduler scheduler,
+      Calls calls,
+      PartitionId partition,
+      long offset,
+      Consumer<Boolean> done) {
     this.scheduler = scheduler;
     this.calls = calls;
     this.partition = partition;
+    this.offset = offset;
     this.done = done;
     untilMs = scheduler.nowMs() + LONGEST_WAIT_MS;
   }
@@ -48,7 +51,11 @@ final class UnconfirmedBatch {
       }
       scheduler.after(
           RETRY_MS,
-          () -> calls.call(partition, COUNT_COPIES, it -> onCounted(it.getCopiesConfirmed())));
+          () ->
+              calls.call(
+                  partition,
+                  Requests.confirmCopies(offset),
+                  it -> onCounted(it.getCopiesConfirmed())));
     }
   }
 

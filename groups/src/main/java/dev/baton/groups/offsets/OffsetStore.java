@@ -11,6 +11,7 @@ import dev.baton.core.proto.Fence;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
+import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayList;
@@ -75,7 +76,8 @@ public final class OffsetStore {
    * request is handed back instead.
    */
   void write(PendingRequest pending, String group, List<? extends Write> writes, Runnable done) {
-    log.afterWrites(pending, () -> send(new Flight(group, done), writes));
+    Origin origin = pending.origin();
+    log.afterWrites(pending, () -> send(new Flight(group, done), writes, origin));
   }
 
   /**
@@ -104,7 +106,13 @@ public final class OffsetStore {
     shard.broker().call(partition, Requests.write(Entry.newBuilder().setCommit(drop)), done);
   }
 
-  private void send(Flight flight, List<? extends Write> writes) {
+  /** Java's commits like a consumer, and shows itself only by the client id that it makes up. */
+  private static boolean isAdminClient(Origin origin) {
+    return origin.getAdmin()
+        || (origin.getJava() && origin.getClientId().startsWith("adminclient-"));
+  }
+
+  private void send(Flight flight, List<? extends Write> writes, Origin origin) {
     flight.earlier = inFlight.put(flight.group, flight);
     if (flight.earlier != null) {
       flight.earlier.later = flight;
@@ -119,7 +127,10 @@ public final class OffsetStore {
       if (write.isRepeat()) {
         log.proveWithOthers(current -> done.accept(current ? Replies.OK : FENCED));
       } else {
-        call(write.partition(), Requests.write(Entry.newBuilder().setCommit(write.commit())), done);
+        var request = Request.newBuilder().setWrite(Entry.newBuilder().setCommit(write.commit()));
+        boolean isReset = write.commit().getGeneration() == 0 && isAdminClient(origin);
+        request.setEpochIsUnread(isReset || origin.getEpochIsUnread());
+        call(write.partition(), request.build(), done);
       }
     }
     countDown(flight);

@@ -373,7 +373,9 @@ public final class TransactionalCommits {
   }
 
   private static Commit.Builder commitOf(Job job, Asked asked) {
-    int epoch = asked.offset().committedLeaderEpoch();
+    // By the time that it is stored, nothing says who sent it.
+    int epoch =
+        job.pending().origin().getEpochIsUnread() ? -1 : asked.offset().committedLeaderEpoch();
     return Commit.newBuilder()
         .setGroup(job.request().groupId())
         .setGeneration(Math.max(0, job.request().generationIdOrMemberEpoch()))

@@ -53,6 +53,8 @@ public final class GroupClient {
             .setResumes(kind == Kind.RESUMES)
             // The Go libraries are among these.
             .setEpochDefaultsToZero(kind.awaitsAnswers())
+            // Sarama and kafka-go.
+            .setEpochIsUnread(kind == Kind.KEEPS_ORDER)
             // Java repeats a refused reset or deletion by itself.
             .setCanConfirm(kind != Kind.JAVA)
             .setOpenedAtMs(opened.ms())

@@ -131,7 +131,8 @@ public final class DeleteRecordsApi {
       }
     }
     if (compacts) {
-      new DeletionTurn(mirror, offsets, exchange.suspend()).await(request.timeoutMs());
+      new DeletionTurn(mirror.scheduler(), mirror::call, offsets, exchange.suspend())
+          .await(request.timeoutMs());
     }
     return compacts;
   }

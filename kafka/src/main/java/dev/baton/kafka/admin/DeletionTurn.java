@@ -3,19 +3,20 @@ package dev.baton.kafka.admin;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
-import dev.baton.kafka.mirror.Mirror;
 import java.util.EnumSet;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Delays the start of a DeleteRecords while it would end a pass of compaction whose turn it is.
  * Steady deletions would otherwise end every pass. Nothing is judged or sent to a log before the
  * wait is over, so a client that gives up meanwhile deletes nothing.
  */
-final class DeletionTurn {
+public final class DeletionTurn {
   private static final long MAX_WAIT_MS = 15_000;
   private static final long ASK_MS = 100;
 
@@ -26,19 +27,27 @@ final class DeletionTurn {
     URGENT
   }
 
-  private final Mirror mirror;
+  /** The way to the partitions' leaders. */
+  public interface Leaders {
+    void call(PartitionId partition, Request request, Consumer<Reply> done);
+  }
+
+  private final Scheduler scheduler;
+  private final Leaders leaders;
   private final Map<PartitionId, Long> offsets;
   private final Runnable start;
   private boolean started;
 
-  DeletionTurn(Mirror mirror, Map<PartitionId, Long> offsets, Runnable start) {
-    this.mirror = mirror;
+  public DeletionTurn(
+      Scheduler scheduler, Leaders leaders, Map<PartitionId, Long> offsets, Runnable start) {
+    this.scheduler = scheduler;
+    this.leaders = leaders;
     this.offsets = offsets;
     this.start = start;
   }
 
-  void await(int requestTimeoutMs) {
-    mirror.scheduler().after(Math.clamp(requestTimeoutMs / 2L, 0, MAX_WAIT_MS), this::start);
+  public void await(int requestTimeoutMs) {
+    scheduler.after(Math.clamp(requestTimeoutMs / 2L, 0, MAX_WAIT_MS), this::start);
     ask();
   }
 
@@ -50,7 +59,7 @@ final class DeletionTurn {
     var verdicts = EnumSet.of(Verdict.READY);
     offsets.forEach(
         (partition, offset) ->
-            mirror.call(
+            leaders.call(
                 partition,
                 Request.newBuilder()
                     .setBarrier(Request.Barrier.newBuilder().setBeforeTrimTo(offset))
@@ -59,7 +68,7 @@ final class DeletionTurn {
     answers.then(
         () -> {
           if (verdicts.contains(Verdict.BUSY) && !verdicts.contains(Verdict.URGENT)) {
-            mirror.scheduler().after(ASK_MS, this::ask);
+            scheduler.after(ASK_MS, this::ask);
           } else {
             start();
           }

@@ -3,6 +3,7 @@ package dev.baton.kafka.produce;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Records.Predecessor;
@@ -464,9 +465,30 @@ public final class ProduceApi {
     private void searchIfTooOld(
         PartitionWrite write, PartitionId partition, Reply verdict, Consumer<Reply> done) {
       if (OldRetries.needsSearch(verdict)) {
-        firstOffsets.find(exchange.client(), partition, write.records(), verdict, done);
+        firstOffsets.find(
+            exchange.client(),
+            partition,
+            write.records(),
+            verdict,
+            found -> confirmCopies(write, partition, found, done));
       } else {
         done.accept(verdict);
+      }
+    }
+
+    /** The leader could not count the copies of a batch whose offset it did not know. */
+    private void confirmCopies(
+        PartitionWrite write, PartitionId partition, Reply found, Consumer<Reply> done) {
+      if (!Replies.isOk(found)
+          || found.getOffset() < 0
+          || write.records().getAnyQuorum()
+          || TopicSetting.minInSyncReplicas(write.topic()) <= 2) {
+        done.accept(found);
+      } else {
+        mirror.call(
+            partition,
+            Requests.confirmCopies(found.getOffset()),
+            counted -> done.accept(Replies.isOk(counted) ? found : counted));
       }
     }
 

@@ -21,20 +21,23 @@ import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Compact;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.Slots;
 import dev.baton.core.testing.Samples;
+import dev.baton.kafka.admin.DeletionTurn;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What compaction does for a topic's users and its operator. */
 class CompactionStoriesTest extends CompactionStories {
@@ -199,25 +202,49 @@ class CompactionStoriesTest extends CompactionStories {
     members().forEach(it -> it.drive().slowDownEvenly(100));
     compact(CLEANUP_POLICY, "compact,delete");
 
+    demandProgressUnderDeletions(30_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each deletion that cannot wait ends the pass",
+      withExceptions = AssertionError.class)
+  void alsoIfAPassOverAllRecordsTakesLongerThanADeletionWaits() {
+    begin(3, 0);
+    limitRetention(TopicSetting.RETENTION_BYTES, 4 << 20);
+    scenario.clients().padBatches(17_000);
+    write(Collections.nCopies(200, "").toArray(String[]::new));
+    members().forEach(it -> it.drive().slowDownEvenly(100));
+    members().forEach(it -> it.drive().slowDownReads(200));
+    compact(CLEANUP_POLICY, "compact,delete");
+
+    demandProgressUnderDeletions(6_000);
+  }
+
+  /** A deletion follows each write, and every one of them must succeed. */
+  private void demandProgressUnderDeletions(int timeoutMs) {
+    var replies = new ArrayList<Reply>();
     for (int start = 1; start <= 200; start++) {
       write("");
-      trimInTurn(start);
+      deleteAsThePortDoes(start, timeoutMs, replies::add);
     }
 
     assertThat(swaps()).isGreaterThan(2);
     assertThat(leader().process().broker().startOffset(partition)).isGreaterThan(150);
+    scenario.runFor(timeoutMs);
+    assertThat(replies).hasSize(200).allMatch(Replies::isOk);
   }
 
-  /** As the Kafka port does, but that the next one stands in for its next try. */
-  private void trimInTurn(long offset) {
+  private void deleteAsThePortDoes(long offset, int timeoutMs, Consumer<Reply> done) {
     Incarnation server = leader().process();
-    var turn =
-        Request.newBuilder().setBarrier(Request.Barrier.newBuilder().setBeforeTrimTo(offset));
     Runnable trim =
-        () -> errands.trim(scenario.clients().connectTo(server), partition, offset, _ -> {});
-    server.run(
         () ->
-            server.broker().call(partition, turn.build(), Replies.then(_ -> trim.run(), _ -> {})));
+            errands.trim(
+                scenario.clients().connectTo(server), partition, offset, it -> it.ifPresent(done));
+    var turn =
+        new DeletionTurn(
+            server.scheduler(), server.broker()::call, Map.of(partition, offset), trim);
+    server.run(() -> turn.await(timeoutMs));
   }
 
   @Test

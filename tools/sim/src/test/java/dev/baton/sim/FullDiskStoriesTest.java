@@ -11,8 +11,10 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.Producer;
+import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Machine;
 import dev.baton.storage.simulated.MemoryDisk;
@@ -152,6 +154,32 @@ class FullDiskStoriesTest extends Stories {
     assertThat(leader().process().status().unavailable()).isOne();
     full.drive().heal();
     scenario.drain(List.of(producer));
+  }
+
+  /** It is no longer full, but too low to copy the batch that it has skipped. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOnceItHasSomeRoomButStillLacksTheBatch(boolean leaderChanges) {
+    start(3, 0);
+    configure(TopicSetting.MIN_INSYNC_REPLICAS, 3);
+    Machine full = follower(0);
+    var producer = new ScriptedProducer(scenario, partition);
+    full.drive().shrink(DISK_BYTES, -1);
+    scenario.runFor(1_000);
+    producer.send(0, leader(), it -> it.setAnyQuorum(true));
+    scenario.runFor(1_000);
+    full.drive().shrink(DISK_BYTES, 45_000);
+    if (leaderChanges) {
+      depose(Machine::pause).resume();
+    }
+    scenario.runFor(3_000);
+    assertThat(full.process().store().firstMissing(partition, 0)).isZero();
+
+    assertThat(producer.send(0, leader())).map(Reply::getStatus).contains(Status.TOO_FEW_COPIES);
+
+    full.drive().heal();
+    awaitRelease();
+    assertThat(producer.send(0, leader())).map(Reply::getStatus).contains(Status.OK);
   }
 
   @Test

@@ -200,6 +200,32 @@ class MinInSyncStoriesTest extends OperatorStories {
     assertThat(status.problems()).anyMatch(it -> it.cause().contains("min.insync.replicas"));
   }
 
+  /** They have begun with a snapshot, and the move's own copy would take hours. */
+  @Test
+  void newMembersCopyABatchBeforeItsRetryIsAcknowledged() {
+    start(3, 3);
+    create(scenario.anyServer(), 3, 3);
+    scenario.write(partition, 20);
+    var producer = new ScriptedProducer(scenario, partition);
+    long offset = producer.store(0);
+    start(new MoveRequest(OLD, NEW, List.of(), 0, 1));
+    awaitOpenOn(NEW);
+    scenario.runFor(1_000);
+    assertThat(members()).noneMatch(it -> holds(it, offset));
+
+    assertThat(producer.store(0)).isEqualTo(offset);
+
+    assertThat(members()).allMatch(it -> holds(it, offset));
+    List<Machine> all = members();
+    all.forEach(Machine::powerOff);
+    all.forEach(Machine::start);
+    assertThat(all).allMatch(it -> holds(it, offset));
+  }
+
+  private boolean holds(Machine member, long offset) {
+    return member.process().store().firstMissing(partition, offset) > offset;
+  }
+
   private Wires.Mend dropAcksOf(Machine member) {
     return wires.alter(
         (from, _, it) -> from == member.id() && isOurs(it), _ -> PeerMessage.getDefaultInstance());

@@ -69,6 +69,49 @@ class OpenTransactionStoriesTest extends MarkerStories {
     assertThat(call(Requests.BARRIER).getStartOffset()).isGreaterThan(17);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatExpiresOnlyJustAfterTheCommitIsKeptToo(boolean leaderChanges) {
+    begin(3, 0);
+    configure("retention.bytes", 60_000);
+    configure("retention.ms", 3_600_000);
+    call(produce(Samples.records("[0]" + " ".repeat(17_000), 1)));
+    write(FIRST, 0, "a");
+    call(produce(Samples.records("[b]" + " ".repeat(17_000), 1)));
+    scenario.runFor(20_000);
+    end(FIRST, true);
+    if (leaderChanges) {
+      depose(Machine::kill);
+    }
+    // The leader looks at its records while none has expired.
+    configure("retention.ms", 7_200_000);
+
+    for (int i = 0; i < 5; i++) {
+      call(produce(Samples.records("[c]" + " ".repeat(17_000), 1)));
+    }
+    scenario.runFor(12_000);
+
+    assertThat(call(Requests.BARRIER).getStartOffset()).isLessThanOrEqualTo(1);
+    scenario.runFor(15_000);
+    assertThat(call(Requests.BARRIER).getStartOffset()).isGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumersGetAsLongAsTheyHaveWaitedUnderAShortRetention(boolean isSetAfterTheCommit) {
+    begin(3, 0);
+    configure("retention.ms", isSetAfterTheCommit ? -1 : 2_000);
+    write(FIRST, 0, "a");
+    scenario.runFor(20_000);
+    end(FIRST, true);
+    configure("retention.ms", 2_000);
+
+    scenario.runFor(17_000);
+    assertThat(call(Requests.BARRIER).getStartOffset()).isZero();
+    scenario.runFor(5_000);
+    assertThat(call(Requests.BARRIER).getStartOffset()).isPositive();
+  }
+
   @Test
   void whatATransactionHeldBackCanBeReadBeforeItExpires() {
     holdBackForSeconds(10);

@@ -115,6 +115,59 @@ class RecreatedTopicStoriesTest extends Stories {
     assertThat(stored().getLeaderEpoch()).isEqualTo(epoch);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "7, false", "0, true"})
+  void soIsOneThatWasCopiedBeforeARestart(int epoch, boolean inATransaction) {
+    start(3, 3);
+    var producer = new ScriptedProducer(scenario, partition);
+    producer.store(0);
+    changeLeader(Change.HANDOFF);
+    producer.store(1);
+    assertThat(store(position(NON_MEMBER, epoch).setDecided(inATransaction))).isEqualTo(Status.OK);
+
+    restartTogether();
+    producer.store(2);
+
+    assertThat(stored().getLeaderEpoch()).isEqualTo(-1);
+  }
+
+  @Test
+  void soIsThatOfAMemberWhoseLibraryReadsNoEpochs() {
+    writeAroundARestart();
+
+    var request = Requests.write(Entry.newBuilder().setCommit(position(MEMBER, 0)));
+    callLeader(request.toBuilder().setEpochIsUnread(true).build());
+
+    assertThat(stored().getLeaderEpoch()).isEqualTo(-1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It is byte for byte the position of a consumer that has read lost records",
+      withExceptions = AssertionError.class)
+  void soIsOneThatIsCopiedJustAfterARestart() {
+    writeAroundARestart();
+
+    commit(NON_MEMBER, 0);
+
+    assertThat(stored().getLeaderEpoch()).isEqualTo(-1);
+  }
+
+  private void writeAroundARestart() {
+    start(3, 0);
+    var producer = new ScriptedProducer(scenario, partition);
+    producer.store(0);
+    restartTogether();
+    producer.store(1);
+  }
+
+  private void restartTogether() {
+    List<Machine> all = members();
+    all.forEach(Machine::kill);
+    all.forEach(Machine::start);
+    scenario.runFor(10_000);
+  }
+
   private Commit stored() {
     var read =
         Request.ReadCommit.newBuilder()

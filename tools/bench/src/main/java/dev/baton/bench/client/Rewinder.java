@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.admin.Admin;
@@ -111,9 +112,18 @@ public final class Rewinder {
       expect("after a seek, it read", nextOffset(to), to);
       consumer.commitSync(Map.of(partition, new OffsetAndMetadata(to)));
     } finally {
-      consumer.unsubscribe();
+      leave();
     }
     expect("after a seek, its commit is", operator.committed(partition), to);
+  }
+
+  /**
+   * If its metadata is due, Java holds the LeaveGroup back until its next call to a broker. The
+   * group would not be empty, and every reset would fail until the session ran out.
+   */
+  private void leave() {
+    consumer.unsubscribe();
+    consumer.committed(Set.of(partition));
   }
 
   /** Compaction may have removed the expected record, so any later one then counts as that. */

@@ -11,6 +11,7 @@ import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Compact;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.state.Slots;
@@ -36,13 +37,14 @@ import java.util.function.Supplier;
  * <ul>
  *   <li>An address never holds two values.
  *   <li>Every member has flushed the new chunks, but for a minority that has said it has no room.
+ *   <li>Such a member frees no live record that it had, until it has flushed a cleaned copy.
  *   <li>A record goes only once it is as old as {@code min.compaction.lag.ms}.
  *   <li>A key's latest record goes only if it is a tombstone, no older value is left, and it was
  *       first cleaned {@code delete.retention.ms} ago. It takes two wrong clocks to excuse less.
  * </ul>
  */
 public final class SwapsAreSafe implements Witness {
-  private record Copy(int node, PartitionId key, long address) {}
+  record Copy(int node, PartitionId key, long address) {}
 
   /** One partition, as of the highest index that any node has applied. */
   private static final class Chain {
@@ -50,14 +52,20 @@ public final class SwapsAreSafe implements Witness {
     final Set<Long> goneOffsets = new HashSet<>();
     final Map<Long, Long> firstCleanedMs = new HashMap<>();
     final Set<Long> addressesOfLastPass = new HashSet<>();
+    final KeptInputs kept;
     List<Integer> members = List.of();
     Compact.Offer offer = Compact.Offer.getDefaultInstance();
     long index;
     long startOffset;
     long doneTo;
+
+    Chain(KeptInputs kept) {
+      this.kept = kept;
+    }
   }
 
   private final Map<PartitionId, Chain> chains = new HashMap<>();
+  private final Map<Integer, RecordStore> stores = new HashMap<>();
   private final Set<Copy> unflushed = new HashSet<>();
   private final Set<Copy> flushed = new HashSet<>();
 
@@ -109,6 +117,31 @@ public final class SwapsAreSafe implements Witness {
           key,
           () -> "has two values at address " + batch.getBaseOffset());
       unflushed.add(new Copy(by.getNode(), key, batch.getBaseOffset()));
+    }
+  }
+
+  @Override
+  public void reopened(int node, RecordStore store, List<JournalRecord> journal) {
+    stores.put(node, store);
+    chains.values().forEach(it -> it.kept.onReopened(node));
+  }
+
+  @Override
+  public void removed(Member by, PartitionId key, long fromOffset, long toOffset) {
+    Chain chain = chains.get(key.owner());
+    if (chain == null) {
+      return;
+    }
+    int node = by.getNode();
+    for (long offset : chain.kept.onRemoved(node, key, fromOffset, toOffset)) {
+      demand(
+          offset < chain.startOffset
+              || chain.goneOffsets.contains(offset)
+              || !chain.members.contains(node),
+          key.owner(),
+          () ->
+              "loses its copy of offset %d on node %d, which a swap left out"
+                  .formatted(offset, node));
     }
   }
 
@@ -169,13 +202,17 @@ public final class SwapsAreSafe implements Witness {
         holders.equals(chain.members) || holders.size() > chain.members.size() / 2,
         partition,
         () -> "swaps with only nodes " + holders);
+    List<Integer> leftOut = chain.members.stream().filter(it -> !holders.contains(it)).toList();
     var offsets = new HashSet<Long>();
     for (Chunk chunk : chain.offer.getChunksList()) {
       long from = chunk.getAddress();
       chain.addressesOfLastPass.add(from);
       for (Batch batch :
           chain.byAddress.subMap(from, Slots.asStored(chunk).getEndOffset()).values()) {
-        KeyedPayload.of(batch).items().forEach(item -> offsets.add(item.offset()));
+        for (Item item : KeyedPayload.of(batch).items()) {
+          offsets.add(item.offset());
+          chain.kept.onSwappedIn(item.offset(), batch.getBaseOffset(), leftOut);
+        }
         for (int node : holders) {
           demand(
               from < Slots.start(chain.offer.getFirstSlot())
@@ -233,6 +270,7 @@ public final class SwapsAreSafe implements Witness {
   }
 
   private Chain chain(PartitionId partition) {
-    return chains.computeIfAbsent(partition, _ -> new Chain());
+    return chains.computeIfAbsent(
+        partition, _ -> new Chain(new KeptInputs(partition, stores, flushed::contains)));
   }
 }

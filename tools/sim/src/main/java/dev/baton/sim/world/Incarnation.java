@@ -17,6 +17,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Cleaner;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.RecordStore;
+import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
@@ -205,6 +206,10 @@ public final class Incarnation {
   /** Passes each later task of the loop to the wrapper, which must run it at once. */
   public void wrapTasks(Executor wrapper) {
     loop.wrapTasks(wrapper);
+  }
+
+  public Scheduler scheduler() {
+    return loop;
   }
 
   public RecordStore store() {
