@@ -10,6 +10,4 @@
 
 **Cost.** Records can stay for one more retention, as after any jump. The test's first draft did not allow for that.
 
-**What is left.** By reading, the step is still forgotten if the clocks are set back [while every machine is off](clocks-set-while-down-expire-records.md).
-
 **Test.** `ClockStoriesTest.norDoesOneThatOvershotAndIsCorrectedAfterRestartsOrAnotherJump`.

@@ -15,6 +15,6 @@ A memory of each node's own was the first idea. The leader that restarts in the 
 **Cost.** Nothing shows whether the clocks were wrong before a step or after it. So older records stay for its length longer, at most for one more retention, and once more if the true time reaches the end of an undone step.
 One clock that jumps ahead can cause a step of two minutes. Two slow clocks hold up the whole realm's expiry.
 
-**What is left.** If [all machines are off](clocks-set-while-down-expire-records.md) while most clocks are set forward, no program can tell that from an outage of that length. Below level 10, a step is forgotten once a partition's members have all restarted or changed.
+**What is left.** Below level 10, a step is forgotten once a partition's members have all restarted or changed.
 
 **Tests.** `ClockStepsTest` and `ClockStoriesTest`, where `recordsExpireOnceMostClocksAgree` had demanded the loss.

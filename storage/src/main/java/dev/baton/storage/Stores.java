@@ -93,7 +93,9 @@ final class Stores implements DataFolder {
     clockMark =
         FileKind.CLOCK_MARK
             .loadIfSound(disk, CLOCK_FILE)
-            .map(fields -> new ClockMark(fields.getLong(), fields.getLong()))
+            .map(
+                it ->
+                    new ClockMark(it.getLong(), it.getLong(), it.hasRemaining() ? it.getLong() : 0))
             .orElse(ClockMark.NONE);
     turnBackMark = TurnBackFile.load(disk);
   }
@@ -217,7 +219,10 @@ final class Stores implements DataFolder {
 
   private synchronized void writeClockMark() throws IOException {
     ClockMark latest = clockMark;
-    FileKind.save(disk, CLOCK_FILE, FileKind.CLOCK_MARK.header(latest.boot(), latest.leadMs()));
+    FileKind.save(
+        disk,
+        CLOCK_FILE,
+        FileKind.CLOCK_MARK.header(latest.boot(), latest.leadMs(), latest.seenMs()));
   }
 
   private synchronized void noteTailFiles() throws IOException {

@@ -28,9 +28,13 @@ public interface DataFolder {
     public static final TurnBackMark NONE = new TurnBackMark(0, List.of());
   }
 
-  /** How far the realm's clock was ahead of monotonic time in one {@link Scheduler.Boot}. */
-  record ClockMark(long boot, long leadMs) {
-    public static final ClockMark NONE = new ClockMark(0, 0);
+  /**
+   * How far the realm's clock was ahead of monotonic time in one {@link Scheduler.Boot}.
+   *
+   * @param seenMs the realm's time when it was saved, or zero if that is unknown
+   */
+  record ClockMark(long boot, long leadMs, long seenMs) {
+    public static final ClockMark NONE = new ClockMark(0, 0, 0);
   }
 
   /** The stores are the same for the whole of a run. */

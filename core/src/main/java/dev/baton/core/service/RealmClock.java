@@ -19,12 +19,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The time by which records age: that of the realm's second slowest clock. No leader dates a batch
  * earlier, and one wrong clock hardly moves it. Where it outruns monotonic time, that step is told
  * to the peers at once, and kept in the catalog for the nodes that start later. Monotonic time
- * outlasts a process, so a step is found even if no node ran, unless every machine has rebooted.
+ * outlasts a process, so a step is found even if no node ran.
+ *
+ * <p>Once every machine has rebooted, an outage cannot be told from clocks that were set forward.
+ * So the time that no node has witnessed is taken for a step too. It costs no room, as nothing was
+ * written meanwhile.
  */
 final class RealmClock {
   private static final long LEAST_STEP_MS = 1_000;
@@ -34,6 +40,15 @@ final class RealmClock {
   private static final int ENOUGH_CLOCKS = 3;
 
   private static final long WAIT_FOR_CLOCKS_MS = 60_000;
+
+  /** A peer has looked at this node's clock once their link has been up for so long. */
+  private static final long WITNESS_MS = 1_000;
+
+  /** After a reboot, for the links to peers that have run meanwhile. */
+  private static final long WAIT_FOR_WITNESS_MS = 3_000;
+
+  /** An outage seems up to this much longer than it was. */
+  private static final long SAVE_INTERVAL_MS = 60_000;
 
   private final Host host;
   private final CatalogCopy catalog;
@@ -46,8 +61,11 @@ final class RealmClock {
 
   private long leadMs = UNKNOWN;
 
-  /** What an earlier run in this boot had, until enough clocks are known to compare it with. */
-  private long inheritedLeadMs = UNKNOWN;
+  /** What an earlier run in this boot had. */
+  private final long inheritedLeadMs;
+
+  /** Since when enough clocks have been known. */
+  private long comparableSinceMs = UNKNOWN;
 
   private boolean recording;
 
@@ -57,12 +75,12 @@ final class RealmClock {
     this.folder = folder;
     startedMs = host.scheduler().nowMs();
     boot = host.scheduler().boot();
-    if (boot.id() != 0 && boot.id() == folder.clockMark().boot()) {
-      inheritedLeadMs = folder.clockMark().leadMs() + boot.originMs();
-    }
+    boolean isSameBoot = boot.id() != 0 && boot.id() == folder.clockMark().boot();
+    inheritedLeadMs = isSameBoot ? folder.clockMark().leadMs() + boot.originMs() : UNKNOWN;
   }
 
   void start() {
+    host.directory().setNodeState(ownState().setClockLastSeenMs(folder.clockMark().seenMs()));
     host.scheduler().soon(this::watch);
   }
 
@@ -78,36 +96,78 @@ final class RealmClock {
   }
 
   private Optional<ClockStep> stepSince(long formerLeadMs) {
-    if (formerLeadMs == UNKNOWN
-        || leadMs == UNKNOWN
-        || Math.abs(leadMs - formerLeadMs) < LEAST_STEP_MS) {
-      return Optional.empty();
-    }
-    long steadyMs = host.scheduler().nowMs();
-    long toMs = steadyMs + leadMs;
-    long fromMs = known().startOfJump(steadyMs + formerLeadMs, toMs);
+    return formerLeadMs == UNKNOWN
+            || leadMs == UNKNOWN
+            || Math.abs(leadMs - formerLeadMs) < LEAST_STEP_MS
+        ? Optional.empty()
+        : stepFrom(host.scheduler().nowMs() + formerLeadMs);
+  }
+
+  private Optional<ClockStep> stepFrom(long formerMs) {
+    long toMs = host.scheduler().nowMs() + leadMs;
+    long fromMs = known().startOfJump(formerMs, toMs);
     return toMs - fromMs < LEAST_STEP_MS
         ? Optional.empty()
         : Optional.of(ClockStep.newBuilder().setFromMs(fromMs).setToMs(toMs).build());
   }
 
-  /**
-   * Takes over from the last run, and leaves the lead for the next. That must find any step again
-   * which the catalog has yet to record.
-   */
-  private void passOn() {
+  private boolean isStarting() {
+    return host.directory().nodeState().hasClockLastSeenMs();
+  }
+
+  /** The step that the clocks may have taken while this node was down, as far as it knows now. */
+  private Optional<ClockStep> stepWhileDown() {
+    if (!isStarting() || leadMs == UNKNOWN) {
+      return Optional.empty();
+    } else if (inheritedLeadMs != UNKNOWN) {
+      return stepSince(inheritedLeadMs);
+    } else if (leadsMs.keySet().stream().anyMatch(this::isWitness)) {
+      return Optional.empty();
+    }
+    long seenMs = statesOfNodes().mapToLong(NodeState::getClockLastSeenMs).max().orElse(0);
+    return seenMs == 0 ? Optional.empty() : stepFrom(seenMs);
+  }
+
+  /** Such a peer has told of every step up to now. One whose clock is behind may have seen none. */
+  private boolean isWitness(int node) {
+    NodeState state = host.directory().nodeState(node);
+    return state != null
+        && !state.hasClockLastSeenMs()
+        && host.directory().upForMs(node) >= WITNESS_MS
+        && leadsMs.getOrDefault(node, leadMs) > leadMs - LEAST_STEP_MS;
+  }
+
+  /** Accounts for the time since the last run, once enough is known of the other nodes. */
+  private void takeOver() {
+    long nowMs = host.scheduler().nowMs();
     int nodes = catalog.content().nodes().size();
     if (leadMs == UNKNOWN
         || (leadsMs.size() < Math.min(ENOUGH_CLOCKS, nodes)
-            && host.scheduler().nowMs() - startedMs < WAIT_FOR_CLOCKS_MS)) {
+            && nowMs - startedMs < WAIT_FOR_CLOCKS_MS)) {
       return;
     }
-    stepSince(inheritedLeadMs).ifPresent(this::onStep);
-    inheritedLeadMs = UNKNOWN;
-    var mark = new DataFolder.ClockMark(boot.id(), leadMs - boot.originMs());
+    comparableSinceMs = Math.min(comparableSinceMs, nowMs);
+    Optional<ClockStep> step = stepWhileDown();
+    if (inheritedLeadMs != UNKNOWN) {
+      step.ifPresent(this::onStep);
+    } else if (step.isPresent() && nowMs - comparableSinceMs < WAIT_FOR_WITNESS_MS) {
+      return;
+    } else {
+      step.ifPresent(it -> onStep(it, "no node has witnessed the last "));
+      // A witness may end before the catalog has its steps.
+      tell(with(unrecorded(), statesOfNodes()).all());
+    }
+    host.directory().setNodeState(ownState().clearClockLastSeenMs());
+  }
+
+  /** For the next run, which must find any step again that the catalog has yet to record. */
+  private void saveMark() {
+    long seenMs = host.scheduler().nowMs() + leadMs;
+    var mark = new DataFolder.ClockMark(boot.id(), leadMs - boot.originMs(), seenMs);
     DataFolder.ClockMark saved = folder.clockMark();
-    boolean hasMoved = Math.abs(mark.leadMs() - saved.leadMs()) >= LEAST_STEP_MS;
-    if (mark.boot() != saved.boot() || (hasMoved && unrecorded().all().isEmpty())) {
+    if (mark.boot() != saved.boot()
+        || Math.abs(mark.leadMs() - saved.leadMs()) >= LEAST_STEP_MS
+        || seenMs - saved.seenMs() >= SAVE_INTERVAL_MS) {
       folder.saveClockMark(mark);
     }
   }
@@ -116,14 +176,29 @@ final class RealmClock {
   ClockSteps steps(Quorum members) {
     long nowMs = nowMs();
     ClockSteps steps = catalog.content().clockSteps();
-    steps = stepSince(inheritedLeadMs).map(steps::with).orElse(steps);
-    for (int i = 0; i < members.size(); i++) {
-      NodeState state = host.directory().nodeState(members.node(i));
-      for (ClockStep step : state == null ? List.<ClockStep>of() : state.getClockStepsList()) {
-        steps = steps.with(step);
-      }
+    steps = stepWhileDown().map(steps::with).orElse(steps);
+    // A node that has just started relies on witnesses, which need not be members.
+    Stream<NodeState> states =
+        isStarting()
+            ? statesOfNodes()
+            : statesOf(IntStream.range(0, members.size()).mapToObj(members::node));
+    return with(steps, states).standingAt(nowMs);
+  }
+
+  private static ClockSteps with(ClockSteps steps, Stream<NodeState> told) {
+    for (ClockStep step : told.flatMap(it -> it.getClockStepsList().stream()).toList()) {
+      steps = steps.with(step);
     }
-    return steps.standingAt(nowMs);
+    return steps;
+  }
+
+  private Stream<NodeState> statesOfNodes() {
+    return statesOf(host.directory().nodes().stream().map(NodeInfo::getId));
+  }
+
+  /** Of those that are up. */
+  private Stream<NodeState> statesOf(Stream<Integer> nodes) {
+    return nodes.flatMap(node -> Stream.ofNullable(host.directory().nodeState(node)));
   }
 
   private long readLeadMs(long steadyMs) {
@@ -149,23 +224,30 @@ final class RealmClock {
   }
 
   private void onStep(ClockStep step) {
+    onStep(step, "the clocks have jumped forward by ");
+  }
+
+  private void onStep(ClockStep step, String cause) {
     host.observer()
-        .log(
-            "the clocks have jumped forward by "
-                + (step.getToMs() - step.getFromMs())
-                + " ms, by which no record ages");
+        .log(cause + (step.getToMs() - step.getFromMs()) + " ms, by which no record ages");
     tell(unrecorded().with(step).all());
   }
 
   private void watch() {
     host.scheduler().after(Peers.HEARTBEAT_MS, this::watch);
     var _ = nowMs();
-    passOn();
+    if (isStarting()) {
+      takeOver();
+    }
     var left = new ArrayList<>(unrecorded().all());
     if (left.removeIf(catalog.content().clockSteps()::covers)) {
       tell(left);
     }
-    if (!left.isEmpty() && !recording && catalog.featureLevel() >= FeatureLevel.CLOCK_STEPS) {
+    if (left.isEmpty() && !isStarting()) {
+      saveMark();
+    } else if (!left.isEmpty()
+        && !recording
+        && catalog.featureLevel() >= FeatureLevel.CLOCK_STEPS) {
       recording = true;
       catalog.change(
           CatalogChange.newBuilder().setClockStep(left.getFirst()), _ -> recording = false);
@@ -173,11 +255,7 @@ final class RealmClock {
   }
 
   private ClockSteps known() {
-    ClockSteps steps = catalog.content().clockSteps();
-    for (ClockStep step : unrecorded().all()) {
-      steps = steps.with(step);
-    }
-    return steps;
+    return with(catalog.content().clockSteps(), Stream.of(host.directory().nodeState()));
   }
 
   private ClockSteps unrecorded() {
@@ -185,8 +263,10 @@ final class RealmClock {
   }
 
   private void tell(List<ClockStep> steps) {
-    host.directory()
-        .setNodeState(
-            host.directory().nodeState().toBuilder().clearClockSteps().addAllClockSteps(steps));
+    host.directory().setNodeState(ownState().clearClockSteps().addAllClockSteps(steps));
+  }
+
+  private NodeState.Builder ownState() {
+    return host.directory().nodeState().toBuilder();
   }
 }

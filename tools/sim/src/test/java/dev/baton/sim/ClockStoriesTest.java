@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wall clocks that are wrong by more than a topic's retention. */
 class ClockStoriesTest extends Stories {
@@ -234,21 +233,76 @@ class ClockStoriesTest extends Stories {
     assertThat(scenario.readAll(partition)).hasSize(5);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "It looks like an outage of that length",
-      withExceptions = AssertionError.class)
-  void clocksThatAreSetForwardWhileEveryMachineIsOffExpireNothing() {
-    start(3, 0);
-    limitRetention(TopicSetting.RETENTION_MS, 6 * DAY_MS);
+  @ParameterizedTest
+  @CsvSource({"1, 8", "3, 8", "3, 0"})
+  void recordsAgeByRunningTimeOnceEveryMachineHasBeenOff(int nodes, int daysForward) {
+    start(nodes, 0);
+    limitRetention(TopicSetting.RETENTION_MS, 100_000);
     scenario.write(partition, 5);
+    scenario.runFor(65_000);
 
     realm.machines().forEach(Machine::powerOff);
-    setInTurn(realm.machines(), 8);
+    setInTurn(realm.machines(), daysForward);
+    scenario.runFor(120_000);
+    realm.machines().forEach(Machine::start);
+    scenario.runFor(30_000);
+    assertThat(scenario.readAll(partition)).hasSize(5);
+
+    scenario.runFor(25_000);
+    assertThat(scenario.readAll(partition)).isEmpty();
+  }
+
+  @Test
+  void soTheyDoIfAnOvershootIsCorrectedMeanwhile() {
+    start(3, 0);
+    limitRetention(TopicSetting.RETENTION_MS, 6 * DAY_MS);
+    setInTurn(realm.machines(), -8);
+    scenario.write(partition, 5);
+    setInTurn(realm.machines(), 1);
+    scenario.runFor(2_000);
+
+    realm.machines().forEach(Machine::powerOff);
+    setInTurn(realm.machines(), 0);
     realm.machines().forEach(Machine::start);
     scenario.runFor(20_000);
 
     assertThat(scenario.readAll(partition)).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 5_000, 10_000})
+  void orIfThePowerFailsAgain(int afterMs) {
+    start(3, 0);
+    limitRetention(TopicSetting.RETENTION_MS, 6 * DAY_MS);
+    scenario.write(partition, 5);
+    realm.machines().forEach(Machine::powerOff);
+    setInTurn(realm.machines(), 8);
+
+    realm.machines().forEach(Machine::start);
+    scenario.runFor(afterMs);
+    realm.machines().forEach(Machine::powerOff);
+    realm.machines().forEach(Machine::start);
+    scenario.runFor(20_000);
+
+    assertThat(scenario.readAll(partition)).hasSize(5);
+  }
+
+  @Test
+  void machinesThatRebootInTurnDelayNoExpiry() {
+    start(3, 0);
+    limitRetention(TopicSetting.RETENTION_MS, 60_000);
+    scenario.write(partition, 5);
+
+    for (Machine machine : realm.machines()) {
+      machine.powerOff();
+      scenario.runFor(10_000);
+      machine.start();
+      scenario.runFor(8_000);
+    }
+    assertThat(scenario.readAll(partition)).hasSize(5);
+
+    scenario.runFor(8_000);
+    assertThat(scenario.readAll(partition)).isEmpty();
   }
 
   private void setInTurn(List<Machine> machines, int days) {
