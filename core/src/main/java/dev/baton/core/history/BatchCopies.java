@@ -5,6 +5,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.state.History;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -99,7 +100,7 @@ public final class BatchCopies {
     Question question = queued.getFirst();
     Replica replica = question.replica();
     Verifier.Hole hole = firstHole(replica, question.offset());
-    if (replica.isDropped() || (hole != null && host.directory().nodeState().getDiskLow())) {
+    if (replica.isDropped() || (hole != null && !hasRoomFor(question))) {
       endFirst().accept(false);
     } else if (hole == null) {
       flush(replica, endFirst());
@@ -124,6 +125,12 @@ public final class BatchCopies {
             host.store().whenRoom(this::copyNext);
           });
     }
+  }
+
+  /** A low disk copies no history, but takes one batch as it would a new one. */
+  private boolean hasRoomFor(Question question) {
+    NodeState state = host.directory().nodeState();
+    return !(question.offset() < 0 ? state.getDiskLow() : state.getDiskFull());
   }
 
   private Consumer<Boolean> endFirst() {

@@ -198,7 +198,9 @@ final class DataService implements Service {
   private void confirmCopies(Request.Barrier asked, Consumer<Reply> done) {
     long offset = asked.hasCopiesOfOffset() ? asked.getCopiesOfOffset() : -1;
     Reply confirmed = Reply.newBuilder().setCopiesConfirmed(true).setOffset(offset).build();
-    term.barrier(Replies.then(_ -> minInSync.confirmEarlier(confirmed, done), done));
+    term.barrier(
+        Replies.then(
+            _ -> minInSync.confirmEarlier(Records.getDefaultInstance(), confirmed, done), done));
   }
 
   private void deleteRecords(Request request, Consumer<Reply> done) {
@@ -280,7 +282,7 @@ final class DataService implements Service {
         records,
         verdict,
         Replies.then(
-            needsMore ? stored -> minInSync.confirmEarlier(stored, done) : done,
+            needsMore ? stored -> minInSync.confirmEarlier(records, stored, done) : done,
             refusal -> done.accept(withEvidence(records, refusal))));
   }
 
@@ -314,7 +316,7 @@ final class DataService implements Service {
   private boolean acknowledgeRetry(Records records, Consumer<Reply> done) {
     Reply stored = replica.state().data().acknowledgeRetry(records);
     if (stored != null && needsMoreCopies(records)) {
-      minInSync.confirmEarlier(stored, done);
+      minInSync.confirmEarlier(records, stored, done);
     } else if (stored != null) {
       done.accept(stored);
     }

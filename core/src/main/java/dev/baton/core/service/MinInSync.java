@@ -6,11 +6,13 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.InSyncReplicas;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * while too few members are in sync, and acknowledged only once that many have synced them.
  */
 final class MinInSync {
+  private static final long NO_PRODUCER = -1;
+
   private final Host host;
   private final Calls calls;
   private final Replica replica;
@@ -29,6 +33,7 @@ final class MinInSync {
   private final List<Integer> members;
   private final int memberCount;
   private final InSyncReplicas copies;
+  private final UncountedBatches uncounted = new UncountedBatches();
 
   private int configured;
 
@@ -64,43 +69,67 @@ final class MinInSync {
     if (!Replies.isOk(outcome)) {
       done.accept(outcome);
     } else if (batch.hasProducerId()) {
-      count(absentAtIndex, outcome.getOffset(), answer(outcome, done));
+      count(batch, absentAtIndex, outcome.getOffset(), answer(outcome, done));
     } else {
       Consumer<Boolean> counted =
           met -> done.accept(met ? outcome : shortfall(Status.MAY_BE_STORED));
       var plain =
           new UnconfirmedBatch(host.scheduler(), calls, replica.id(), outcome.getOffset(), counted);
-      count(absentAtIndex, outcome.getOffset(), plain::onCounted);
+      count(batch, absentAtIndex, outcome.getOffset(), plain::onCounted);
     }
   }
 
   /** The same for a batch that was stored at any earlier time, at the outcome's offset. */
-  void confirmEarlier(Reply outcome, Consumer<Reply> done) {
+  void confirmEarlier(Records batch, Reply outcome, Consumer<Reply> done) {
     if (Replies.isOk(outcome)) {
-      count(-1, outcome.getOffset(), answer(outcome, done));
+      count(batch, -1, outcome.getOffset(), answer(outcome, done));
     } else {
       done.accept(outcome);
     }
   }
 
-  private void count(long absentAtIndex, long offset, Consumer<Boolean> done) {
+  private void count(Records batch, long absentAtIndex, long offset, Consumer<Boolean> done) {
     int wanted = wanted();
     long index = replica.state().index();
+    long producer = batch.hasProducerId() ? batch.getProducerId() : NO_PRODUCER;
     copies.await(
         wanted,
         isSynced -> {
-          if (!isSynced || wanted == 0 || copies.areStoredAfter(absentAtIndex)) {
+          boolean isSure = copies.areStoredAfter(absentAtIndex) && !uncounted.hasAny(producer);
+          if (wanted == 0 || (isSynced && isSure)) {
             done.accept(isSynced);
+            return;
+          }
+          List<Long> offsets =
+              producer == NO_PRODUCER ? List.of(offset) : uncounted.add(producer, offset);
+          if (isSynced) {
+            host.stripes().onLoop(() -> askMembers(producer, offsets, index, wanted, done));
           } else {
-            host.stripes().onLoop(() -> askMembers(index, offset, wanted, done));
+            done.accept(false);
           }
         });
   }
 
   /** The barrier tells them that the entry has committed, so they have folded it when asked. */
-  private void askMembers(long index, long offset, int wanted, Consumer<Boolean> done) {
+  private void askMembers(
+      long producer, List<Long> offsets, long index, int wanted, Consumer<Boolean> done) {
     List<Integer> synced = members.stream().filter(it -> copies.syncedIndex(it) >= index).toList();
-    term.barrier(_ -> stores.count(replica.id(), synced, index, offset, wanted, done));
+    term.barrier(
+        _ -> {
+          var answers = new Gather();
+          var lacking = new HashSet<>(offsets);
+          for (long offset : offsets) {
+            Consumer<Boolean> note =
+                isStored -> {
+                  if (isStored) {
+                    lacking.remove(offset);
+                    uncounted.remove(producer, offset);
+                  }
+                };
+            stores.count(replica.id(), synced, index, offset, wanted, answers.part(note));
+          }
+          answers.then(() -> done.accept(lacking.isEmpty()));
+        });
   }
 
   private Consumer<Boolean> answer(Reply outcome, Consumer<Reply> done) {

@@ -17,6 +17,7 @@ import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
 import dev.baton.storage.simulated.MemoryDisk;
 import java.util.List;
 import java.util.stream.Stream;
@@ -156,7 +157,7 @@ class FullDiskStoriesTest extends Stories {
     scenario.drain(List.of(producer));
   }
 
-  /** It is no longer full, but too low to copy the batch that it has skipped. */
+  /** It is no longer full, but too low to copy the history that it has skipped. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norOnceItHasSomeRoomButStillLacksTheBatch(boolean leaderChanges) {
@@ -174,12 +175,24 @@ class FullDiskStoriesTest extends Stories {
     }
     scenario.runFor(3_000);
     assertThat(full.process().store().firstMissing(partition, 0)).isZero();
+    // It says no to such a question, and copies nothing.
+    Wires.Mend questions =
+        wires.alter(
+            (_, to, it) -> to == full.id() && it.hasHistoryRequest(),
+            it ->
+                it.toBuilder()
+                    .setHistoryRequest(
+                        it.getHistoryRequest().toBuilder().setStoredAsOfIndex(Long.MAX_VALUE))
+                    .build());
 
     assertThat(producer.send(0, leader())).map(Reply::getStatus).contains(Status.TOO_FEW_COPIES);
+    // librdkafka would take this one's acknowledgement for that of both.
+    assertThat(producer.send(1, leader())).map(Reply::getStatus).contains(Status.TOO_FEW_COPIES);
 
-    full.drive().heal();
-    awaitRelease();
-    assertThat(producer.send(0, leader())).map(Reply::getStatus).contains(Status.OK);
+    questions.mend();
+    producer.store(1);
+    assertThat(full.process().store().firstMissing(partition, 0))
+        .isEqualTo(bounds(leader()).orElseThrow().getOffset());
   }
 
   @Test
