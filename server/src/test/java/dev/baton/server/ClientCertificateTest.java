@@ -19,6 +19,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -114,6 +115,22 @@ class ClientCertificateTest {
       insist(() -> new MaintenanceClient(operator).blockUser("di", "main", true));
       awaitConnected("ann");
       assertThat(write(ann)).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void aConnectionEndsWithItsCertificate() throws Exception {
+    try (var ann = producer(as(issue(staff, "Ann,OU=apps")))) {
+      write(ann);
+      Identity brief = staff.issue("Bob,OU=apps", List.of("client.example"), Duration.ofSeconds(8));
+      try (var bob = producer(as(brief))) {
+        write(bob);
+
+        awaitConnected("ann");
+
+        assertThat(Instant.now()).isAfter(brief.certificate().getNotAfter().toInstant());
+        assertRefused(as(brief), SslAuthenticationException.class);
+      }
     }
   }
 

@@ -124,7 +124,7 @@ public final class AccessGate implements AutoCloseable {
     } else if (!lease.isHeld()) {
       cause = "this node has not reached the catalog within kafka.sasl.lease.ms";
     } else if (client.certificate() != null && !client.certificate().isTrusted()) {
-      cause = "its certificate is revoked, or no longer trusted";
+      cause = "its certificate has expired, is revoked, or is no longer trusted";
     } else if (!session.follow(mirror.catalog().access())) {
       cause = "the login of " + session.user() + ", or a right that it may have used, was revoked";
     } else {

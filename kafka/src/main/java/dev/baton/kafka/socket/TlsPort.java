@@ -12,7 +12,7 @@ public interface TlsPort {
   interface ClientCertificate {
     String user();
 
-    /** False once it is revoked, or its authority is no longer trusted. It is cheap to ask. */
+    /** False once it is revoked or expired, or its authority is not trusted. It is cheap to ask. */
     boolean isTrusted();
   }
 

@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509TrustManager;
 import org.slf4j.Logger;
@@ -75,6 +76,15 @@ public record Certificates(
           }
           return certificates;
         });
+  }
+
+  /** When the next of them expires after that time, or never. Both are epoch milliseconds. */
+  static long nextExpiryMs(Stream<X509Certificate> certificates, long afterMs) {
+    return certificates
+        .mapToLong(it -> it.getNotAfter().toInstant().toEpochMilli())
+        .filter(atMs -> atMs >= afterMs)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private static Certificates parse(TlsFiles files, Map<Path, String> texts) throws IOException {

@@ -113,10 +113,23 @@ public final class ClientTrust implements X509TrustManager {
     }
   }
 
+  /** Whether a handshake now would find a path to an authority on which nothing has expired. */
+  boolean isCurrent(X509Certificate[] chain) {
+    try {
+      checkSigned(chain, "UNKNOWN");
+      // A certificate that the file itself lists passes whatever its dates.
+      chain[0].checkValidity();
+      return true;
+    } catch (CertificateException _) {
+      return false;
+    }
+  }
+
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
     checkSigned(chain, authType);
+    chain[0].checkValidity();
     checkNotRevoked(chain);
     var _ = userOf(chain[0]);
   }

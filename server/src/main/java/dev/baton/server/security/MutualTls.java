@@ -66,6 +66,9 @@ public final class MutualTls implements TlsPort {
     private final String user;
     private ClientTrust passed;
 
+    /** It may begin in the past for a resumed session, whose handshake checks no dates. */
+    private long nextExpiryMs;
+
     Shown(SSLEngine engine, ClientTrust passed) {
       this.passed = passed;
       try {
@@ -74,6 +77,7 @@ public final class MutualTls implements TlsPort {
                 .map(X509Certificate.class::cast)
                 .toArray(X509Certificate[]::new);
         user = passed.userOf(chain[0]);
+        nextExpiryMs = Certificates.nextExpiryMs(Stream.of(chain), Long.MIN_VALUE);
       } catch (SSLPeerUnverifiedException | CertificateException e) {
         throw new IllegalStateException("a handshake has ended without a usable certificate", e);
       }
@@ -90,7 +94,16 @@ public final class MutualTls implements TlsPort {
       if (!latest.equals(passed) && latest.stillTrusts(chain, passed)) {
         passed = latest;
       }
-      return latest.equals(passed);
+      return latest.equals(passed) && !hasExpired();
+    }
+
+    /** A client may send certificates that its path does not need, and those may expire. */
+    private boolean hasExpired() {
+      long nowMs = System.currentTimeMillis();
+      if (nowMs > nextExpiryMs && passed.isCurrent(chain)) {
+        nextExpiryMs = Certificates.nextExpiryMs(Stream.of(chain), nowMs);
+      }
+      return nowMs > nextExpiryMs;
     }
   }
 }

@@ -15,15 +15,24 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
 import org.slf4j.LoggerFactory;
 
 /** TLS on one port. A connection keeps the certificates that were current when it opened. */
 public final class Tls implements Encryption, TlsPort {
   /** A connection is often closed because it is stuck, so its close_notify cannot be waited for. */
   private static final long CLOSE_NOTIFY_MS = 100;
+
+  private static final String EXPIRED =
+      "a certificate with which the connection began has expired, so the peer must dial again";
 
   private final Port port;
   private final Supplier<Certificates> certificates;
@@ -39,7 +48,37 @@ public final class Tls implements Encryption, TlsPort {
     Certificates current = certificates.get();
     SslContext context = port == Port.PEER ? current.peerServer() : current.server();
     String host = ((InetSocketAddress) channel.remoteAddress()).getHostString();
-    add(channel, context.newHandler(channel.alloc()), onThisPort(host));
+    SslHandler handler = context.newHandler(channel.alloc());
+    add(channel, handler, onThisPort(host));
+    if (port == Port.PEER) {
+      handler
+          .handshakeFuture()
+          .addListener(
+              handshake -> {
+                if (handshake.isSuccess()) {
+                  breakAtExpiry(channel, handler.engine().getSession(), current.own());
+                }
+              });
+    }
+  }
+
+  /**
+   * A peer with a renewed certificate dials again at once. The connection ends as a broken one, and
+   * only from this side, as a dialler's close would pass for its crash and start elections.
+   */
+  private static void breakAtExpiry(Channel channel, SSLSession session, X509Certificate own)
+      throws SSLException {
+    List<X509Certificate> chain =
+        Stream.of(session.getPeerCertificates()).map(X509Certificate.class::cast).toList();
+    long nowMs = System.currentTimeMillis();
+    // The handshake of a resumed session checks no dates.
+    long endMs =
+        Math.min(
+            Certificates.nextExpiryMs(Stream.of(own, chain.getFirst()), Long.MIN_VALUE),
+            Certificates.nextExpiryMs(chain.stream(), nowMs));
+    Runnable end = () -> channel.pipeline().fireExceptionCaught(new SSLException(EXPIRED));
+    Future<?> timer = channel.eventLoop().schedule(end, endMs - nowMs, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
   @Override
