@@ -244,7 +244,7 @@ final class RunningNode implements AutoCloseable {
             security.on(Port.PEER),
             node::receive,
             node::stillReceiving,
-            peer -> connectionLost(node, peer),
+            (peer, isDirect) -> connectionLost(node, peer, isDirect),
             new TransferServer(loop, transferLoop.next(), node::serve)::adopt);
     awaitBound("peer.listen", peerAddress, listener.bind(peerAddress));
     var subject =
@@ -274,12 +274,16 @@ final class RunningNode implements AutoCloseable {
         config.admin().advertise());
   }
 
-  private void connectionLost(Node node, Member peer) {
+  /** Any close starts a failover, but only one that its own machine has sent shows a crash. */
+  private void connectionLost(Node node, Member peer, boolean isDirect) {
     node.connectionLost(peer);
-    var probe =
-        new LivenessProbe(loop, security.on(Port.ADMIN), node.broker().self().getAdminAddress());
-    node.expectedPeer(peer.getNode())
-        .ifPresent(info -> probe.ifRunning(info, () -> loop.guard(() -> node.stillRuns(peer))));
+    NodeInfo expected = node.expectedPeer(peer.getNode()).orElse(null);
+    if (expected != null && isDirect) {
+      new LivenessProbe(loop, security.on(Port.ADMIN), node.broker().self().getAdminAddress())
+          .ifRunning(expected, () -> loop.guard(() -> node.mayStillRun(peer)));
+    } else if (expected != null) {
+      node.mayStillRun(peer);
+    }
   }
 
   private Node recover(Recovery recovery) throws IOException {

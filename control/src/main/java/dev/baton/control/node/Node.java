@@ -381,9 +381,9 @@ public final class Node {
     host.peers().connectionLost(peer);
   }
 
-  /** That close was not the end of its process. */
-  public void stillRuns(Member peer) {
-    host.peers().stillRuns(peer);
+  /** That close need not have been the end of its process. */
+  public void mayStillRun(Member peer) {
+    host.peers().mayStillRun(peer);
     if (!host.directory().isUp(peer.getNode())) {
       calls.onReset(peer.getNode());
     }

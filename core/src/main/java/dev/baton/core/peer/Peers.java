@@ -308,8 +308,8 @@ public final class Peers {
     }
   }
 
-  /** The incarnation has outlived the close of its connection, and so is only silent. */
-  public void stillRuns(Member peer) {
+  /** The incarnation may have outlived the close of its connection, and so is only silent. */
+  public void mayStillRun(Member peer) {
     Link link = directory.link(peer.getNode());
     if (link != null && peer.equals(link.peer)) {
       link.closed = false;

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches without sequence numbers, between an old leader and a new one whose link fails. */
 class PlainBatchesTest {
@@ -117,25 +116,14 @@ class PlainBatchesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norIsACloseOfAllItsConnectionsIfItIsSeenToRun(boolean runs) {
+  void norIsACloseOfAllItsConnectionsIfItMayStillRun(boolean runs) {
     closeAllConnectionsOfTheLeaderUnderABatch();
     if (runs) {
-      old.host.peers().stillRuns(fresh.host.self());
+      old.host.peers().mayStillRun(fresh.host.self());
     }
     realm.scheduler.runFor(5_000);
 
     assertThat(answers).hasSize(runs ? 0 : 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "With no answer at its admin address, the others see just what a crash shows",
-      withExceptions = AssertionError.class)
-  void norIfItRunsUnseen() {
-    closeAllConnectionsOfTheLeaderUnderABatch();
-    realm.scheduler.runFor(5_000);
-
-    assertThat(answers).isEmpty();
   }
 
   @Test

@@ -7,12 +7,18 @@ import dev.baton.server.net.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Opens a peer connection: each end shows that it knows the realm's secret, without sending it.
  *
  * <pre>
- * both      hello: "BATN", lowest version (2 bytes), highest version (2), random challenge (32)
+ * both      hello: "BATN", lowest version (2 bytes), highest version (2), random challenge (24),
+ *           hash of the connection's two addresses as this end sees them (8)
  * dialer    proof: HMAC-SHA256 of its role, the dialer's hello and the listener's hello
  * listener  its own proof under the same secret, or zeros if the dialer's was wrong
  * </pre>
@@ -28,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * A dialer that wants transfers says "BATH". It goes first, so a stranger who connects gets nothing
  * to test guesses against. The role keeps a proof from being reflected. On success the handler
  * removes itself and fires {@link Authenticated}. On failure it fires a {@link PeerException}.
+ *
+ * <p>Releases before 0.9.0 send random bytes in place of the hash, and so never count as direct.
  */
 final class Handshake extends ByteToMessageDecoder {
   enum Role {
@@ -54,7 +63,10 @@ final class Handshake extends ByteToMessageDecoder {
     }
   }
 
-  record Authenticated(Purpose purpose) {}
+  /**
+   * A connection is direct if both ends see the same addresses and ports, as with no proxy or NAT.
+   */
+  record Authenticated(Purpose purpose, boolean isDirect) {}
 
   /** The versions of the peer protocol that a build speaks. */
   record Versions(int lowest, int highest) {
@@ -72,6 +84,7 @@ final class Handshake extends ByteToMessageDecoder {
 
   static final int HELLO_BYTES = 40;
   static final int PROOF_BYTES = 32;
+  private static final int ADDRESSES_AT = HELLO_BYTES - Long.BYTES;
   private static final SecureRandom CHALLENGES = new SecureRandom();
 
   private final Role role;
@@ -110,6 +123,7 @@ final class Handshake extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     timeout = Sockets.closeAfter(context.channel(), role.timeoutMs);
+    ByteBuffer.wrap(ownHello).putLong(ADDRESSES_AT, hashOfAddresses(context.channel()));
     send(context, ownHello);
     context.fireChannelActive();
   }
@@ -178,8 +192,24 @@ final class Handshake extends ByteToMessageDecoder {
     if (shared == null) {
       throw new PeerException("its secret differs from the one in this node's secret.file");
     }
-    context.fireUserEventTriggered(new Authenticated(purpose));
+    boolean isDirect =
+        Arrays.equals(ownHello, ADDRESSES_AT, HELLO_BYTES, otherHello, ADDRESSES_AT, HELLO_BYTES);
+    context.fireUserEventTriggered(new Authenticated(purpose, isDirect));
     context.pipeline().remove(this);
+  }
+
+  private long hashOfAddresses(Channel channel) {
+    String local = nameOf(channel.localAddress());
+    String remote = nameOf(channel.remoteAddress());
+    String dialerFirst = role == Role.DIALER ? local + " " + remote : remote + " " + local;
+    return UUID.nameUUIDFromBytes(dialerFirst.getBytes(US_ASCII)).getLeastSignificantBits();
+  }
+
+  /** With no host name or IPv6 scope, which only one end may know. */
+  private static String nameOf(SocketAddress address) {
+    return address instanceof InetSocketAddress socket
+        ? NetUtil.toAddressString(socket.getAddress()) + ":" + socket.getPort()
+        : "";
   }
 
   private byte[] proof(Secret.Key key, Role prover, byte[] otherHello) {

@@ -21,8 +21,8 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 
 /**
- * Asks at a peer's admin address whether its process runs. On the peer connections themselves, a
- * proxy that closes them looks just like a crash.
+ * Asks at a peer's admin address whether its process runs. A transparent proxy keeps a connection's
+ * addresses and ports, so the {@link Handshake} misses it, and its close looks just like a crash.
  */
 public final class LivenessProbe {
   private static final int TIMEOUT_MS = 1_000;

@@ -29,6 +29,12 @@ import org.slf4j.LoggerFactory;
  * Connections for transfers are passed on.
  */
 public final class PeerListener {
+  /** Hears that a peer's newest connection was closed in order. */
+  public interface Closes {
+    /** If it was direct, the peer's own machine has closed it. Otherwise a proxy may have. */
+    void onClosed(Member peer, boolean isDirect);
+  }
+
   /** Enough for every node of a large realm to dial at once. */
   private static final int MAX_HANDSHAKES = 2_048;
 
@@ -37,7 +43,7 @@ public final class PeerListener {
   private final Encryption encryption;
   private final Consumer<EncodedEnvelope> receive;
   private final Consumer<Member> stillReceiving;
-  private final Consumer<Member> connectionLost;
+  private final Closes closes;
   private final Consumer<Channel> transfers;
   private final EnvelopeCodec codec = new EnvelopeCodec();
   private final RateLimitedLog warnings =
@@ -52,7 +58,7 @@ public final class PeerListener {
       Encryption encryption,
       Consumer<EncodedEnvelope> receive,
       Consumer<Member> stillReceiving,
-      Consumer<Member> connectionLost,
+      Closes closes,
       Consumer<Channel> transfers) {
     this.transfers = transfers;
     this.loop = loop;
@@ -60,7 +66,7 @@ public final class PeerListener {
     this.encryption = encryption;
     this.receive = receive;
     this.stillReceiving = stillReceiving;
-    this.connectionLost = connectionLost;
+    this.closes = closes;
   }
 
   /** The port stays open until the loop ends. */
@@ -89,6 +95,7 @@ public final class PeerListener {
     private final long number;
     private final String remoteHost;
     private @Nullable Member sender;
+    private boolean isDirect;
 
     Connection(long number, String remoteHost) {
       this.number = number;
@@ -100,7 +107,9 @@ public final class PeerListener {
       Member from = sender;
       if (event instanceof FrameDecoder.Progress && from != null) {
         loop.guard(() -> stillReceiving.accept(from));
-      } else if (event instanceof Handshake.Authenticated(Handshake.Purpose purpose)) {
+      } else if (event
+          instanceof Handshake.Authenticated(Handshake.Purpose purpose, boolean direct)) {
+        isDirect = direct;
         unauthenticated.remove(this);
         if (purpose == Handshake.Purpose.TRANSFERS) {
           context.pipeline().remove(this).remove(FrameDecoder.class);
@@ -126,7 +135,7 @@ public final class PeerListener {
       unauthenticated.remove(this);
       Member lost = sender;
       if (lost != null && newest.remove(lost, this) && !loop.isShuttingDown()) {
-        loop.guard(() -> connectionLost.accept(lost));
+        loop.guard(() -> closes.onClosed(lost, isDirect));
       }
     }
 

@@ -24,8 +24,8 @@ class HandshakeTest {
 
     converse(dialer, listener);
 
-    assertThat(dialer.outcome).isEqualTo("Authenticated[purpose=LINK]");
-    assertThat(listener.outcome).isEqualTo("Authenticated[purpose=LINK]");
+    assertThat(dialer.outcome).isEqualTo("Authenticated[purpose=LINK, isDirect=true]");
+    assertThat(listener.outcome).isEqualTo("Authenticated[purpose=LINK, isDirect=true]");
     assertThat(dialer.said() + listener.said()).doesNotContain(SECRET);
   }
 

@@ -5,29 +5,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
 import dev.baton.server.Loopback;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import dev.baton.server.security.Authority;
+import dev.baton.server.security.Authority.Identity;
 import dev.baton.server.security.Certificates;
 import dev.baton.server.security.TestFiles;
 import dev.baton.server.security.Tls;
 import dev.baton.server.security.TlsChangeover;
 import dev.baton.server.security.TlsChangeover.Step;
 import dev.baton.server.security.TlsFiles;
+import io.netty.channel.Channel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mutual TLS between nodes, all of which know the realm's secret. */
 class PeerTlsTest {
@@ -37,6 +45,7 @@ class PeerTlsTest {
   private final ProtocolLoop loop = new ProtocolLoop(fatal::add);
   private final Secret secret = new Secret(Loopback.SECRET);
   private final BlockingQueue<Envelope> received = new LinkedBlockingQueue<>();
+  private final List<Member> lost = new CopyOnWriteArrayList<>();
 
   @TempDir Path dir;
   private Authority ours;
@@ -73,6 +82,29 @@ class PeerTlsTest {
     assertThat(connects(tls(ours, HERE), tls(theirs, HERE))).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConnectionEndsWithEitherCertificateAndShowsNoCrash(boolean isDiallers) throws Exception {
+    Tls lasting = tls(ours, HERE);
+    Identity identity = ours.issue("brief", List.of(HERE), Duration.ofSeconds(5));
+    var brief =
+        new Tls(
+            TlsFiles.Port.PEER,
+            Certificates.watch(TestFiles.write(dir, identity, ours), List.of(HERE)));
+    Channel link =
+        dialer(isDiallers ? brief : lasting).dial(listen(isDiallers ? lasting : brief)).get();
+    var envelope = EncodedEnvelope.of(EnvelopeCodecTest.carrying(1));
+    link.writeAndFlush(new EnvelopeCodec().encode(envelope, link.alloc())).sync();
+    Loopback.next(received);
+
+    assertThat(link.closeFuture().await(20, TimeUnit.SECONDS)).isTrue();
+
+    assertThat(Instant.now())
+        .isAfter(identity.certificate().getNotAfter().toInstant().minusSeconds(1));
+    loop.submit(() -> {}).sync();
+    assertThat(lost).isEmpty();
+  }
+
   @Test
   void theListenerMustBeTheHostThatWasDialled() throws Exception {
     assertThat(connects(tls(ours, HERE), tls(ours, "127.0.0.2"))).isFalse();
@@ -102,9 +134,11 @@ class PeerTlsTest {
   }
 
   private boolean connects(Encryption dialling, Encryption listening) throws InterruptedException {
-    var dialer =
-        new Dialer(loop, Handshake.Purpose.LINK, secret, dialling, Optional.empty(), loop::fail);
-    return dialer.dial(listen(listening)).await().isSuccess();
+    return dialer(dialling).dial(listen(listening)).await().isSuccess();
+  }
+
+  private Dialer dialer(Encryption tls) {
+    return new Dialer(loop, Handshake.Purpose.LINK, secret, tls, Optional.empty(), loop::fail);
   }
 
   private String listen(Encryption encryption) {
@@ -115,7 +149,7 @@ class PeerTlsTest {
             encryption,
             lent -> received.add(lent.parse()),
             _ -> {},
-            _ -> {},
+            (peer, _) -> lost.add(peer),
             channel -> {
               var _ = channel.close();
             });

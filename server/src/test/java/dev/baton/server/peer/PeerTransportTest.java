@@ -25,12 +25,14 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -49,6 +51,7 @@ class PeerTransportTest {
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   private final BlockingQueue<Envelope> received = new LinkedBlockingQueue<>();
   private final BlockingQueue<Member> lost = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Member> lostAtProxy = new LinkedBlockingQueue<>();
   private final BlockingQueue<Member> receiving = new LinkedBlockingQueue<>();
   private final List<ProtocolLoop> loops = new ArrayList<>();
 
@@ -183,6 +186,30 @@ class PeerTransportTest {
   }
 
   @Test
+  void aProxysOrderlyCloseIsNotTakenForThePeers() throws Exception {
+    int port = listen(newLoop(), 0, received::add);
+    try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      new Sender(Optional.empty()).send(proxy.getLocalPort(), FROM_ANN);
+      try (Socket near = proxy.accept();
+          var far = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        relay(near, far);
+        relay(far, near);
+        next(received);
+
+        far.shutdownOutput();
+
+        assertThat(next(lostAtProxy)).isEqualTo(ANN);
+        assertThat(lost).isEmpty();
+      }
+    }
+  }
+
+  private static void relay(Socket from, Socket to) {
+    Thread.startVirtualThread(
+        new FutureTask<>(() -> from.getInputStream().transferTo(to.getOutputStream())));
+  }
+
+  @Test
   void aListenerThatStopsReadingCostsABoundedBacklog() throws InterruptedException {
     var listenerLoop = newLoop();
     int port = listen(listenerLoop, 0, received::add);
@@ -271,7 +298,7 @@ class PeerTransportTest {
             Encryption.NONE,
             lent -> receive.accept(lent.parse()),
             receiving::add,
-            lost::add,
+            (peer, isDirect) -> (isDirect ? lost : lostAtProxy).add(peer),
             channel -> {
               var _ = channel.close();
             });

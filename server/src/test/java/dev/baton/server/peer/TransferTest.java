@@ -190,7 +190,7 @@ class TransferTest {
             encryption,
             _ -> {},
             _ -> {},
-            _ -> {},
+            (_, _) -> {},
             channel -> {
               accepted.add(channel);
               server.adopt(channel);
