@@ -20,6 +20,23 @@ between two clusters goes. So if a whole cluster is killed just after a handoff,
 If it answers, it counts as silent. With real nodes behind such proxies, one of two cuts of 4 s called a forwarded batch unknown before that, and neither did after it.
 Each crash now costs every peer one refused connection.
 
-**What remains.** The same cut, if that address gives no answer within 500 ms, or is another machine's loopback. Nothing then tells it from a crash.
+**If that address is behind the proxy too**, nothing answered, and the cut still passed for a crash. So a close now has to prove itself. Each end of the handshake sends a hash of the connection's
+two addresses and ports. If they agree, no proxy ended the connection, and the close came from the peer's own machine. Any other close starts the failover as before, but the node counts as silent until it is back or has a new incarnation.
 
-**Tests.** `PeerTransportTest.aConnectionThatIsResetDoesNot`, and in `PlainBatchesTest`, `andAcrossACutAtAProxyThatClosesItsConnectionsInOrder`, `aCloseIsNoCrashWhileAnotherMemberReachesTheLeader` and `norIsACloseOfAllItsConnectionsIfItIsSeenToRun`. `LivenessProbeTest` has the question. `norIfItRunsUnseen` is expected to fail.
+Three real nodes, with raw writers that retry through a node that must forward. Each figure is from three faults.
+
+| | Before | After |
+|---|---|---|
+| Proxies close and stay away for 4 s: messages stored twice | 6 | 0 |
+| The same: longest wait without idempotence | 0.65 s | 4.2 s |
+| `kill -9`, no proxy: with idempotence, and without | 0.22 s, 0.69 s | 0.14 s, 0.70 s |
+| `kill -9` behind proxies: the same | 0.12 s, 0.71 s | 0.13 s, **10.2 s** |
+
+**Rejected.** Waiting after every close, which would cost each crash those 10 s. And taking a refused connection for proof, as a proxy that has gone refuses too.
+
+**Cost.** The last row. NAT between nodes, and a peer that runs an earlier release, count as a proxy.
+
+**What remains.** A transparent proxy that keeps all four of those numbers, closes all of one node's connections and no other's, and hides its admin address as well.
+
+**Tests.** In `PeerTransportTest`, `aConnectionThatIsResetDoesNot` and `aProxysOrderlyCloseIsNotTakenForThePeers`. In `PlainBatchesTest`, `andAcrossACutAtAProxyThatClosesItsConnectionsInOrder`,
+`aCloseIsNoCrashWhileAnotherMemberReachesTheLeader` and `norIsACloseOfAllItsConnectionsIfItMayStillRun`. `LivenessProbeTest` has the question.
