@@ -6,6 +6,7 @@ import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.Digests;
 import dev.baton.core.proto.KafkaBatch;
+import dev.baton.kafka.produce.Fingerprint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.apache.kafka.common.errors.UnsupportedForMessageFormatException;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 
-/** Puts the batches of a fetch into the form that the log takes. It reads only their headers. */
+/** Puts the batches of a fetch into the form that the log takes. */
 final class KafkaBatches {
   private static final long MAX_BATCH_BYTES = BatchLimit.of(Runtime.getRuntime().maxMemory());
 
@@ -27,6 +28,29 @@ final class KafkaBatches {
     var batches = new ArrayList<KafkaBatch>();
     records.batches().forEach(batch -> batches.add(of(batch)));
     return batches;
+  }
+
+  /**
+   * The same for the batches of a cut. Kafka refuses those that it has stored and not yet
+   * acknowledged, and kafkajs may then send other records under their sequences. Without their
+   * fingerprints, those would pass for retries. It expands them, which history cannot afford.
+   */
+  static List<KafkaBatch> withFingerprints(Records records) {
+    var batches = new ArrayList<KafkaBatch>();
+    records.batches().forEach(batch -> batches.add(withFingerprint(of(batch), batch)));
+    return batches;
+  }
+
+  private static KafkaBatch withFingerprint(KafkaBatch copy, RecordBatch batch) {
+    if (!copy.hasProducerId() || copy.getHasHoles() || batch.isControlBatch()) {
+      return copy;
+    }
+    try {
+      long maxRecordBytes = Math.min(MAX_BATCH_BYTES, BatchLimit.MAX_BYTES);
+      return copy.toBuilder().setFingerprint(Fingerprint.of(batch, maxRecordBytes)).build();
+    } catch (RuntimeException _) {
+      return copy; // Kafka has it, so it must be copied. Its retry is then known by its sequence.
+    }
   }
 
   private static KafkaBatch of(RecordBatch batch) {

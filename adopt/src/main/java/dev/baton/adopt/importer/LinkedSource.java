@@ -46,6 +46,7 @@ import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeGroupsRequest;
@@ -196,7 +197,7 @@ final class LinkedSource implements KafkaSource {
     }
     CompletableFuture<List<Fetched>> answer =
         send(link, broker, new FetchRequest.SimpleBuilder(request))
-            .thenApply(it -> inOrder(wanted, (FetchResponseData) it));
+            .thenApply(it -> inOrder(role, wanted, (FetchResponseData) it));
     onLoop(
         answer,
         got -> {
@@ -381,7 +382,7 @@ final class LinkedSource implements KafkaSource {
     onLoop(cluster.setIsr(seen, isr), epoch -> done.accept(epoch.isPresent()));
   }
 
-  private List<Fetched> inOrder(List<Wanted> wanted, FetchResponseData answer) {
+  private List<Fetched> inOrder(Role role, List<Wanted> wanted, FetchResponseData answer) {
     var parts = new HashMap<Map.Entry<Uuid, Integer>, FetchResponseData.PartitionData>();
     for (var topic : answer.responses()) {
       topic
@@ -389,11 +390,16 @@ final class LinkedSource implements KafkaSource {
           .forEach(it -> parts.put(Map.entry(topic.topicId(), it.partitionIndex()), it));
     }
     return wanted.stream()
-        .map(it -> read(it, parts.get(Map.entry(it.partition().topicId(), it.partition().index()))))
+        .map(
+            it ->
+                read(
+                    role,
+                    it,
+                    parts.get(Map.entry(it.partition().topicId(), it.partition().index()))))
         .toList();
   }
 
-  private Fetched read(Wanted wanted, FetchResponseData.@Nullable PartitionData part) {
+  private Fetched read(Role role, Wanted wanted, FetchResponseData.@Nullable PartitionData part) {
     KafkaPartition partition = wanted.partition();
     if (part == null) {
       return Refusal.TRY_AGAIN;
@@ -404,7 +410,9 @@ final class LinkedSource implements KafkaSource {
     }
     try {
       Errors.forCode(part.errorCode()).maybeThrow();
-      List<KafkaBatch> batches = KafkaBatches.of(FetchResponse.recordsOrFail(part));
+      Records records = FetchResponse.recordsOrFail(part);
+      List<KafkaBatch> batches =
+          role == Role.CONSUMER ? KafkaBatches.of(records) : KafkaBatches.withFingerprints(records);
       // Kafka leaves a large batch out of an answer that has another partition's records.
       if (!batches.isEmpty() || wanted.offset() >= part.highWatermark()) {
         complaints.remove(partition.name());

@@ -69,6 +69,9 @@ public final class FeatureLevel {
   /** The catalog has a copy of each cluster's blocked users. */
   public static final int LASTING_BLOCKS = 11;
 
+  /** The batches of an adoption's cut carry their fingerprints. */
+  public static final int IMPORTED_FINGERPRINTS = 11;
+
   public static final int LATEST = 11;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

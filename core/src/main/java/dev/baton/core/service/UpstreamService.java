@@ -231,6 +231,9 @@ final class UpstreamService implements Service {
     } else {
       batches.clearProducersAsOf();
     }
+    if (host.directory().nodeState().getFeatureLevel() < FeatureLevel.IMPORTED_FINGERPRINTS) {
+      batches.getBatchesBuilderList().forEach(KafkaBatch.Builder::clearFingerprint);
+    }
   }
 
   private int featureLevel() {

@@ -195,6 +195,7 @@ final class ImportFold {
               batch.getProducerEpoch(),
               batch.getFirstSequence(),
               batch.getCount(),
+              batch.getFingerprint(),
               batch.getBaseOffset());
     }
   }

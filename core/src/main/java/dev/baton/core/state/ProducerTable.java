@@ -263,14 +263,14 @@ public final class ProducerTable {
    * Makes a batch that Apache Kafka has stored known to its retries. Kafka has judged it already,
    * and its cleaner leaves gaps in the sequences, so nothing is checked.
    */
-  void noteImported(long id, int epoch, int first, int count, long offset) {
+  void noteImported(long id, int epoch, int first, int count, int fingerprint, long offset) {
     leaveLegacyRules();
     byte[] row = rows.getOrDefault(id, Sequences.NO_ROW);
     Sequences known =
         row.length == 0 || Sequences.of(row).epoch() != epoch
             ? Sequences.startingAt(epoch, 0)
             : Sequences.of(row);
-    known.skipStoredTo(first).add(offset, count, 0, 0, week, (int) (steadyMs / 1000));
+    known.skipStoredTo(first).add(offset, count, fingerprint, 0, week, (int) (steadyMs / 1000));
     rows.put(id, known.pack(row));
     refusals.onStored(id, epoch, known.next());
   }
@@ -282,7 +282,7 @@ public final class ProducerTable {
         || Sequences.of(row).epoch() < epoch
         || (Sequences.of(row).epoch() == epoch
             && Sequences.precedes(Sequences.of(row).next(), nextSequence))) {
-      noteImported(id, epoch, nextSequence, 0, DataContent.NO_OFFSET);
+      noteImported(id, epoch, nextSequence, 0, 0, DataContent.NO_OFFSET);
     }
   }
 

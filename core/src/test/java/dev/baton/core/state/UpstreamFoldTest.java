@@ -129,6 +129,14 @@ class UpstreamFoldTest {
   }
 
   @Test
+  void otherRecordsUnderTheSequencesOfABatchOfTheCutAreNoRetry() {
+    adopt(from(0, sequenced(0, 2, 40).setFingerprint(5), sequenced(2, 3, 42).setFingerprint(6)));
+
+    assertThat(produce(40, 2).getStatus()).isEqualTo(Status.OK);
+    assertThat(produce(42, 3).getStatus()).isEqualTo(Status.OUT_OF_SEQUENCE);
+  }
+
+  @Test
   void aProducerWhoseBatchesHaveExpiredGoesOnAtItsSequence() {
     var known = KafkaProducer.newBuilder().setId(PRODUCER).setNextSequence(30);
     adopt(from(9).setLogStartOffset(9).addProducers(known));

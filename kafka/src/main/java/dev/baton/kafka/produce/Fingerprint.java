@@ -14,14 +14,21 @@ import org.jspecify.annotations.Nullable;
  * <p>Fingerprints are stored, so this must never change: the CRC32C of each record's key and then
  * its value, each after the low byte of its length, which is -1 for null.
  */
-final class Fingerprint {
+public final class Fingerprint {
   private final CRC32C crc = new CRC32C();
+
+  Fingerprint() {}
 
   /** Expands one record at a time, as the whole may be larger than the heap. */
   static int of(RecordBatch batch) {
+    return of(batch, Long.MAX_VALUE);
+  }
+
+  /** See {@link StoredRecords#next(long)}. */
+  public static int of(RecordBatch batch, long maxRecordBytes) {
     var fingerprint = new Fingerprint();
     try (var records = new StoredRecords(batch)) {
-      while (records.next()) {
+      while (records.next(maxRecordBytes)) {
         fingerprint.add(records.key());
         fingerprint.add(records.value());
       }

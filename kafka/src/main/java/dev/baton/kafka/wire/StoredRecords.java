@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -55,6 +56,11 @@ public final class StoredRecords implements AutoCloseable {
 
   /** Moves to the next record, if there is one. That overwrites the last one's bytes. */
   public boolean next() {
+    return next(Long.MAX_VALUE);
+  }
+
+  /** Throws {@link RecordTooLargeException} rather than expand a record of more bytes. */
+  public boolean next(long maxBytes) {
     if (unread == 0) {
       return false;
     }
@@ -62,6 +68,9 @@ public final class StoredRecords implements AutoCloseable {
     expand(MAX_LENGTH_BYTES);
     int start = window.position();
     int bodyBytes = ByteUtils.readVarint(window);
+    if (bodyBytes > maxBytes) {
+      throw new RecordTooLargeException("A record expands to " + bodyBytes + " bytes");
+    }
     int lengthBytes = window.position() - start;
     window.position(start);
     expand(lengthBytes + bodyBytes);

@@ -201,6 +201,31 @@ class AdoptionStoriesTest extends Stories {
     assertThat(ProducerRanges.cover(resuming, after, 0)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, OK", "11, OUT_OF_SEQUENCE"})
+  void fingerprintsAreImportedOnlyOnceEveryNodeFoldsThem(int level, Status ofOtherRecords) {
+    startAt(level, Map.of());
+    Entry.Builder other = batch();
+    other.getRecordsBuilder().setProducerId(7).setFingerprint(2);
+    step(
+        partition,
+        it ->
+            it.getImportBuilder()
+                .setEpoch(EPOCH)
+                .setFromOffset(1)
+                .addBatchesBuilder()
+                .setBaseOffset(1)
+                .setCount(1)
+                .setPayload(other.getRecords().getPayload())
+                .setChecksum(other.getRecords().getChecksum())
+                .setProducerId(7)
+                .setFingerprint(1));
+    adopt();
+    lease(60_000);
+
+    assertThat(call(partition, other).getStatus()).isEqualTo(ofOtherRecords);
+  }
+
   @Test
   void aGapPutsACopyInDoubtHoweverLongTombstonesLast() {
     Reply position =
