@@ -24,12 +24,20 @@ records, and the usual rules store it once. The real producer then goes on as af
 reads their names from the store, once a term, when a batch may be such a retry (`UnnotedRests`). A search by the batch's time was rejected: kafkajs stamps a retry
 anew. So was a search for each batch: every new producer's first one would read the whole range.
 
-**In a lent epoch.** kafkajs's retry was thought to miss its rest, as a name has the epoch. By the code it does not: each try begins at epoch 0. But a story showed that
-any of its other batches was doubled. The store says epoch 0, so the recovery took them for stale and did not note them. It now notes them in the log's epoch
-(`RecoveredState.noteSequences`). An epoch that was lent only in the lost part of the log is still unknown.
+**Behind more than 100,000, or 256 MiB.** That search gave up there, and the batch then passed for new. Now it never gives up. The leader still keeps 100,000 names. If there are more,
+it reads the range again for a producer whose batch has an unknown name, until one of its batches is proved new. Refusing such a batch was weighed: nothing tells it from the first batch of a
+new producer, so those would be refused for as long as the records are kept. The cost is a wait: once in a term, or beyond 100,000 rests once for each producer, a batch with scheduled
+messages waits while all that only a store had is read.
 
-**What is left.** A retry still doubles a rest that a release before level 5 built, or one behind about 100,000 others or 256 MiB. So it does under a leader of an
-earlier release. These were tried on paper:
+**Behind 10,000 plain batches.** A recovery noted only the last 10,000, so a busy producer pushed out a quiet one's. It now also notes the last five of each earlier producer, for up to
+50,000 of them (`StoredSequences`).
+
+**In a lent epoch.** kafkajs's retry was thought to miss its rest, as a name has the epoch. By the code it does not: each try begins at epoch 0. But a story showed that
+any of its other batches was doubled. The store says epoch 0, so the recovery took them for stale or forgotten, and did not note them. It now notes them in the log's epoch, or if the log
+has forgotten the producer, in the first that a node would lend. An epoch that only the lost part of the log knew of was wrongly thought to be a third case: the retry begins at the epoch that the log has, and meets its batch there.
+
+**What is left.** A retry still doubles a rest that a release before level 5 built. Such a node cannot run beside this build, so the producer would have to retry through a stop of every node, a change of build and a recovery.
+Refusing it where unproven would refuse every scheduled batch on a partition whose kept records include one without idempotence. These were tried on paper too:
 
 | Idea | Fault |
 |---|---|
@@ -38,4 +46,5 @@ earlier release. These were tried on paper:
 | Leave the epoch out of the name | A new batch with the same records, at the same sequence of a later epoch, would lose its rest |
 
 **Tests.** `RecoveryStoriesTest.aRetryAddsOnlyWhatTheStoreLacksOfABatchWithScheduledMessages`, and `ScheduledTest` for the name.
-`andBehindMoreThanARecoveryNotes` covers the search, and `aRetryInALentEpochIsKnownThoughOnlyTheStoreHasItsBatch` the epoch. `aRestThatAnEarlierReleaseBuiltIsNotStoredAgain` is expected to fail. So is `andThoughTheEpochWasLentForThatBatch`.
+`andBehindMoreThanARecoveryNotes` and `andBehindMoreThanALeaderKeeps` cover the search, `aQuietProducersBatchIsKnownBehindManyOfABusyOne` the plain batches, and
+`aRetryInALentEpochIsKnownThoughOnlyTheStoreHasItsBatch` and the two after it the epoch. `aRestThatAnEarlierReleaseBuiltIsNotStoredAgain` is expected to fail.

@@ -14,17 +14,13 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Leg;
-import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.ScheduleLane;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Upstream;
-import dev.baton.core.state.DataContent;
 import dev.baton.core.state.PartitionState;
-import java.util.HashMap;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -97,33 +93,16 @@ public final class RecoveredState {
       return recovery.goOnFrom(folded.snapshot().toBuilder()).build();
     }
     long logEnd = folded.data().records().nextOffset();
-    noteSequences(stored.sequences(), folded.data());
+    stored.sequences().applyTo(folded.data());
     stored.deliveries().applyTo(folded.data());
     Snapshot.Builder kept = folded.snapshot().toBuilder();
     append(stored.chunks(), kept.getDataBuilder(), logEnd);
     Snapshot.Builder next = recovery.goOnFrom(kept);
-    if (stored.notedFrom() > logEnd) {
+    if (stored.sequences().notedFrom() > logEnd) {
       Gap.Builder gap = next.getDataBuilder().getGapsBuilderList().getLast();
-      gap.setUnnotedFrom(logEnd).setUnnotedTo(stored.notedFrom());
+      gap.setUnnotedFrom(logEnd).setUnnotedTo(stored.sequences().notedFrom());
     }
     return next.build();
-  }
-
-  /**
-   * No batch is stored in an earlier epoch than the log has for its producer. One that says so was
-   * lent that epoch by a node, which leaves its bytes as they were.
-   */
-  private static void noteSequences(SortedMap<Long, Records> stored, DataContent data) {
-    var epochs = new HashMap<Long, Integer>();
-    data.producers().positions().forEach(it -> epochs.put(it.id(), it.epoch()));
-    stored.forEach(
-        (offset, sent) -> {
-          int epoch =
-              sent.getProducerEpoch() == 0
-                  ? epochs.getOrDefault(sent.getProducerId(), 0)
-                  : sent.getProducerEpoch();
-          data.noteStored(sent.toBuilder().setProducerEpoch(epoch).build(), offset);
-        });
   }
 
   /** The state of a data partition or a group shard before its first entry. */

@@ -1,31 +1,25 @@
 package dev.baton.control.salvage;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.AppendTimes;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.model.SplitBatches;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Entry;
-import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.StoredTransactions;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -41,34 +35,18 @@ final class StoreSurvey {
 
   private static final long MAX_CHUNK_BYTES = 16 << 20;
 
-  /** Producers retry only their latest batches. */
-  private static final int MAX_SEQUENCES = 10_000;
-
-  /**
-   * Each takes a place among the producers, and later one among the ranges of the forgotten.
-   * Leaders search the store for earlier ones.
-   */
-  private static final int MAX_RESTS = 256;
-
-  // Where this lies in the header of a Kafka batch.
-  private static final int MAGIC_AT = 16;
-
   /**
    * What the store holds beyond the log.
    *
-   * @param sequences by offset, who sent the latest batches. They have no payloads
-   * @param notedFrom {@code sequences} has every rest from this offset on
    * @param transactions the log's last state, with these records' transactions
    */
   record Beyond(
       List<Chunk> chunks,
-      SortedMap<Long, Records> sequences,
-      long notedFrom,
+      StoredSequences sequences,
       StoredDeliveries deliveries,
       Optional<Snapshot> transactions) {
     static final Beyond NOTHING =
-        new Beyond(
-            List.of(), Collections.emptySortedMap(), 0, new StoredDeliveries(), Optional.empty());
+        new Beyond(List.of(), new StoredSequences(), new StoredDeliveries(), Optional.empty());
   }
 
   /** A batch that the tail would store, and the number of entries before the one that does. */
@@ -91,8 +69,7 @@ final class StoreSurvey {
    */
   private final List<Chunk> stored = new ArrayList<>();
 
-  private final NavigableMap<Long, Records> sequences = new TreeMap<>();
-  private final Queue<Long> rests = new ArrayDeque<>();
+  private final StoredSequences sequences = new StoredSequences();
   private final StoredDeliveries deliveries = new StoredDeliveries();
 
   /** They wait until the store has passed the tail, and so can overrule no more of it. */
@@ -100,7 +77,6 @@ final class StoreSurvey {
 
   private @Nullable Sound sound;
   private long tailEnd;
-  private long notedFrom;
   private int soundEntries;
 
   /**
@@ -197,7 +173,7 @@ final class StoreSurvey {
       }
       var header = StoredTransactions.Header.of(batch);
       if (!header.kind().isMarker()) {
-        noteSequence(batch, nowMs);
+        sequences.note(batch, nowMs);
       }
       headers.add(header);
       if (end(batch) >= tailEnd) {
@@ -216,45 +192,12 @@ final class StoreSurvey {
     return sound.state();
   }
 
-  private void noteSequence(Batch batch, long nowMs) {
-    ByteBuffer header = batch.getPayload().asReadOnlyByteBuffer().slice();
-    if (header.remaining() < SplitBatches.HEADER_BYTES || header.get(MAGIC_AT) != 2) {
-      return;
-    }
-    long producer = header.position(SplitBatches.PRODUCER_AT).getLong();
-    var sent = Records.newBuilder().setCount(batch.getCount()).setAppendTimeMs(nowMs);
-    if (AppendTimes.of(batch.getPayload()) != AppendTimes.NONE) {
-      sent.setSentTimestamp(batch.getMaxTimestamp());
-    }
-    if (producer >= 0) {
-      sent.setProducerId(producer)
-          .setProducerEpoch(header.getShort())
-          .setFirstSequence(header.getInt());
-      sequences.put(batch.getBaseOffset(), sent.build());
-    } else if (SplitBatches.isName(producer)) {
-      sequences.put(
-          batch.getBaseOffset(), sent.setProducerId(SplitBatches.standIn(producer)).build());
-      rests.add(batch.getBaseOffset());
-    }
-    if (rests.size() > MAX_RESTS) {
-      sequences.remove(rests.element());
-      notedFrom = rests.remove() + 1;
-    }
-    if (sequences.size() > MAX_SEQUENCES) {
-      long oldest = sequences.pollFirstEntry().getKey();
-      if (!rests.isEmpty() && rests.element() == oldest) {
-        notedFrom = rests.remove() + 1;
-      }
-    }
-  }
-
   private Beyond beyond() {
     PartitionState state = noteTransactions();
     long logEnd = state.data().records().nextOffset();
     var chunks = new ArrayList<Chunk>();
     stored.stream().filter(it -> it.getFirstOffset() >= logEnd).forEach(it -> add(it, chunks));
-    return new Beyond(
-        chunks, sequences.tailMap(logEnd), notedFrom, deliveries, Optional.of(state.snapshot()));
+    return new Beyond(chunks, sequences, deliveries, Optional.of(state.snapshot()));
   }
 
   private static void add(Chunk next, List<Chunk> chunks) {

@@ -14,10 +14,13 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.DataContent;
+import dev.baton.core.state.ProducerTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2LongHashMap;
@@ -28,12 +31,17 @@ import org.jspecify.annotations.Nullable;
  * Finds the rests that a recovery has kept but had no room to note (see {@link SplitBatches}). A
  * leader reads their names from the store, latest first, when a batch may be a retry of one. That
  * producer's batches wait meanwhile, so that they keep their order.
+ *
+ * <p>It keeps the latest names for its term. If there are more than it can keep, it searches again
+ * for each producer that sends an unknown one. No batch passes for new because a search gave up.
  */
 final class UnnotedRests implements SplitBatches.NextSequences {
-  /** These bound the wait and the memory. A producer retries only its latest batches. */
-  private static final long MAX_BYTES = 256 << 20;
+  /** It bounds the names, and the producers, that are kept. */
+  private static final int MAX_KEPT = 100_000;
 
-  private static final int MAX_RESTS = 100_000;
+  /** In place of a count, for a name that was searched for in vain. */
+  private static final int ABSENT = -1;
+
   private static final int MAX_WAITING = 1_000;
   private static final int READ_BYTES = 1 << 20;
 
@@ -48,8 +56,13 @@ final class UnnotedRests implements SplitBatches.NextSequences {
   private final List<Waiter> waiters = new ArrayList<>(0);
   private @Nullable LongHashSet waitingProducers;
 
-  /** How many records each rest has, by its stand-in. Null until all have been read. */
+  /** How many records each rest has, by its stand-in. Null until a search has ended. */
   private @Nullable Long2LongHashMap counts;
+
+  private boolean knowsAll;
+
+  /** By producer, the sequence of a batch that no rest belongs to. Its later ones are new too. */
+  private @Nullable Long2LongHashMap newFrom;
 
   UnnotedRests(Host host, Replica replica, Leadership term, Reader reader) {
     this.term = term;
@@ -62,7 +75,7 @@ final class UnnotedRests implements SplitBatches.NextSequences {
   @Override
   public int of(long standIn, int epoch) {
     int noted = replica.state().data().producers().nextSequence(standIn, epoch);
-    return noted > 0 || counts == null ? noted : (int) counts.get(standIn);
+    return noted > 0 || counts == null ? noted : (int) Math.max(0, counts.get(standIn));
   }
 
   /** Whether every record's time had passed at the first try, so that nothing is left to store. */
@@ -70,7 +83,7 @@ final class UnnotedRests implements SplitBatches.NextSequences {
     return counts != null
         && batch.hasProducerId()
         && batch.getScheduledCount() > 0
-        && counts.get(SplitBatches.standIn(SplitBatches.name(batch))) == batch.getCount();
+        && counts.get(standInOf(batch)) == batch.getCount();
   }
 
   boolean holds(Records batch) {
@@ -94,7 +107,7 @@ final class UnnotedRests implements SplitBatches.NextSequences {
   }
 
   private boolean mayRepeatOne(Records batch) {
-    if (counts != null || batch.getScheduledCount() == 0) {
+    if (knowsAll || batch.getScheduledCount() == 0 || isSettled(batch)) {
       return false;
     }
     DataContent data = replica.state().data();
@@ -105,14 +118,52 @@ final class UnnotedRests implements SplitBatches.NextSequences {
                 == batch.getFirstSequence());
   }
 
+  private boolean isSettled(Records batch) {
+    return counts != null
+        && (!hasRest(batch) || counts.containsKey(standInOf(batch)) || followsNewOne(batch));
+  }
+
+  private boolean followsNewOne(Records batch) {
+    long from = newFrom == null ? -1 : newFrom.get(batch.getProducerId());
+    return from >= 0
+        && from >> Integer.SIZE == batch.getProducerEpoch()
+        && !ProducerTable.precedes(batch.getFirstSequence(), (int) from);
+  }
+
+  private void noteAsNew(Records batch) {
+    if (newFrom == null || newFrom.size() == MAX_KEPT) {
+      newFrom = new Long2LongHashMap(-1);
+    }
+    if (!followsNewOne(batch)) {
+      long epoch = batch.getProducerEpoch();
+      newFrom.put(batch.getProducerId(), epoch << Integer.SIZE | batch.getFirstSequence());
+    }
+  }
+
+  private static boolean hasRest(Records batch) {
+    return !batch.getPayload().isEmpty() || batch.hasPast();
+  }
+
+  private static long standInOf(Records batch) {
+    return SplitBatches.standIn(SplitBatches.name(batch));
+  }
+
   private final class Search {
     private final BiConsumer<Records, Consumer<Reply>> again;
     private final Deque<Range> unread = new ArrayDeque<>();
     private final Long2LongHashMap found = new Long2LongHashMap(0);
-    private long bytes;
+
+    /** Those that had come when it began, by stand-in, until their rests are found. */
+    private final Map<Long, Records> sought = new LinkedHashMap<>();
+
+    private boolean hasSkipped;
 
     Search(BiConsumer<Records, Consumer<Reply>> again) {
       this.again = again;
+      waiters.stream()
+          .map(Waiter::batch)
+          .filter(it -> it.getScheduledCount() > 0 && hasRest(it))
+          .forEach(it -> sought.put(standInOf(it), it));
       DataContent data = replica.state().data();
       for (Gap gap : data.records().gaps()) {
         for (Chunk chunk : data.records().chunks()) {
@@ -126,16 +177,20 @@ final class UnnotedRests implements SplitBatches.NextSequences {
     }
 
     void next() {
-      Range range = unread.poll();
-      if (range == null || !term.takesWrites() || bytes >= MAX_BYTES || found.size() >= MAX_RESTS) {
-        counts = term.takesWrites() ? found : null;
-        finish(waiter -> again.accept(waiter.batch(), waiter.done()));
-      } else {
-        read(range);
+      boolean hasEnough = found.size() >= MAX_KEPT && sought.isEmpty();
+      if (term.takesWrites() && !unread.isEmpty() && !hasEnough) {
+        read(unread.remove());
+        return;
       }
+      if (term.takesWrites()) {
+        counts = found;
+        knowsAll = unread.isEmpty() && !hasSkipped;
+        sought.keySet().forEach(standIn -> found.put((long) standIn, ABSENT));
+        sought.values().forEach(UnnotedRests.this::noteAsNew);
+      }
+      finish(waiter -> again.accept(waiter.batch(), waiter.done()));
     }
 
-    /** A chunk is read to its end whatever the limits, as its latest batches come last. */
     private void read(Range range) {
       long from = Math.max(range.from(), replica.state().data().startOffset());
       if (from >= range.to()) {
@@ -152,13 +207,20 @@ final class UnnotedRests implements SplitBatches.NextSequences {
         return;
       }
       for (Batch batch : batches) {
-        bytes += batch.getPayload().size();
         if (batch.getBaseOffset() < range.to()) {
-          SplitBatches.standInOf(batch).ifPresent(standIn -> found.put(standIn, batch.getCount()));
+          SplitBatches.standInOf(batch).ifPresent(standIn -> keep(standIn, batch.getCount()));
         }
       }
       long end = batches.getLast().getBaseOffset() + batches.getLast().getCount();
       host.scheduler().soon(() -> read(new Range(end, range.to())));
+    }
+
+    private void keep(long standIn, int count) {
+      if (sought.remove(standIn) != null || found.size() < MAX_KEPT) {
+        found.put(standIn, count);
+      } else {
+        hasSkipped = true;
+      }
     }
 
     private void finish(Consumer<Waiter> action) {

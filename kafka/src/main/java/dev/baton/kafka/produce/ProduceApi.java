@@ -11,6 +11,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.state.ProducerTable;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
@@ -507,7 +508,7 @@ public final class ProduceApi {
           || write.lentEpoch == Short.MAX_VALUE) {
         return false;
       }
-      write.lentEpoch = 2 * write.lentEpoch + 1;
+      write.lentEpoch = ProducerTable.nextLentEpoch(write.lentEpoch);
       write.resumes |= forgotten;
       Records.Builder batch = write.records().toBuilder().setProducerEpoch(write.lentEpoch);
       if (write.resumes) {

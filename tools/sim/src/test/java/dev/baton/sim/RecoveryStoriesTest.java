@@ -22,6 +22,7 @@ import dev.baton.core.model.SplitBatches;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.ForgetProducers;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Records;
@@ -52,6 +53,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -309,14 +311,29 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the lost part of the log knew of that epoch",
-      withExceptions = AssertionError.class)
   void andThoughTheEpochWasLentForThatBatch() {
     begin(3, 0);
     sendInEpoch(0, 0);
-    sendInEpoch(0, 1);
-    demandThatARetryInEpoch1IsKnownFromTheStore(0);
+    scenario.runFor(2_000);
+    var forget = ForgetProducers.newBuilder().setAtMost(1).setElapsedMs(2_000);
+    insistOn(Entry.newBuilder().setForgetProducers(forget), Replies::isOk);
+    demandThatARetryInEpoch1IsKnownFromTheStore(1);
+  }
+
+  /** The port then lends no epoch, as the partition takes the first that it tries. */
+  @Test
+  void andThoughOnlyTheLostLogHadForgottenItsProducer() {
+    begin(3, 0);
+    sendInEpoch(0, 0);
+    scenario.runFor(2_000);
+    Machine survivor = follower(0);
+    isolate(survivor);
+    var forget = ForgetProducers.newBuilder().setAtMost(1).setElapsedMs(2_000);
+    insistOn(Entry.newBuilder().setForgetProducers(forget), Replies::isOk);
+    long offset = sendInEpoch(1, 1).getOffset();
+    loseAllBut(survivor, clients.readFrom(partition, offset));
+
+    assertThat(sendInEpoch(0, 1).getOffset()).isEqualTo(offset);
   }
 
   private void demandThatARetryInEpoch1IsKnownFromTheStore(int sequence) {
@@ -335,6 +352,7 @@ class RecoveryStoriesTest extends Stories {
     var records =
         Records.newBuilder().setProducerId(7).setProducerEpoch(epoch).setFirstSequence(sequence);
     records.setCount(1).setPayload(payload).setChecksum(Digests.checksum(payload));
+    records.setPredecessor(Records.Predecessor.NONE);
     return insistOn(Entry.newBuilder().setRecords(records), Replies::isOk);
   }
 
@@ -347,6 +365,49 @@ class RecoveryStoriesTest extends Stories {
   @ValueSource(ints = {256, 700})
   void andBehindMoreThanARecoveryNotes(int later) {
     retryBehindLaterRests(later);
+  }
+
+  @Test
+  void andBehindMoreThanALeaderKeeps() {
+    begin(3, 0);
+    Entry.Builder retry = partlyScheduledBatch(0);
+    long end =
+        recoverFromAStoreWith(
+            retry.getRecords().getPayload(), 110_000, it -> header(Long.MIN_VALUE + it, 0));
+
+    insistOn(retry, Replies::isOk);
+    scenario.runFor(1_000);
+    assertThat(bounds(leader()).orElseThrow().getOffset()).isEqualTo(end);
+    assertThat(leader().process().status().scheduled()).isOne();
+
+    Entry.Builder fresh = partlyScheduledBatch(2);
+    fresh.getRecordsBuilder().setPredecessor(Records.Predecessor.LOST);
+    insistOn(fresh, Replies::isOk);
+    assertThat(clients.readFrom(partition, end)).hasSize(1);
+  }
+
+  @Test
+  void aQuietProducersBatchIsKnownBehindManyOfABusyOne() {
+    begin(3, 0);
+    recoverFromAStoreWith(header(7, 0), 11_000, it -> header(8, it));
+
+    assertThat(produce(0).getOffset()).isZero();
+  }
+
+  /**
+   * The survivor's store alone has a batch, and many behind it. A hole after the first puts that in
+   * a chunk of its own. Returns their end.
+   */
+  private long recoverFromAStoreWith(ByteString first, int later, IntFunction<ByteString> others) {
+    realm.removeWitness(check);
+    var stored = new ArrayList<Batch>();
+    for (int i = 0; i <= later; i++) {
+      ByteString payload = i == 0 ? first : others.apply(i - 1);
+      var batch = Batch.newBuilder().setBaseOffset(i == 0 ? 0 : i + 1).setCount(1);
+      stored.add(batch.setPayload(payload).setChecksum(Digests.checksum(payload)).build());
+    }
+    loseAllBut(follower(0), stored);
+    return endOf(stored);
   }
 
   private void retryBehindLaterRests(int later) {
