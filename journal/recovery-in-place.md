@@ -47,6 +47,19 @@ window, and `recover` gave up a record that its disk held.
 | Erase what the log does not explain | The same loss, and nothing to pay |
 | Read the store beyond the state, and keep what is there | Chosen. It costs nothing until a recovery. It also shows where a deposed leader's tail was overruled. The producer table does not know these batches, so a retry of one is stored again, as a retry of a lost batch is |
 
+## One procedure for `recover` and `abandon`
+
+The two grew apart, and their bugs came in pairs, or struck [only the one that lacked the other's fix](bugs/abandon-halts-on-backups-store.md). The aim was one planner and one executor.
+
+| Part | Result |
+|---|---|
+| The next state | One builder, `RecoveredState`, and one way to adopt it. `NextLeg` holds the three things in which the orders differ: the leg's number, the former holders, and whether a partition with no copy begins with a gap |
+| The steps | One executor, `RecoveryRound`: claim, survey, abort, restart and write off. Both describe holes as `IncompleteHistory`. 60 seeds each of `abandon`, `recover` and `revive` had the same traces before and after |
+| The plan | Still two: `LostPartition` and `StrandedPartition`. Not tried, for the reasons below |
+
+One planner would send one kind of order. But the node with the best copy may run the last release, which would carry out a `Recover` into another cluster without recording the crossing, and would erase nothing on other nodes.
+So the `Salvage` order has to stay for as long as that release can be a survivor, and a common planner would be a third one. The lists that operators read also differ, and are part of the admin API.
+
 ## Wrong guesses
 
 - That a replica may vanish for one sync while its recovered state goes to disk. Without control the node had no floors, and took a seal as a shadow would. Without the
@@ -67,4 +80,4 @@ past what those disks can have reached (`RecoveredState`). The leap goes by the 
 knows of. The catalog remembers the highest, so it passes the others whatever the clocks say. A recovered catalog may have forgotten any
 partition, so each new one starts with a leap too (`RecoveryJumps`).
 
-Before a partition goes on, coordinators abort what is undecided there (`TransactionLosses`). Aborts beyond the best log are found in the batches' headers (`StoredTransactions`).
+Before a partition goes on, coordinators abort what is undecided there (`RecoveryRound`). Aborts beyond the best log are found in the batches' headers (`StoredTransactions`).

@@ -1,21 +1,17 @@
 package dev.baton.control.operator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toMap;
 
-import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.move.MoveScope;
-import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.Inventory;
 import dev.baton.control.salvage.LostRecords;
-import dev.baton.control.salvage.NextLeg;
 import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.control.salvage.Stranding;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Losses.Kind;
-import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.call.Calls;
@@ -29,12 +25,9 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Cluster;
-import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.Holdings.Copy;
 import dev.baton.core.proto.Inquiry;
-import dev.baton.core.proto.Leg;
-import dev.baton.core.proto.MaintenanceChange;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
@@ -43,11 +36,9 @@ import dev.baton.core.proto.Status;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -66,17 +57,12 @@ final class Abandonment {
   private final Replicas replicas;
   private final CatalogCopy catalog;
   private final Calls calls;
-  private final Inquiries inquiries;
+  private final RecoveryRound round;
   private final String lost;
   private final boolean acts;
   private final List<String> heirs;
-  private final Map<String, Placer> placers = new HashMap<>();
   private final List<Losses.Loss> losses = new ArrayList<>();
-
-  private final Inquiry.Round round;
-
   private final OperatorsWord word;
-  private long clockMs;
   private boolean mayRaiseLevel;
   private String heir = "";
 
@@ -88,15 +74,15 @@ final class Abandonment {
       Replicas replicas,
       CatalogCopy catalog,
       Calls calls,
-      Inquiries inquiries,
+      RecoveryRound round,
       AbandonRequest request) {
     this.replicas = replicas;
     this.host = host;
     this.catalog = catalog;
     this.calls = calls;
-    this.inquiries = inquiries;
+    this.round = round;
     this.lost = request.cluster();
-    this.acts = request.acceptLoss();
+    this.acts = round.acts();
     this.heirs =
         catalog.content().clusters().stream()
             .filter(cluster -> !cluster.getRetired() && !cluster.getName().equals(lost))
@@ -104,38 +90,29 @@ final class Abandonment {
             .filter(cluster -> nodesOf(cluster).findAny().isPresent())
             .toList();
     this.word = OperatorsWord.about(host.directory().keepersOf(lost).stream(), request.stopped());
-    this.round = HoldingsPoll.newRound(host, acts);
   }
 
   void run(Consumer<Losses> done, Consumer<Reply> failed) {
-    var holdingsPoll =
-        new HoldingsPoll(
-            host, inquiries, heirs.stream().flatMap(this::nodesOf).toList(), this::veto);
+    List<Integer> survivors = survivors();
     Runnable survey =
-        () -> holdingsPoll.take(round, inventory -> goOn(inventory, done, failed), failed);
+        () -> round.survey(survivors, this::veto, it -> goOn(it, done, failed), failed);
     if (catalog.content().clusters().isEmpty()) {
       failed.accept(HoldingsPoll.noCatalog(host.node()));
     } else if (catalog.content().clusters().stream().noneMatch(it -> it.getName().equals(lost))) {
       failed.accept(Replies.refused("no cluster is named " + lost));
     } else if (heirs.isEmpty()) {
       failed.accept(Replies.refused("no other cluster could go on without " + lost));
-    } else if (acts) {
-      holdingsPoll.claim(round, Replies.then(_ -> survey.run(), failed));
     } else {
-      survey.run();
+      round.claim(survivors, survey, failed);
     }
   }
 
   private void goOn(Inventory inventory, Consumer<Losses> done, Consumer<Reply> failed) {
-    List<Integer> absent =
-        heirs.stream()
-            .flatMap(this::nodesOf)
-            .filter(node -> host.directory().participant(node, PartitionId.CATALOG) == null)
-            .toList();
+    List<Integer> absent = round.withoutCatalog(survivors());
     if (survivorsNeedRecovery(inventory)) {
-      var request = new Operator.RecoverRequest(acts, word.stopped());
       Consumer<RecoveryPlan> listed = plan -> done.accept(lossesOf(plan));
-      new UncleanRecovery(host, replicas, catalog, calls, inquiries, request, listed, failed)
+      new UncleanRecovery(
+              host, replicas, catalog, calls, round.next(), word.stopped(), listed, failed)
           .runWithout(lost);
     } else if (absent.isEmpty()) {
       abortUndecided(inventory, aborted -> giveUp(inventory, aborted, done, failed));
@@ -204,14 +181,15 @@ final class Abandonment {
     Stream<PartitionId> shortened =
         items.stream()
             .filter(it -> Routes.hasHistoryOn(it.route(), lost))
-            .filter(it -> !lostRecords(bestFirst(it, inventory), /* stranded= */ false).isEmpty())
+            .filter(
+                it ->
+                    IncompleteHistory.ofMoved(it, inventory, bestFirst(it, inventory), false)
+                        .isPresent())
             .map(Survey.Item::id);
     Stream<PartitionId> stopped =
         items.stream().filter(it -> awaitsRecovery(it, inventory)).map(Survey.Item::id);
-    TransactionLosses.abortUndecided(
-        calls,
-        TransactionLosses.coordinators(
-            catalog, items, Stream.concat(stranded.stream(), stopped).toList()),
+    round.abortUndecided(
+        round.coordinators(items, Stream.concat(stranded.stream(), stopped).toList()),
         Stream.concat(stranded.stream(), shortened).toList(),
         done);
   }
@@ -232,7 +210,6 @@ final class Abandonment {
       failed.accept(HoldingsPoll.noAgreedClock());
       return;
     }
-    clockMs = inventory.agreedClockMs().orElse(0);
     boolean raisesLevel = false;
     for (Survey.Item item : items) {
       int noted = losses.size();
@@ -244,14 +221,17 @@ final class Abandonment {
       boolean stranded = lostRoute.isPresent();
       if (!item.route().getDeleted() && stranded) {
         List<Copy> copies = held.stream().filter(Stranding::holdsAnything).toList();
-        salvage(item, lostRoute.get(), copies, inventory, now);
+        List<Integer> heirNodes = nodesOf(heir).toList();
+        salvage(
+            StrandedPartition.of(
+                item, lostRoute.get(), copies, inventory, catalog.content(), heirNodes),
+            now);
       }
       // With no leader nothing can be written off, and recover will list it again.
       boolean isLeftToRecovery = retired && !stranded && awaitsRecovery(item, inventory);
-      if (!held.isEmpty()
-          && !isLeftToRecovery
-          && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
-        writeOff(item, held, inventory, stranded, now);
+      if (!isLeftToRecovery && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
+        IncompleteHistory.ofMoved(item, inventory, held, stranded)
+            .ifPresent(history -> writeOff(history, now));
       }
       raisesLevel |= waits && losses.size() > noted;
     }
@@ -268,8 +248,7 @@ final class Abandonment {
                     .formatted(lost)));
         return;
       }
-      var raise = MaintenanceChange.newBuilder().setRaiseLevel(FeatureLevel.FENCES);
-      catalog.change(CatalogChange.newBuilder().setMaintenance(raise), _ -> {});
+      round.raiseLevelForGaps(_ -> {});
     }
     if (keepsMove && losses.isEmpty() && !canRetireAsItIs(items)) {
       failed.accept(
@@ -386,155 +365,40 @@ final class Abandonment {
         .anyMatch(node -> node.getMaxFeatureLevel() < FeatureLevel.FENCES);
   }
 
-  private void salvage(
-      Survey.Item item, Route route, List<Copy> copies, Inventory inventory, boolean now) {
-    Inquiry.Salvage.Builder order =
-        Inquiry.Salvage.newBuilder()
-            .setRound(round)
-            .setLost(route)
-            .setIndex(-1)
-            .setHighestLeg(RecoveryJumps.highestLeg(route, catalog.content()))
-            .setLeapTimeS(RecoveryJumps.timeS(route, catalog.content(), clockMs))
-            .setFewUntimedLeaps(RecoveryJumps.hasFewUntimed(catalog.content()))
-            .setLeavesGap(true);
-    String later = now ? "" : " or later";
-    long end = copies.isEmpty() ? 0 : copies.getFirst().getCommittedOffset();
-    Optional<Copy> stray = inventory.bestStray(route).filter(it -> it.getCommittedOffset() > end);
-    List<Integer> holders = copies.stream().map(Copy::getNode).toList();
-    if (stray.isPresent() || inventory.copies(item.id()).stream().anyMatch(Copy::getStoresMore)) {
-      holders =
-          Stream.concat(holders.stream(), inventory.holders(item.id()).stream())
-              .distinct()
-              .toList();
-      order.addAllSurveyed(holders);
-    }
-    int chosen;
-    if (copies.isEmpty() && !holders.isEmpty()) {
-      chosen = stray.map(Copy::getNode).orElse(holders.getFirst());
-      note(
-          item,
-          Kind.LATEST_WRITES,
-          "has no log, and goes on at offset 0, or as far as the stores of nodes %s go, without its commits, deletions and scheduled messages; next offset %d%s"
-                  .formatted(holders, NextLeg.of(order).resumeOffset(0), later)
-              + TransactionLosses.describe(item.id(), null, inventory));
-    } else if (copies.isEmpty()) {
-      List<Integer> nodes = nodesOf(heir).toList();
-      chosen = nodes.get(Math.floorMod(item.id().topic() + item.id().index(), nodes.size()));
-      note(
-          item,
-          Kind.EVERYTHING,
-          (item.id().isData()
-                  ? "starts empty at offset " + NextLeg.of(order).resumeOffset(0) + later
-                  : "its groups' members must join again")
-              + TransactionLosses.describe(item.id(), null, inventory));
-    } else {
-      Copy best = copies.getFirst();
-      chosen = best.getNode();
-      order.setIndex(best.getIndex()).addAllSpans(best.getSpansList());
-      note(
-          item,
-          Kind.LATEST_WRITES,
-          "goes on from the copy on node "
-              + chosen
-              + (item.id().isData() ? offsets(order, best, later) : "")
-              + TransactionLosses.describe(item.id(), best, inventory));
-    }
+  private void salvage(StrandedPartition partition, boolean now) {
+    losses.add(partition.describe(now));
     if (now) {
-      order.setNext(legFrom(chosen, holders, item));
-      var others = new TreeSet<>(holders);
-      others.addAll(Routes.nodes(order.getNext()));
-      if (!copies.isEmpty() && inventory.departedAt(item.id()) > order.getIndex()) {
-        // The best copy is stale, and files may still hold what was deleted of later ones.
-        heirs.stream().flatMap(this::nodesOf).forEach(others::add);
-      }
-      others.remove(chosen);
-      carryOut(item.id(), order, List.copyOf(others), chosen);
+      String cluster = requireNonNull(host.directory().info(partition.chosen())).getCluster();
+      Inquiry.Salvage.Builder order =
+          partition.order(round.placer(cluster), host.directory()).setRound(round.id());
+      round.restart(
+          partition.item().id(),
+          Inquiry.newBuilder().setSalvage(order),
+          partition.erasers(order, survivors()),
+          partition.chosen(),
+          orders.part(_ -> {}));
     }
   }
 
-  private static String offsets(Inquiry.Salvage.Builder order, Copy best, String later) {
-    long end = best.getSpansList().getLast().getEnd();
-    long next = NextLeg.of(order).resumeOffset(end);
-    return ", at offset "
-        + end
-        + (order.getSurveyedCount() > 0 ? ", or further if a store goes further" : "")
-        + ", without the latest commits, deletions and scheduled messages"
-        + (next == end ? "" : "; next offset " + next + later);
-  }
-
-  /** No offset is used again until all the others have erased what they had there. */
-  private void carryOut(
-      PartitionId partition, Inquiry.Salvage.Builder order, List<Integer> others, int chosen) {
-    orders.partStarted();
-    Inquiry.Builder inquiry = Inquiry.newBuilder().setSalvage(order);
-    inquiries.poll(
-        others,
-        partition,
-        inquiry,
-        HoldingsPoll.PATIENCE_MS,
-        findings -> {
-          boolean erased =
-              findings.values().stream().filter(Finding::getComplied).count() == others.size();
-          inquiries.poll(
-              erased ? List.of(chosen) : List.of(),
-              partition,
-              inquiry,
-              HoldingsPoll.PATIENCE_MS,
-              _ -> orders.partDone());
-        });
-  }
-
-  private Leg legFrom(int chosen, List<Integer> holders, Survey.Item item) {
-    String cluster =
-        heirs.stream().filter(it -> nodesOf(it).anyMatch(n -> n == chosen)).findAny().orElseThrow();
-    Placer placer = placers.computeIfAbsent(cluster, name -> new Placer(name, host.directory()));
-    int count = placer.replicas(item.id(), item.topic().getReplicas());
-    List<Integer> nodes = placer.choose(count, List.of(chosen), holders, _ -> true);
-    return Placer.firstLeg(placer.seat(nodes, chosen), host.directory()::incarnation);
-  }
-
-  /** A leg that lives has its own writes, though copies described at different moments may not. */
-  private static List<LostRecords> lostRecords(List<Copy> copies, boolean stranded) {
-    if (copies.isEmpty()) {
-      return List.of();
-    }
-    Copy best = copies.getFirst();
-    Map<Long, Long> movedEnds =
-        best.getSpansList().stream()
-            .collect(toMap(Holdings.Span::getKey, Holdings.Span::getMovedEnd));
-    return LostRecords.in(best, copies).stream()
-        .filter(
-            it ->
-                stranded
-                    || it.chunk().getEndOffset() <= movedEnds.getOrDefault(it.key().packed(), 0L))
-        .toList();
-  }
-
-  private void writeOff(
-      Survey.Item item, List<Copy> copies, Inventory inventory, boolean stranded, boolean now) {
-    List<LostRecords> gone = lostRecords(copies, stranded);
-    boolean needsSearch = WriteOffs.needsSearch(item, inventory);
+  private void writeOff(IncompleteHistory history, boolean now) {
+    Survey.Item item = history.item();
+    List<LostRecords> gone = history.records();
     if (!gone.stream().allMatch(LostRecords::isScheduled)) {
       note(
           item,
           Kind.HISTORY,
           "loses "
               + LostRecords.describe(gone)
-              + WriteOffs.reservation(needsSearch)
-              + TransactionLosses.describeGaps(copies));
+              + WriteOffs.reservation(history.needsSearch())
+              + history.transactions());
     }
     if (gone.stream().anyMatch(LostRecords::isScheduled)) {
       note(item, Kind.HISTORY, "loses some of its pending scheduled messages");
     }
-    mayRaiseLevel |= !gone.isEmpty() && WriteOffs.mayRaiseLevel(item, catalog);
-    if (now && !stranded) {
-      new WriteOffs(host, catalog, calls, inquiries)
-          .send(
-              item,
-              inventory.holders(item.id()),
-              needsSearch,
-              gone,
-              orders.part(outcome -> noteWriteOff(item, outcome, needsSearch)));
+    mayRaiseLevel |= WriteOffs.mayRaiseLevel(item, catalog);
+    if (now && history.certain()) {
+      round.writeOff(
+          history, orders.part(outcome -> noteWriteOff(item, outcome, history.needsSearch())));
     }
   }
 
@@ -549,6 +413,10 @@ final class Abandonment {
 
   private void note(Survey.Item item, Kind kind, String detail) {
     losses.add(new Losses.Loss(item.name(), kind, detail));
+  }
+
+  private List<Integer> survivors() {
+    return heirs.stream().flatMap(this::nodesOf).toList();
   }
 
   private Stream<Integer> nodesOf(String cluster) {

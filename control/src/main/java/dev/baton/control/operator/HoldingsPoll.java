@@ -22,11 +22,8 @@ import java.util.stream.Stream;
 /**
  * Asks the survivors of a loss what they hold. Every one must answer, and {@link Salvager} lets
  * only one round act on the answers.
- *
- * @param veto looks at the answers first, whoever has given them
  */
-record HoldingsPoll(
-    Host host, Inquiries inquiries, List<Integer> survivors, Function<List<Holdings>, Reply> veto) {
+record HoldingsPoll(Host host, Inquiries inquiries, List<Integer> survivors) {
   static final long PATIENCE_MS = 5_000;
 
   /** A round that only looks has no id, and claims nobody. */
@@ -64,7 +61,11 @@ record HoldingsPoll(
         claims -> done.accept(turnout(claims)));
   }
 
-  void take(Inquiry.Round round, Consumer<Inventory> done, Consumer<Reply> failed) {
+  void take(
+      Inquiry.Round round,
+      Function<List<Holdings>, Reply> veto,
+      Consumer<Inventory> done,
+      Consumer<Reply> failed) {
     inquiries.poll(
         survivors,
         Inquiry.newBuilder().setHoldings(round),

@@ -193,7 +193,14 @@ public final class NodeOperator implements Operator {
             failed,
             () ->
                 new UncleanRecovery(
-                        host, replicas, catalog, calls, inquiries, request, done, failed)
+                        host,
+                        replicas,
+                        catalog,
+                        calls,
+                        newRound(request.acceptLoss()),
+                        request.stopped(),
+                        done,
+                        failed)
                     .run());
   }
 
@@ -208,7 +215,12 @@ public final class NodeOperator implements Operator {
             request.acceptLoss(),
             failed,
             () ->
-                new Abandonment(host, replicas, catalog, calls, inquiries, request)
+                new Abandonment(
+                        host, replicas, catalog, calls, newRound(request.acceptLoss()), request)
                     .run(done, failed));
+  }
+
+  private RecoveryRound newRound(boolean acts) {
+    return new RecoveryRound(host, catalog, calls, inquiries, acts);
   }
 }

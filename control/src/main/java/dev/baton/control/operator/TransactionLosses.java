@@ -1,64 +1,18 @@
 package dev.baton.control.operator;
 
-import dev.baton.control.placement.Survey;
 import dev.baton.control.salvage.Inventory;
-import dev.baton.core.call.Calls;
-import dev.baton.core.catalog.CatalogCopy;
-import dev.baton.core.model.FeatureLevel;
-import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Holdings.Copy;
-import dev.baton.core.proto.Request;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** What {@code recover} and {@code abandon} do and say about transactions. */
+/** What {@code recover} and {@code abandon} say about transactions. */
 final class TransactionLosses {
   private static final int MAX_NAMED = 20;
 
   private TransactionLosses() {}
-
-  /** The group shards that are not lost. Those that are abort everything once they are rebuilt. */
-  static List<PartitionId> coordinators(
-      CatalogCopy catalog, List<Survey.Item> all, List<PartitionId> lost) {
-    return catalog.featureLevel() < FeatureLevel.TRANSACTIONS
-        ? List.of()
-        : all.stream()
-            .map(Survey.Item::id)
-            .filter(it -> it.topic() == PartitionId.GROUPS_TOPIC && !lost.contains(it))
-            .toList();
-  }
-
-  /**
-   * Has coordinators abort what is undecided in some partitions, before those go on. It would
-   * otherwise commit without the writes that they have lost.
-   *
-   * @param done told whether all of them have done so
-   */
-  static void abortUndecided(
-      Calls calls,
-      List<PartitionId> shards,
-      Collection<PartitionId> partitions,
-      Consumer<Boolean> done) {
-    var loss = Request.Loss.newBuilder();
-    partitions.stream()
-        .filter(it -> it.isData() || it.topic() == PartitionId.GROUPS_TOPIC)
-        .forEach(it -> loss.addPartitions(it.packed()));
-    Request request = Request.newBuilder().setLoss(loss).build();
-    var answers = new Gather();
-    var outcomes = new HashSet<Boolean>();
-    if (loss.getPartitionsCount() > 0) {
-      for (PartitionId shard : shards) {
-        calls.call(shard, request, answers.part(reply -> outcomes.add(Replies.isOk(reply))));
-      }
-    }
-    answers.then(() -> done.accept(!outcomes.contains(false)));
-  }
 
   /**
    * A clause for a lost partition's entry in the list, or nothing if the realm has had no

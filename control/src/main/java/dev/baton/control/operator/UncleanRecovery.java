@@ -2,7 +2,6 @@ package dev.baton.control.operator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Survey;
@@ -10,7 +9,6 @@ import dev.baton.control.salvage.Inventory;
 import dev.baton.control.salvage.LostRecords;
 import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.control.salvage.SurvivingLog;
-import dev.baton.core.api.Operator.RecoverRequest;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.api.UnheardNode;
 import dev.baton.core.call.Calls;
@@ -29,10 +27,8 @@ import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.ControlChange;
 import dev.baton.core.proto.Entry;
-import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Leg;
-import dev.baton.core.proto.MaintenanceChange;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
@@ -87,8 +83,7 @@ final class UncleanRecovery {
   private final NodeDirectory directory;
   private final CatalogCopy catalog;
   private final Calls calls;
-  private final Inquiries inquiries;
-  private final Inquiry.Round round;
+  private final RecoveryRound round;
   private final Consumer<RecoveryPlan> done;
   private final Consumer<Reply> failed;
 
@@ -117,8 +112,8 @@ final class UncleanRecovery {
       Replicas replicas,
       CatalogCopy catalog,
       Calls calls,
-      Inquiries inquiries,
-      RecoverRequest request,
+      RecoveryRound round,
+      List<Integer> stopped,
       Consumer<RecoveryPlan> done,
       Consumer<Reply> failed) {
     this.host = host;
@@ -126,9 +121,8 @@ final class UncleanRecovery {
     this.directory = host.directory();
     this.catalog = catalog;
     this.calls = calls;
-    this.inquiries = inquiries;
-    this.round = HoldingsPoll.newRound(host, request.acceptLoss());
-    this.word = new OperatorsWord(request.stopped(), List.of());
+    this.round = round;
+    this.word = new OperatorsWord(stopped, List.of());
     this.done = done;
     this.failed = failed;
   }
@@ -153,73 +147,71 @@ final class UncleanRecovery {
       failed.accept(HoldingsPoll.noCatalog(host.node()));
     } else if (!Replies.isOk(silent)) {
       failed.accept(silent);
-    } else if (round.getId() == 0) {
-      survey((_, lost) -> answer(lost, Set.of()));
     } else {
-      holdingsPoll().claim(round, Replies.then(_ -> survey((_, lost) -> act(lost)), failed));
+      BiConsumer<Inventory, List<LostPartition>> next =
+          round.acts() ? (_, lost) -> act(lost) : (_, lost) -> answer(lost, Set.of());
+      round.claim(survivors(), () -> survey(next), failed);
     }
   }
 
   private void survey(BiConsumer<Inventory, List<LostPartition>> next) {
     Set<Route> routesBefore = new HashSet<>(host.routes().all());
-    holdingsPoll()
-        .take(
-            round,
-            inventory -> {
-              List<String> before = clusters;
-              clusters =
-                  clusters.stream()
-                      .filter(it -> inventory.best(PartitionId.control(it)).isPresent())
-                      .toList();
-              diskless =
-                  Stream.concat(
-                          diskless.stream(), before.stream().filter(it -> !clusters.contains(it)))
-                      .toList();
-              CatalogContent latest = latestCatalog(inventory.routes());
-              Stream<Survey.Item> controls =
-                  clusters.stream().flatMap(it -> Survey.control(it, inventory.routes()).stream());
-              List<Survey.Item> all =
-                  Stream.concat(controls, Survey.of(latest, inventory.routes()).stream())
-                      .filter(
-                          item ->
-                              abandoned.isEmpty() || item.id().topic() <= PartitionId.CATALOG_TOPIC)
-                      .map(item -> rehomed(item, inventory, latest))
-                      .toList();
-              List<Survey.Item> items =
-                  all.stream()
-                      .filter(item -> clusters.contains(item.route().getLeg().getCluster()))
-                      .toList();
-              halfAbandoned =
-                  all.stream()
-                      .filter(item -> !item.route().getDeleted())
-                      .map(item -> item.route().getLeg().getCluster())
-                      .filter(it -> latest.isRetired(it) && abandoned.isEmpty())
-                      .findFirst();
-              unrecordedLeaps =
-                  RecoveryJumps.unrecorded(items.stream().map(Survey.Item::route).toList(), latest);
-              incomplete =
-                  items.stream()
-                      .flatMap(item -> IncompleteHistory.of(item, inventory, routesBefore).stream())
-                      .toList();
-              List<LostPartition> lost =
-                  items.stream()
-                      .flatMap(
-                          item -> LostPartition.of(item, inventory, directory, latest).stream())
-                      .sorted(Comparator.comparing(LostPartition::id))
-                      .toList();
-              coordinators =
-                  TransactionLosses.coordinators(
-                      catalog, items, lost.stream().map(LostPartition::id).toList());
-              word = new OperatorsWord(word.stopped(), formerProcesses(lost).toList());
-              if (!lost.isEmpty() && inventory.agreedClockMs().isEmpty()) {
-                failed.accept(HoldingsPoll.noAgreedClock());
-              } else if (round.getId() != 0 && !Replies.isOk(word.verdict())) {
-                failed.accept(word.verdict());
-              } else {
-                next.accept(inventory, lost);
-              }
-            },
-            failed);
+    round.survey(
+        survivors(),
+        _ -> Replies.OK,
+        inventory -> {
+          List<LostPartition> lost = plan(inventory, routesBefore);
+          if (!lost.isEmpty() && inventory.agreedClockMs().isEmpty()) {
+            failed.accept(HoldingsPoll.noAgreedClock());
+          } else if (round.acts() && !Replies.isOk(word.verdict())) {
+            failed.accept(word.verdict());
+          } else {
+            next.accept(inventory, lost);
+          }
+        },
+        failed);
+  }
+
+  /** Notes all that is left to do, and gives the partitions that must be started again. */
+  private List<LostPartition> plan(Inventory inventory, Set<Route> routesBefore) {
+    List<String> before = clusters;
+    clusters =
+        clusters.stream()
+            .filter(it -> inventory.best(PartitionId.control(it)).isPresent())
+            .toList();
+    diskless =
+        Stream.concat(diskless.stream(), before.stream().filter(it -> !clusters.contains(it)))
+            .toList();
+    CatalogContent latest = latestCatalog(inventory.routes());
+    Stream<Survey.Item> controls =
+        clusters.stream().flatMap(it -> Survey.control(it, inventory.routes()).stream());
+    List<Survey.Item> all =
+        Stream.concat(controls, Survey.of(latest, inventory.routes()).stream())
+            .filter(item -> abandoned.isEmpty() || item.id().topic() <= PartitionId.CATALOG_TOPIC)
+            .map(item -> rehomed(item, inventory, latest))
+            .toList();
+    List<Survey.Item> items =
+        all.stream().filter(item -> clusters.contains(item.route().getLeg().getCluster())).toList();
+    halfAbandoned =
+        all.stream()
+            .filter(item -> !item.route().getDeleted())
+            .map(item -> item.route().getLeg().getCluster())
+            .filter(it -> latest.isRetired(it) && abandoned.isEmpty())
+            .findFirst();
+    unrecordedLeaps =
+        RecoveryJumps.unrecorded(items.stream().map(Survey.Item::route).toList(), latest);
+    incomplete =
+        items.stream()
+            .flatMap(item -> IncompleteHistory.of(item, inventory, routesBefore).stream())
+            .toList();
+    List<LostPartition> lost =
+        items.stream()
+            .flatMap(item -> LostPartition.of(item, inventory, directory, latest).stream())
+            .sorted(Comparator.comparing(LostPartition::id))
+            .toList();
+    coordinators = round.coordinators(items, lost.stream().map(LostPartition::id).toList());
+    word = new OperatorsWord(word.stopped(), formerProcesses(lost).toList());
+    return lost;
   }
 
   /**
@@ -284,8 +276,7 @@ final class UncleanRecovery {
             .toList();
     if (first == PartitionId.CONTROL_TOPIC) {
       goOn(due, lost);
-    } else if (nodes()
-        .anyMatch(node -> directory.participant(node.getId(), PartitionId.CATALOG) == null)) {
+    } else if (!round.withoutCatalog(survivors()).isEmpty()) {
       answer(lost, Set.of());
     } else if (first != PartitionId.CATALOG_TOPIC && needsLevel(lost)) {
       raiseLevel(lost);
@@ -307,17 +298,13 @@ final class UncleanRecovery {
         .limit(MAX_PARTITIONS)
         .forEach(
             history ->
-                new WriteOffs(host, catalog, calls, inquiries)
-                    .send(
-                        history.item(),
-                        history.holders(),
-                        history.needsSearch(),
-                        history.records(),
-                        orders.part(
-                            outcome -> {
-                              givenUp.addAll(outcome.givenUp());
-                              obstacles.addAll(outcome.obstacles());
-                            })));
+                round.writeOff(
+                    history,
+                    orders.part(
+                        outcome -> {
+                          givenUp.addAll(outcome.givenUp());
+                          obstacles.addAll(outcome.obstacles());
+                        })));
     orders.then(
         () -> {
           new RecoveryRecord(host, calls, catalog).write(describeIncomplete(true).toList());
@@ -346,9 +333,7 @@ final class UncleanRecovery {
 
   /** It is refused until every node has enlisted with its new build, which takes a moment. */
   private void raiseLevel(List<LostPartition> lost) {
-    var raise = MaintenanceChange.newBuilder().setRaiseLevel(FeatureLevel.FENCES);
-    catalog.change(
-        CatalogChange.newBuilder().setMaintenance(raise),
+    round.raiseLevelForGaps(
         Replies.then(
             _ -> answer(lost, Set.of()),
             reply -> notYet("the feature level cannot be raised: " + reply.getReason())));
@@ -391,8 +376,7 @@ final class UncleanRecovery {
   }
 
   private void afterAborts(List<PartitionId> due, Runnable next) {
-    TransactionLosses.abortUndecided(
-        calls,
+    round.abortUndecided(
         coordinators,
         due,
         aborted -> {
@@ -407,24 +391,21 @@ final class UncleanRecovery {
 
   private void goOn(List<LostPartition> due, List<LostPartition> lost) {
     var orders = new Gather();
-    var placers = new HashMap<String, Placer>();
     var recovered = new LinkedHashMap<PartitionId, LostPartition>();
     for (LostPartition partition : due) {
-      Placer placer =
-          placers.computeIfAbsent(
-              partition.item().route().getLeg().getCluster(), it -> new Placer(it, directory));
+      Placer placer = round.placer(partition.item().route().getLeg().getCluster());
       Optional<Inquiry.Recover.Builder> order = partition.order(placer, directory);
       if (order.isEmpty()) {
         continue;
       }
-      inquiries.poll(
-          List.of(partition.best().getNode()),
+      round.restart(
           partition.id(),
-          Inquiry.newBuilder().setRecover(order.get().setRound(round)),
-          HoldingsPoll.PATIENCE_MS,
+          Inquiry.newBuilder().setRecover(order.get().setRound(round.id())),
+          /* erasers= */ List.of(),
+          partition.best().getNode(),
           orders.part(
-              findings -> {
-                if (findings.values().stream().anyMatch(Finding::getComplied)) {
+              restarted -> {
+                if (restarted) {
                   recovered.put(partition.id(), partition);
                 }
               }));
@@ -473,9 +454,8 @@ final class UncleanRecovery {
             word.needed()));
   }
 
-  private HoldingsPoll holdingsPoll() {
-    return new HoldingsPoll(
-        host, inquiries, nodes().map(NodeInfo::getId).toList(), _ -> Replies.OK);
+  private List<Integer> survivors() {
+    return nodes().map(NodeInfo::getId).toList();
   }
 
   private Reply verdictOnSilentClusters() {

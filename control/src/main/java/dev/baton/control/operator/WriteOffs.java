@@ -55,15 +55,10 @@ record WriteOffs(Host host, CatalogCopy catalog, Calls calls, Inquiries inquirie
         : "";
   }
 
-  void send(
-      Survey.Item item,
-      List<Integer> holders,
-      boolean needsSearch,
-      List<LostRecords> all,
-      Consumer<Outcome> done) {
+  void send(IncompleteHistory history, Consumer<Outcome> done) {
     var chunks = new Gather();
     var outcome = new Outcome(new HashSet<>(), new ArrayList<>());
-    for (LostRecords records : all) {
+    for (LostRecords records : history.records()) {
       Consumer<Finding> note =
           chunks.part(
               finding -> {
@@ -75,15 +70,15 @@ record WriteOffs(Host host, CatalogCopy catalog, Calls calls, Inquiries inquirie
                       chunks.part(
                           cause ->
                               cause.ifPresent(
-                                  it -> outcome.obstacles().add(item.name() + ": " + it))));
+                                  it ->
+                                      outcome.obstacles().add(history.item().name() + ": " + it))));
                 }
               });
       digest(
           records,
           order ->
               order.ifPresentOrElse(
-                  it -> order(item, holders, needsSearch, it, note),
-                  () -> note.accept(Finding.getDefaultInstance())));
+                  it -> order(history, it, note), () -> note.accept(Finding.getDefaultInstance())));
     }
     chunks.then(() -> done.accept(outcome));
   }
@@ -121,17 +116,13 @@ record WriteOffs(Host host, CatalogCopy catalog, Calls calls, Inquiries inquirie
                     : Optional.of(order.addAllKept(kept.values()).build())));
   }
 
-  private void order(
-      Survey.Item item,
-      List<Integer> holders,
-      boolean needsSearch,
-      WriteOff order,
-      Consumer<Finding> done) {
+  private void order(IncompleteHistory history, WriteOff order, Consumer<Finding> done) {
+    Survey.Item item = history.item();
     int leader = item.route().getLeader();
     NodeInfo info = host.directory().info(leader);
     if (info != null && info.getMaxFeatureLevel() < FeatureLevel.REBUILT_CHUNKS) {
       // A leader of an earlier release makes no search, so it must not decide where one could help.
-      if (needsSearch
+      if (history.needsSearch()
           && host.directory().selfInfo().getMaxFeatureLevel() > info.getMaxFeatureLevel()) {
         var obstacle =
             Finding.Obstacle.newBuilder()
@@ -149,7 +140,7 @@ record WriteOffs(Host host, CatalogCopy catalog, Calls calls, Inquiries inquirie
           reply -> done.accept(Finding.newBuilder().setComplied(Replies.isOk(reply)).build()));
       return;
     }
-    var giveUp = Inquiry.GiveUp.newBuilder().setWriteOff(order).addAllHolders(holders);
+    var giveUp = Inquiry.GiveUp.newBuilder().setWriteOff(order).addAllHolders(history.holders());
     inquiries.poll(
         List.of(leader),
         item.id(),
