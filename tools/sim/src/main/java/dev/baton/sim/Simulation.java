@@ -11,15 +11,19 @@ import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Workload;
 import dev.baton.sim.fault.FaultBound;
 import dev.baton.sim.fault.Storm;
+import dev.baton.sim.schedule.FaultSchedule;
 import dev.baton.sim.world.Cpu;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
+import dev.baton.sim.world.Script;
+import dev.baton.sim.world.Step;
 import dev.baton.sim.world.Trace;
 import dev.baton.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -27,14 +31,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed's run: storms and recoveries in turn, and sometimes the old cluster's retirement. */
 public final class Simulation {
-  /** The same seed always gives the same outcome, on the same code. */
+  /** The same seed or schedule always gives the same outcome, on the same code. */
   public record Outcome(
-      long seed,
+      FaultSchedule schedule,
       @Nullable Violation violation,
       long traceHash,
       long simulatedMs,
       long events,
-      SortedMap<String, Long> counts) {}
+      SortedMap<String, Long> counts) {
+    public long seed() {
+      return schedule.seed();
+    }
+  }
 
   /** What a run is about. The seed picks it, unless the caller does. */
   public enum Kind {
@@ -65,9 +73,11 @@ public final class Simulation {
   private final Optional<RandomCompaction> compaction;
   private final List<Committer> committers = new ArrayList<>();
 
-  private Simulation(long seed, Trace.@Nullable Log log) {
+  private Kind kind = Kind.STORMS;
+
+  private Simulation(long seed, int timing, Trace.@Nullable Log log) {
     dice = new Dice(seed);
-    scenario = new Scenario(Layout.random(dice), dice.fork(), log);
+    scenario = new Scenario(Layout.random(dice), new Dice(dice.nextLong() + timing), log);
     scenario.realm().watchForks(0.001);
     realm = scenario.realm();
     // Dice of their own, so that these draws shift no others.
@@ -92,18 +102,36 @@ public final class Simulation {
   }
 
   public static Outcome run(long seed, @Nullable Kind kind, Trace.@Nullable Log log) {
-    var simulation = new Simulation(seed, log);
+    return new Simulation(seed, 0, log).run(seed, kind, 0);
+  }
+
+  /** Runs with the schedule's faults and operator steps, and no others. */
+  public static Outcome replay(FaultSchedule schedule, Trace.@Nullable Log log) {
+    Kind kind = Kind.valueOf(schedule.kind().toUpperCase(Locale.ROOT));
+    var simulation = new Simulation(schedule.seed(), schedule.timing(), log);
+    Script script = simulation.realm.script();
+    script.follow(schedule.steps());
+    Outcome outcome = simulation.run(schedule.seed(), kind, schedule.timing());
+    for (Step step : schedule.steps()) {
+      if (outcome.violation() == null && !script.actors().contains(step.actor())) {
+        throw new IllegalArgumentException("this seed's run has no " + step.actor());
+      }
+    }
+    return outcome;
+  }
+
+  private Outcome run(long seed, @Nullable Kind wanted, int timing) {
     Violation violation = null;
     try {
-      simulation.play(kind);
+      play(wanted);
     } catch (Violation e) {
       violation = e;
     } catch (RuntimeException e) {
       violation = new Violation("NoException", e.toString(), e);
     }
-    Realm realm = simulation.realm;
     return new Outcome(
-        seed,
+        new FaultSchedule(
+            seed, kind.name().toLowerCase(Locale.ROOT), timing, realm.script().taken()),
         violation,
         realm.trace().hash(),
         realm.timeline().nowMs(),
@@ -112,13 +140,15 @@ public final class Simulation {
   }
 
   private void play(@Nullable Kind wanted) {
-    if (wanted == Kind.TORN) {
+    Kind drawn = drawKind();
+    kind = wanted == null ? drawn : wanted;
+    if (kind == Kind.TORN) {
       realm.speakKafka();
       realm.boot();
       new TransactionLoss(scenario, dice).play();
       return;
     }
-    if (wanted == null ? transacts : wanted == Kind.TRANSACTIONS) {
+    if (kind == Kind.TRANSACTIONS) {
       realm.speakKafka();
       realm.boot();
       new TransactionRun(scenario, dice).play(this::overload);
@@ -127,8 +157,7 @@ public final class Simulation {
     realm.boot();
     PartitionId first = scenario.createTopic("a", dice.between(1, 3));
     compaction.ifPresent(it -> it.begin(first));
-    Kind drawn = drawKind();
-    switch (wanted == null ? drawn : wanted) {
+    switch (kind) {
       case STORMS -> stayWithinTheBound(() -> {});
       case OVERLOAD -> stayWithinTheBound(this::overload);
       case WIPES -> goBeyondTheBound();
@@ -142,6 +171,9 @@ public final class Simulation {
   }
 
   private Kind drawKind() {
+    if (transacts) {
+      return Kind.TRANSACTIONS;
+    }
     if (dice.chance(0.1)) {
       return Kind.WIPES;
     }
@@ -206,15 +238,14 @@ public final class Simulation {
   }
 
   private Workload storm(FaultBound bound, Consumer<Workload> operators) {
-    var workload = new Workload(scenario.clients());
-    var storm = new Storm(realm, dice.fork(), bound);
+    var workload = new Workload(scenario.clients(), dice.fork());
     workload.start();
     scenario.runFor(dice.spread(1, 1_500));
     scenario.clients().setFlaky(true);
     operators.accept(workload);
     int durationMs = dice.between(1_000, 10_000);
     compaction.ifPresent(it -> it.meddleFor(durationMs));
-    storm.rage(durationMs);
+    new Storm(realm, dice.fork(), bound).rage(durationMs);
     scenario.clients().setFlaky(false);
     realm.heal();
     return workload;

@@ -4,11 +4,11 @@ import dev.baton.core.port.Observer;
 import dev.baton.sim.Simulation.Outcome;
 import dev.baton.sim.world.Violation;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** Adds up the outcomes of many seeds, from any thread. */
 final class Tally {
@@ -17,7 +17,7 @@ final class Tally {
   private final PrintWriter out;
   private final long startNanos = System.nanoTime();
   private final SortedMap<String, LongSummaryStatistics> counts = new TreeMap<>();
-  private final SortedMap<String, NavigableSet<Long>> failures = new TreeMap<>();
+  private final SortedMap<String, List<Long>> failures = new TreeMap<>();
   private long seeds;
   private long simulatedMs;
   private long events;
@@ -41,12 +41,17 @@ final class Tally {
             (name, n) -> counts.computeIfAbsent(name, _ -> new LongSummaryStatistics()).accept(n));
     Violation violation = outcome.violation();
     if (violation != null) {
-      var alike = failures.computeIfAbsent(violation.kind(), _ -> new TreeSet<>());
+      var alike = failures.computeIfAbsent(violation.kind(), _ -> new ArrayList<>());
       alike.add(outcome.seed());
       if (alike.size() <= SHOWN_OF_EACH_KIND) {
         String message = String.valueOf(violation.getMessage()).replaceAll("\\s+", " ");
+        int timing = outcome.schedule().timing();
         out.printf(
-            "seed %d failed at %.3f s: %s%n", outcome.seed(), outcome.simulatedMs() / 1e3, message);
+            "seed %d failed at %.3f s%s: %s%n",
+            outcome.seed(),
+            outcome.simulatedMs() / 1e3,
+            timing == 0 ? "" : " under timing " + timing,
+            message);
         out.flush();
       }
     }
@@ -63,10 +68,11 @@ final class Tally {
     failures.forEach(
         (kind, failed) ->
             out.printf(
-                "%d x %s, first %s%n", failed.size(), kind, failed.stream().limit(20).toList()));
+                "%d x %s, first %s%n",
+                failed.size(), kind, failed.stream().sorted().limit(20).toList()));
     out.printf(
         "%d of %d seeds failed. %d s simulated, %d events, in %.1f s. Trace hash %016x.%n",
-        failures.values().stream().mapToInt(NavigableSet::size).sum(),
+        failures.values().stream().mapToInt(List::size).sum(),
         seeds,
         simulatedMs / 1000,
         events,

@@ -38,7 +38,7 @@ final class TransactionRun {
     realm.trace().count("run: transactions");
     createTopics();
     var workload = new TransactionalWorkload(kafka.clients());
-    var operators = new Workload(scenario.clients());
+    var operators = new Workload(scenario.clients(), dice.fork());
     workload.start();
     for (TopicPartition partition : kafka.clients().partitions()) {
       if (kafka.clients().checks().deletes(partition) && dice.chance(0.25)) {

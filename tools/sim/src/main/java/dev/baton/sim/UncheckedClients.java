@@ -28,6 +28,11 @@ import java.util.function.Consumer;
  * Clients for runs that lose writes on purpose, to which the usual clients would rightly object.
  */
 record UncheckedClients(Scenario scenario, Dice dice) {
+  UncheckedClients {
+    // These draws depend on timing, and must not shift those that decide the run's phases.
+    dice = dice.fork();
+  }
+
   /** Hears of each batch that is acknowledged with an offset. */
   interface Receipts {
     void acknowledged(PartitionId partition, long offset, ByteString payload);

@@ -8,6 +8,7 @@ import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.sim.world.Dice;
+import dev.baton.sim.world.Step;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -26,11 +27,9 @@ public final class MoveAdmin {
       (operator, done) -> operator.releaseMove(List.of(Operator.Risk.HEALTH), done);
 
   private final Clients clients;
-  private final Dice dice;
 
   public MoveAdmin(Clients clients) {
     this.clients = clients;
-    dice = clients.dice();
   }
 
   /** A move of everything, even to a cluster that is too small to keep every replica. */
@@ -69,26 +68,42 @@ public final class MoveAdmin {
         next);
   }
 
-  void doSomething(Connection through, boolean mayRetire, Consumer<Optional<Reply>> next) {
-    switch (dice.nextInt(mayRetire ? 13 : 11)) {
-      case 0 -> order(through, "pause move", Operator::pauseMove, next);
-      case 1 -> order(through, "resume move", Operator::resumeMove, next);
-      case 2 -> {
+  static String choose(Dice dice, boolean mayRetire) {
+    return switch (dice.nextInt(mayRetire ? 13 : 11)) {
+      case 0 -> "pause";
+      case 1 -> "resume";
+      case 2 -> "limit";
+      case 3 -> "cancel";
+      case 4, 5 -> "back";
+      case 6 -> "start new old";
+      case 7, 8, 9 -> "start old new";
+      case 10 -> "release";
+      default -> "retire " + (dice.chance(0.8) ? OLD : NEW);
+    };
+  }
+
+  void perform(Step step, Connection through, Consumer<Optional<Reply>> next) {
+    Dice dice = step.dice();
+    switch (step.word(0)) {
+      case "pause" -> order(through, "pause move", Operator::pauseMove, next);
+      case "resume" -> order(through, "resume move", Operator::resumeMove, next);
+      case "limit" -> {
         var limits =
             new Operator.MoveLimits(
                 dice.spread(10, 1_000), dice.spread(100_000, 10_000_000), dice.between(0, 3) * 200);
         order(through, "limit move", (operator, done) -> operator.limitMove(limits, done), next);
       }
-      case 3 -> order(through, "cancel move", Operator::cancelMove, next);
-      case 4, 5 -> order(through, "move back", BACK, next);
-      case 6 -> start(through, NEW, OLD, next);
-      case 7, 8, 9 -> start(through, OLD, NEW, next);
-      case 10 -> order(through, "release move", RELEASE, next);
-      default -> retire(through, dice.chance(0.8) ? OLD : NEW, next);
+      case "cancel" -> order(through, "cancel move", Operator::cancelMove, next);
+      case "back" -> order(through, "move back", BACK, next);
+      case "start" -> start(through, step.word(1), step.word(2), dice, next);
+      case "release" -> order(through, "release move", RELEASE, next);
+      case "retire" -> retire(through, step.word(1), next);
+      default -> throw new IllegalArgumentException("no such action: " + step.action());
     }
   }
 
-  void start(Connection through, String from, String to, Consumer<Optional<Reply>> next) {
+  private void start(
+      Connection through, String from, String to, Dice dice, Consumer<Optional<Reply>> next) {
     var request =
         new MoveRequest(
             from,

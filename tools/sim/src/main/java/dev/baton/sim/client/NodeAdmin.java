@@ -9,11 +9,13 @@ import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
+import dev.baton.sim.world.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An operator who drains, stops, removes and upgrades nodes, whatever else is going on. */
 public final class NodeAdmin {
@@ -25,7 +27,7 @@ public final class NodeAdmin {
   private final Realm realm;
   private final Dice dice;
   private final List<Incarnation> stopping = new ArrayList<>();
-  private final List<Integer> leaving = new ArrayList<>();
+  private @Nullable Machine leaving;
 
   public NodeAdmin(Clients clients) {
     realm = clients.realm();
@@ -62,22 +64,33 @@ public final class NodeAdmin {
         next);
   }
 
-  void doSomething(Connection through, Consumer<Optional<Reply>> next) {
-    Machine machine = dice.pick(realm.machines());
-    List<Integer> nodes = List.of(machine.id());
-    switch (dice.nextInt(8)) {
-      case 0, 1 -> order(through, "drain", (core, done) -> core.drain(nodes, done), next);
-      case 2, 3 -> order(through, "undrain", (core, done) -> core.undrain(nodes, done), next);
-      case 4 -> {
-        terminate(machine);
+  String choose(Dice own) {
+    Machine machine = own.pick(realm.machines());
+    return switch (own.nextInt(8)) {
+      case 0, 1 -> "drain " + machine;
+      case 2, 3 -> "undrain " + machine;
+      case 4 -> "terminate " + machine;
+      default -> {
+        if (leaving == null || own.chance(0.2)) {
+          leaving = machine;
+        }
+        yield "decommission " + leaving;
+      }
+    };
+  }
+
+  void perform(Step step, Connection through, Consumer<Optional<Reply>> next) {
+    int node = Integer.parseInt(step.word(1).substring(1));
+    List<Integer> nodes = List.of(node);
+    switch (step.word(0)) {
+      case "drain" -> order(through, "drain", (core, done) -> core.drain(nodes, done), next);
+      case "undrain" -> order(through, "undrain", (core, done) -> core.undrain(nodes, done), next);
+      case "terminate" -> {
+        realm.named(step.word(1)).ifPresent(this::terminate);
         next.accept(Optional.empty());
       }
-      default -> {
-        if (leaving.isEmpty() || dice.chance(0.2)) {
-          leaving.add(machine.id());
-        }
-        decommission(through, leaving.getLast(), next);
-      }
+      case "decommission" -> decommission(through, node, next);
+      default -> throw new IllegalArgumentException("no such action: " + step.action());
     }
   }
 

@@ -7,6 +7,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.sim.check.Checks;
 import dev.baton.sim.world.Dice;
+import dev.baton.sim.world.Step;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,12 +22,10 @@ public final class TopicAdmin {
 
   private final Clients clients;
   private final Checks checks;
-  private final Dice dice;
 
   public TopicAdmin(Clients clients) {
     this.clients = clients;
     checks = clients.checks();
-    dice = clients.dice();
   }
 
   public void create(
@@ -48,25 +47,35 @@ public final class TopicAdmin {
     ask(through, "list topics", (server, done) -> server.broker().topics().confirm(done), next);
   }
 
-  void changeSomething(Connection through, Consumer<Optional<Reply>> next) {
-    String name = dice.pick(NAMES);
-    Topic topic = through.server().broker().catalog().topic(name);
+  static String choose(Dice dice) {
     double draw = dice.nextDouble();
-    if (topic == null || draw < 0.1) {
+    String verb = draw < 0.1 ? "create" : draw < 0.4 ? "delete" : draw < 0.7 ? "limit" : "grow";
+    return verb + " " + dice.pick(NAMES);
+  }
+
+  /** Whatever the step, it creates a topic that is missing. */
+  void perform(Step step, Connection through, Consumer<Optional<Reply>> next) {
+    Dice dice = step.dice();
+    String verb = step.word(0);
+    String name = step.word(1);
+    Topic topic = through.server().broker().catalog().topic(name);
+    if (topic == null || verb.equals("create")) {
       create(through, name, dice.between(1, MAX_PARTITIONS - 1), dice.pick(REPLICAS), next);
-    } else if (draw < 0.4) {
+    } else if (verb.equals("delete")) {
       delete(through, topic, next);
-    } else if (draw < 0.7) {
+    } else if (verb.equals("limit")) {
       TopicSetting setting =
           dice.nextBoolean() ? TopicSetting.RETENTION_MS : TopicSetting.RETENTION_BYTES;
       limitRetention(through, topic, setting, dice.spread(100, 5_000), next);
-    } else {
+    } else if (verb.equals("grow")) {
       int partitions = Math.min(topic.getFirstLegsCount() + 1, MAX_PARTITIONS);
       ask(
           through,
           "grow " + name + " to " + partitions,
           (server, done) -> server.broker().topics().grow(topic, partitions, done),
           next);
+    } else {
+      throw new IllegalArgumentException("no such action: " + step.action());
     }
   }
 

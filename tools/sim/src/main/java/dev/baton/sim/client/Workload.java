@@ -6,6 +6,8 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Script;
+import dev.baton.sim.world.Step;
 import dev.baton.sim.world.Timeline;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,17 +17,25 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Runs a random crowd of clients on every partition, from {@link #start} until {@link #stop}. */
 public final class Workload {
   private static final int DISCOVERY_MS = 20;
 
   /** One turn of a client. It reports whether its connection is worth keeping. */
-  private interface Step extends BiConsumer<Connection, Consumer<Boolean>> {}
+  private interface Turn extends BiConsumer<Connection, Consumer<Boolean>> {}
+
+  /** How an operator takes a step. */
+  private interface Performer {
+    void perform(Step step, Connection through, Consumer<Optional<Reply>> next);
+  }
 
   private final Clients clients;
   private final Timeline timeline;
   private final Dice dice;
+  private final Dice crowds;
+  private final Dice operators;
   private final Errands errands;
   private final NodeAdmin nodes;
   private final int paceMs;
@@ -36,13 +46,24 @@ public final class Workload {
   private boolean running;
 
   public Workload(Clients clients) {
+    this(clients, clients.dice());
+  }
+
+  /**
+   * A workload that is alike under every timing.
+   *
+   * @param shape decides which clients and operators there are
+   */
+  public Workload(Clients clients, Dice shape) {
     this.clients = clients;
     timeline = clients.realm().timeline();
     dice = clients.dice();
     errands = new Errands(clients);
     nodes = new NodeAdmin(clients);
-    paceMs = dice.spread(40, 600);
-    scheduledShare = dice.chance(0.4) ? 0 : dice.spread(5, 60) / 100.0;
+    paceMs = shape.spread(40, 600);
+    scheduledShare = shape.chance(0.4) ? 0 : shape.spread(5, 60) / 100.0;
+    crowds = shape.fork();
+    operators = shape.fork();
   }
 
   /** Starts producers, readers and committers. */
@@ -53,22 +74,22 @@ public final class Workload {
 
   /** Adds operators, who move the realm about and change its topics and nodes. */
   public void meddle(boolean mayRetire) {
-    if (dice.chance(0.5)) {
-      var topics = new TopicAdmin(clients);
-      loop(
-          dice.spread(300, 3_000),
-          () -> running,
-          (via, next) -> topics.changeSomething(via, ok(next)));
-    }
-    if (dice.chance(0.3)) {
+    operate(
+        "topics",
+        0.5,
+        operators.spread(300, 3_000),
+        TopicAdmin::choose,
+        new TopicAdmin(clients)::perform);
+    if (operators.chance(0.3)) {
       var auditor = new Auditor(clients);
-      int auditMs = dice.spread(200, 2_000);
+      int auditMs = operators.spread(200, 2_000);
       loop(auditMs, () -> running && auditor.hasRoom(), (via, next) -> auditor.save(via, ok(next)));
       loop(auditMs, () -> running, (via, next) -> auditor.list(via, ok(next)));
     }
-    if (dice.chance(0.3)) {
+    if (operators.chance(0.3)) {
       var access = new AccessAdmin(clients);
-      loop(dice.spread(200, 2_000), () -> running, (via, next) -> access.revoke(via, ok(next)));
+      loop(
+          operators.spread(200, 2_000), () -> running, (via, next) -> access.revoke(via, ok(next)));
       loop(paceMs, () -> running, (via, next) -> access.renewLease(via, ok(next)));
     }
     startOperators(mayRetire);
@@ -77,19 +98,49 @@ public final class Workload {
   /** Starts only those who move the realm about and change its nodes. */
   public void startOperators(boolean mayRetire) {
     running = true;
-    if (dice.chance(0.35)) {
-      loop(dice.spread(100, 2_000), () -> running, (via, next) -> nodes.doSomething(via, ok(next)));
+    operate("nodes", 0.35, operators.spread(100, 2_000), nodes::choose, nodes::perform);
+    Script.Actor upgrader = begin("upgrade");
+    if (upgrader.joins(0.2)) {
+      upgrader.next(
+          0,
+          own -> "drive " + (own.nextBoolean() ? Layout.OLD : Layout.NEW),
+          () -> running,
+          step ->
+              loop(
+                  50,
+                  () -> running,
+                  (via, next) -> nodes.driveUpgrade(via, step.word(1), ok(next))));
     }
-    if (dice.chance(0.2)) {
-      String cluster = dice.nextBoolean() ? Layout.OLD : Layout.NEW;
-      loop(50, () -> running, (via, next) -> nodes.driveUpgrade(via, cluster, ok(next)));
+    var moves = new MoveAdmin(clients);
+    int gapMs = operators.spread(200, 6_000);
+    Script.Actor starter = begin("move");
+    boolean meddles =
+        operate("moves", 0.85, gapMs, own -> MoveAdmin.choose(own, mayRetire), moves::perform);
+    if (starter.joins(meddles ? 1 : 0)) {
+      starter.next(
+          0,
+          _ -> "start old new",
+          () -> running,
+          step -> clients.connect(via -> moves.perform(step, via, _ -> {})));
     }
-    if (dice.chance(0.85)) {
-      var moves = new MoveAdmin(clients);
-      int gapMs = dice.spread(200, 6_000);
-      clients.connect(via -> moves.start(via, Layout.OLD, Layout.NEW, _ -> {}));
-      loop(gapMs, () -> running, (via, next) -> moves.doSomething(via, mayRetire, ok(next)));
+  }
+
+  /** Gives whether that operator takes part. */
+  private boolean operate(
+      String role, double chance, int meanGapMs, Function<Dice, String> choice, Performer admin) {
+    Script.Actor actor = begin(role);
+    boolean joins = actor.joins(chance);
+    if (joins) {
+      repeat(
+          (via, next) ->
+              actor.next(
+                  meanGapMs, choice, () -> running, step -> admin.perform(step, via, ok(next))));
     }
+    return joins;
+  }
+
+  private Script.Actor begin(String role) {
+    return clients.realm().script().begin(role, operators.fork());
   }
 
   /** No new work starts. Producers carry on until their batches are acknowledged. */
@@ -111,33 +162,33 @@ public final class Workload {
       return;
     }
     BooleanSupplier wanted = () -> running && !clients.checks().errors.isDoomed(partition);
-    for (int i = dice.between(0, 2); i > 0; i--) {
+    for (int i = crowds.between(0, 2); i > 0; i--) {
       addProducer(partition, wanted);
     }
-    for (int i = dice.between(0, 2); i > 0; i--) {
+    for (int i = crowds.between(0, 2); i > 0; i--) {
       loop(paceMs, wanted, new Reader(clients, partition)::fetch);
     }
-    if (dice.chance(0.7)) {
+    if (crowds.chance(0.7)) {
       loop(paceMs, wanted, (via, next) -> errands.barrier(via, partition, ok(next)));
     }
-    if (dice.chance(0.4)) {
+    if (crowds.chance(0.4)) {
       // This one outlives the topic, to see that a deleted one takes no writes.
       loop(
           2 * paceMs,
           () -> running,
           (via, next) -> errands.writeOnce(via, partition, dice.chance(scheduledShare), ok(next)));
     }
-    if (dice.chance(0.4)) {
+    if (crowds.chance(0.4)) {
       loop(2 * paceMs, wanted, (via, next) -> lookUpSomeTime(via, partition, next));
     }
-    if (dice.chance(0.2)) {
+    if (crowds.chance(0.2)) {
       loop(2_000, wanted, (via, next) -> errands.writeAndGiveUp(via, partition, ok(next)));
     }
-    if (dice.chance(0.25)) {
+    if (crowds.chance(0.25)) {
       loop(10 * paceMs, wanted, (via, next) -> trimSome(via, partition, next));
     }
-    for (int i = dice.between(-1, 2); i > 0; i--) {
-      var committer = new Committer(clients, partition, dice.between(0, 1));
+    for (int i = crowds.between(-1, 2); i > 0; i--) {
+      var committer = new Committer(clients, partition, crowds.between(0, 1));
       committers.add(committer);
       loop(2 * paceMs, wanted, (via, next) -> committer.commit(via, mayTryAgain(next)));
       loop(2 * paceMs, wanted, (via, next) -> committer.fetch(via, succeeded(next)));
@@ -199,21 +250,25 @@ public final class Workload {
         });
   }
 
-  /** Repeats a step, through one node until it fails or a whim picks another. */
-  private void loop(int meanGapMs, BooleanSupplier wanted, Step step) {
-    clients.connect(via -> loopThrough(via, meanGapMs, wanted, step));
+  private void loop(int meanGapMs, BooleanSupplier wanted, Turn turn) {
+    repeat((via, next) -> afterPause(meanGapMs, wanted, () -> turn.accept(via, next)));
   }
 
-  private void loopThrough(Connection via, int meanGapMs, BooleanSupplier wanted, Step step) {
-    Consumer<Boolean> next =
+  /** Repeats a turn, through one node until it fails or a whim picks another. */
+  private void repeat(Turn turn) {
+    clients.connect(via -> repeatThrough(via, turn));
+  }
+
+  private void repeatThrough(Connection via, Turn turn) {
+    turn.accept(
+        via,
         keep -> {
           if (keep && dice.chance(0.8)) {
-            loopThrough(via, meanGapMs, wanted, step);
+            repeatThrough(via, turn);
           } else {
-            loop(meanGapMs, wanted, step);
+            repeat(turn);
           }
-        };
-    afterPause(meanGapMs, wanted, () -> step.accept(via, next));
+        });
   }
 
   private void afterPause(int meanMs, BooleanSupplier wanted, Runnable action) {

@@ -8,9 +8,10 @@ import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Wires;
 import dev.baton.storage.simulated.MemoryDisk;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Carries out faults, and ends each after a random time. */
+/** Carries out one fault, and ends it after a random time. */
 final class Saboteur {
   /** With the few seconds of a run, this stays well short of the default retention. */
   private static final int MAX_CLOCK_SKEW_MS = 24 * 3_600_000;
@@ -23,26 +24,20 @@ final class Saboteur {
   private final Dice dice;
   private final FaultBound bound;
   private final int longestMs;
-  private boolean stopped;
+  private final BooleanSupplier raging;
 
-  Saboteur(Realm realm, Dice dice, FaultBound bound) {
+  /** Once the storm has stopped raging, the fault is left for somebody else to end. */
+  Saboteur(Realm realm, Dice dice, FaultBound bound, int longestMs, BooleanSupplier raging) {
     this.realm = realm;
     this.dice = dice;
     this.bound = bound;
+    this.longestMs = longestMs;
+    this.raging = raging;
     wires = realm.wires();
-    longestMs = dice.spread(500, 8_000);
-  }
-
-  /** Leaves the faults that are in force for somebody else to end. */
-  void stop() {
-    stopped = true;
   }
 
   /** A fault that loses disk contents goes to another machine if the bound protects this one. */
   void strike(Fault fault, Machine target) {
-    if (stopped) {
-      return;
-    }
     realm.trace().count("fault: " + fault);
     List<Machine> alone = List.of(target);
     switch (fault) {
@@ -234,7 +229,7 @@ final class Saboteur {
         .afterMs(
             delayMs,
             () -> {
-              if (!stopped) {
+              if (raging.getAsBoolean()) {
                 action.run();
               }
             });

@@ -7,12 +7,14 @@ import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.sim.world.Dice;
-import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
+import dev.baton.sim.world.Script;
+import dev.baton.sim.world.Step;
 import dev.baton.sim.world.Witness;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -27,13 +29,14 @@ public final class Storm implements Witness {
   private static final int MIN_AIM_GAP_MS = 100;
 
   private final Realm realm;
-  private final Dice dice;
-  private final Saboteur saboteur;
+  private final FaultBound bound;
+  private final Script.Actor actor;
+  private final int longestMs;
   private final List<Fault> mix = new ArrayList<>();
   private final Set<Event> triggers = EnumSet.noneOf(Event.class);
   private final int meanGapMs;
   private final double aimChance;
-  private final boolean aimsAtSeals;
+  private final boolean aimsAtEntries;
   private long nextAimMs;
   private boolean over;
 
@@ -43,9 +46,10 @@ public final class Storm implements Witness {
 
   public Storm(Realm realm, Dice dice, FaultBound bound, Set<Fault> kinds) {
     this.realm = realm;
-    this.dice = dice;
+    this.bound = bound;
     bound.chooseVictims();
-    saboteur = new Saboteur(realm, dice.fork(), bound);
+    actor = realm.script().begin("storm", dice.fork());
+    longestMs = dice.spread(500, 8_000);
     double share = dice.between(10, 60) / 100.0;
     for (Fault fault : kinds) {
       int weight = dice.chance(share) ? dice.between(1, 4) : 0;
@@ -61,7 +65,7 @@ public final class Storm implements Witness {
     EnumSet.allOf(Event.class).stream().filter(event -> dice.chance(0.2)).forEach(triggers::add);
     meanGapMs = dice.spread(150, 3_000);
     aimChance = dice.chance(0.3) ? 0 : dice.spread(5, 300) / 1000.0;
-    aimsAtSeals = dice.nextBoolean();
+    aimsAtEntries = dice.nextBoolean();
   }
 
   /** Runs the storm. Faults that are still in force at its end stay so. */
@@ -71,52 +75,63 @@ public final class Storm implements Witness {
     strikeLater();
     realm.timeline().runFor(durationMs);
     over = true;
-    saboteur.stop();
   }
 
   @Override
   public void on(Member at, Event event, PartitionId partition) {
-    if (triggers.contains(event)) {
-      aim(at.getNode(), partition);
+    if (!over && (triggers.contains(event) || actor.awaitsTriggers())) {
+      aim(event.name(), at.getNode(), partition);
     }
   }
 
   @Override
   public void sent(Envelope envelope) {
-    if (over || !aimsAtSeals) {
+    if (over || !(aimsAtEntries || actor.awaitsTriggers())) {
       return;
     }
     for (PeerMessage message : envelope.getMessagesList()) {
-      if (message.getAppend().getEntriesList().stream().anyMatch(Entry::hasSeal)) {
-        aim(envelope.getFrom().getNode(), PartitionId.unpack(message.getPartition()));
+      for (Entry entry : message.getAppend().getEntriesList()) {
+        if (entry.hasSeal() || entry.hasTrim()) {
+          PartitionId partition = PartitionId.unpack(message.getPartition());
+          aim("sent " + entry.getBodyCase(), envelope.getFrom().getNode(), partition);
+        }
       }
     }
   }
 
+  private void aim(String event, int node, PartitionId partition) {
+    actor.react(
+        event + " of " + partition,
+        MAX_AIM_MICROS,
+        dice -> takesAim(dice, partition) ? Optional.of(dice.pick(mix).name()) : Optional.empty(),
+        () -> !over,
+        step -> strike(step, "n" + node));
+  }
+
   /** The many group shards would otherwise draw nearly all the fire. */
-  private void aim(int node, PartitionId partition) {
+  private boolean takesAim(Dice dice, PartitionId partition) {
     boolean shard = partition.topic() == PartitionId.GROUPS_TOPIC;
     long nowMs = realm.timeline().nowMs();
-    if (over || nowMs < nextAimMs || !dice.chance(shard ? aimChance / 16 : aimChance)) {
-      return;
+    if (nowMs < nextAimMs || !dice.chance(shard ? aimChance / 16 : aimChance)) {
+      return false;
     }
     nextAimMs = nowMs + MIN_AIM_GAP_MS;
-    Machine target = realm.machine(node);
-    realm
-        .timeline()
-        .afterMicros(dice.spread(1, MAX_AIM_MICROS), () -> saboteur.strike(dice.pick(mix), target));
+    return true;
   }
 
   private void strikeLater() {
-    realm
-        .timeline()
-        .afterMicros(
-            dice.nextLong(2_000L * meanGapMs),
-            () -> {
-              if (!over) {
-                saboteur.strike(dice.pick(mix), dice.pick(realm.machines()));
-                strikeLater();
-              }
-            });
+    actor.next(
+        meanGapMs,
+        dice -> dice.pick(mix) + " " + dice.pick(realm.machines()),
+        () -> !over,
+        step -> {
+          strike(step, step.word(1));
+          strikeLater();
+        });
+  }
+
+  private void strike(Step step, String target) {
+    var saboteur = new Saboteur(realm, step.dice(), bound, longestMs, () -> !over);
+    realm.named(target).ifPresent(it -> saboteur.strike(Fault.valueOf(step.word(0)), it));
   }
 }

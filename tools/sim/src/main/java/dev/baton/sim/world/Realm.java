@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -39,6 +40,7 @@ public final class Realm {
   private final Timeline timeline;
   private final Trace trace;
   private final Wires wires;
+  private final Script script;
   private final Map<String, Machine> byAddress = new LinkedHashMap<>();
   private final List<Witness> witnesses = new ArrayList<>();
   private final Set<String> askedToRetire = new HashSet<>();
@@ -58,6 +60,7 @@ public final class Realm {
     this.dice = dice;
     timeline = new Timeline(layout.oldNodes() + layout.newNodes());
     trace = new Trace(timeline, log);
+    script = new Script(timeline);
     wires = new Wires(timeline, trace, dice.fork(), layout);
   }
 
@@ -138,6 +141,10 @@ public final class Realm {
     return trace;
   }
 
+  public Script script() {
+    return script;
+  }
+
   public Wires wires() {
     return wires;
   }
@@ -180,6 +187,11 @@ public final class Realm {
 
   public Machine machine(int id) {
     return Objects.requireNonNull(byAddress.get(address(id)), "no such machine");
+  }
+
+  /** The machine with a name such as "n3", unless it has been destroyed. */
+  public Optional<Machine> named(String name) {
+    return machines().stream().filter(machine -> machine.toString().equals(name)).findAny();
   }
 
   /** The processes that accept clients. Some may be paused or cut off, which no client can tell. */
