@@ -38,6 +38,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A whole cluster is lost in mid-move, and an operator carries on without it. */
@@ -94,16 +96,18 @@ class AbandonStoriesTest extends Stories {
   }
 
   /** As in a backup that copied the journal first. The log's last chunk is still open. */
-  @Test
-  void aSurvivorKeepsWhatItsStoreHoldsBeyondItsJournal() {
-    start(3, 3);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aSurvivorKeepsWhatItsStoreHoldsBeyondItsJournal(int rank) {
+    start(4, 3);
     hold();
     scenario.write(partition, 10);
     scenario.runFor(1_000);
     long lostTo = loseWrites();
     List<Batch> all = readUnchecked(0);
-    Incarnation standby = realm.cluster(OLD).getFirst().process();
-    standby.run(() -> all.forEach(batch -> standby.store().add(partition, batch)));
+    // One has the best copy, two have others, and one has no copy and gets no seat.
+    Incarnation survivor = realm.cluster(OLD).get(rank).process();
+    survivor.run(() -> all.forEach(batch -> survivor.store().add(partition, batch)));
 
     loseAndAbandon(NEW, OLD);
 
