@@ -113,6 +113,6 @@ on Kafka alone, before any move, and the host was stealing 63% of the CPU a few 
 
 - Neither the plan nor `retire kafka` can see Kafka's clients.
 - The plan weighs offsets, but not group members or producers' state. Where its time runs out, it only warns.
-- Users who log in by certificate or token are refused, though Baton has those logins. So are Kafka 4.0 to 4.3, which nobody has tried.
+- Kafka 4.0 to 4.3 are refused, as nobody has tried them. [Logins](adopting-logins.md) have their own list.
 - The report compares with one of Kafka's replicas, one partition at a time, through the node that was asked.
 - No test waits the ten minutes after which nodes disconnect from a retired Kafka. One scripted run did, and they stayed disconnected after a restart.

@@ -1,7 +1,11 @@
-# A SCRAM user on a plaintext Kafka closes Baton's clients
+# A SCRAM user on a plaintext Kafka closed Baton's clients
 
-**Open, with no attempt and no test yet. Found by** a model tester of the fixes for adoption and security.
+**Found by** a model tester of the fixes for adoption and security.
 
-**How it shows.** One credential was added to Kafka 3.9.1 in the hold. After 3 s every node of Baton closed every client, and `baton status` showed nothing, in 3 runs of 3.
+**How it showed.** One credential was added to Kafka in the hold. After 3 s every node of Baton closed every client, and `baton status` showed nothing.
 
-**Cause,** by reading. `CatalogDifferences.ofUsers` copies users that no listener of Kafka's asks for, and a node without logins closes its clients once the realm has users.
+**Cause.** The catalog got users that no listener of Kafka's asked for, and a node without logins closes its clients once the realm has users.
+
+**Fix.** Only the credentials of a mechanism that a broker's listener offers are copied (`AccessDifferences`), and those copied earlier are removed.
+
+**Tests.** `CatalogDifferencesTest.aCredentialThatNoListenerAsksForIsNotCopied`, and on real nodes `AdoptedLoginsIT.aUserOfAKafkaWithoutLoginsClosesNoClient`.

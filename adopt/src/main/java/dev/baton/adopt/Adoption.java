@@ -142,6 +142,7 @@ public final class Adoption implements KafkaSide, AutoCloseable {
           .addAllSilentBrokers(running.relay.silentBrokers())
           .setCatalog(running.envoy.refusal());
       running.importer.laggingStandbys().ifPresent(notes::setStandbys);
+      running.outlook.unfitLogins().ifPresent(notes::setLogins);
       running.groups.obstacle().ifPresent(notes::setGroups);
       Optional<String> late = running.outlook.lateChange();
       if (!late.equals(lateChange)) {

@@ -5,6 +5,7 @@ import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.survey.ServerConfigs;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.AccessState;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.Topic;
@@ -40,6 +41,7 @@ public final class BothSides implements Catalog {
   public final AccessTable access = new AccessTable(AccessState.getDefaultInstance());
   public final AdoptedKafka.Builder adopted = AdoptedKafka.newBuilder().setClusterId("theirs");
   public long version;
+  public int featureLevel = FeatureLevel.LATEST;
   private MetadataImage image = MetadataImage.EMPTY;
 
   public BothSides() {
@@ -84,6 +86,11 @@ public final class BothSides implements Catalog {
 
   public void unfence(int id) {
     log(new UnfenceBrokerRecord().setId(id).setEpoch(image.cluster().broker(id).epoch()));
+  }
+
+  public void useAcls() {
+    brokerConfigs.put(
+        "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
   }
 
   public Uuid createInKafka(String name) {
@@ -167,6 +174,11 @@ public final class BothSides implements Catalog {
   @Override
   public Access access() {
     return access;
+  }
+
+  @Override
+  public int featureLevel() {
+    return featureLevel;
   }
 
   private Topic find(Predicate<Topic> wanted) {

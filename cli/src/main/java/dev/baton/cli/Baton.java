@@ -2,6 +2,7 @@ package dev.baton.cli;
 
 import dev.baton.bench.Quantities;
 import dev.baton.cli.command.fleet.FleetCommand;
+import dev.baton.cli.command.host.CheckKafkaCommand;
 import dev.baton.cli.command.host.NodeCommand;
 import dev.baton.cli.command.host.OperatorCommand;
 import dev.baton.cli.command.host.SignpostCommand;
@@ -57,6 +58,7 @@ public final class Baton {
             LocalCommand.class,
             FleetCommand.class,
             NodeCommand.class,
+            CheckKafkaCommand.class,
             InitCommand.class,
             StatusCommand.class,
             ClientsCommand.class,

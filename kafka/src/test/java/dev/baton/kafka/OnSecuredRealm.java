@@ -51,6 +51,7 @@ abstract class OnSecuredRealm {
                 FakeRealm.ANY_PORT,
                 Listener.Authentication.SASL,
                 null,
+                null,
                 null)),
         leaseMs);
   }

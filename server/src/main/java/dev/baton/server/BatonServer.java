@@ -1,6 +1,10 @@
 package dev.baton.server;
 
+import dev.baton.adopt.survey.KafkaCheck;
+import dev.baton.core.api.KafkaFitness;
 import dev.baton.groups.Coordinators;
+import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +41,17 @@ public final class BatonServer {
   /** Reads the files that the settings name, as a start would. It touches no port and no data. */
   public static void check(NodeConfig config) throws StartupException {
     new NodeSecurity(config, /* strict= */ true).close();
+  }
+
+  /** What would stand against so many nodes, like this one if given, adopting a Kafka cluster. */
+  public static KafkaFitness checkKafka(
+      Map<String, String> properties, Optional<NodeConfig> node, int nodes)
+      throws InterruptedException {
+    return KafkaCheck.run(
+        properties,
+        node.map(
+            it -> new KafkaCheck.OwnNode(it.nodeId(), ListenerConfig.forAdoption(it.listeners()))),
+        nodes);
   }
 
   private static void halt(Throwable failure) {

@@ -2,6 +2,7 @@ package dev.baton.server;
 
 import static dev.baton.server.Settings.either;
 
+import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.core.model.Listeners;
 import dev.baton.core.proto.ListenerInfo;
 import dev.baton.kafka.listener.Listener.Authentication;
@@ -10,17 +11,23 @@ import dev.baton.server.security.ClientTrust;
 import dev.baton.server.security.JwtVerifier;
 import dev.baton.server.security.TlsFiles.Port;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
 
 /**
  * The settings of one Kafka listener. Those of the default one begin with {@code kafka.}, and those
  * of any other with {@code listener.NAME.}.
+ *
+ * @param written those that are set, by what follows the prefix
  */
 public record ListenerConfig(
     String name,
@@ -29,7 +36,9 @@ public record ListenerConfig(
     Authentication authentication,
     List<String> mechanisms,
     Optional<ClientTrust.Source> clientTrust,
-    Optional<JwtVerifier.Issuer> issuer) {
+    Optional<JwtVerifier.Issuer> issuer,
+    Optional<Path> plainUsers,
+    Map<String, String> written) {
 
   /** What may follow either prefix. */
   static final Set<String> KEYS =
@@ -39,6 +48,8 @@ public record ListenerConfig(
           "sasl",
           "anonymous",
           "allow.unauthenticated",
+          "allow.unencrypted.logins",
+          "plain.users.file",
           "client.ca.file",
           "client.crl.file",
           "client.principal.rules",
@@ -79,6 +90,13 @@ public record ListenerConfig(
     return List.copyOf(all);
   }
 
+  /** What an adoption compares with Kafka's listeners. */
+  static OwnListeners forAdoption(List<ListenerConfig> all) {
+    return new OwnListeners(
+        all.stream().map(ListenerConfig::info).toList(),
+        all.stream().collect(Collectors.toMap(ListenerConfig::name, ListenerConfig::written)));
+  }
+
   /** Whether its clients prove who they are. */
   boolean hasLogins() {
     return authentication != Authentication.NONE && authentication != Authentication.ANONYMOUS;
@@ -86,7 +104,7 @@ public record ListenerConfig(
 
   /** The full name of one of its settings. */
   String key(String suffix) {
-    return prefix(name) + "." + suffix;
+    return Listeners.prefixOf(name) + "." + suffix;
   }
 
   ListenerInfo info() {
@@ -97,10 +115,6 @@ public record ListenerConfig(
         .addAllMechanisms(mechanisms)
         .setNeedsCertificate(clientTrust.isPresent())
         .build();
-  }
-
-  private static String prefix(String name) {
-    return name.equals(Listeners.DEFAULT) ? "kafka" : "listener." + name;
   }
 
   /** A certificate that is added for a new listener must not turn on TLS on the ports in use. */
@@ -116,7 +130,7 @@ public record ListenerConfig(
 
   private static ListenerConfig readNamed(Settings settings, String name, SecurityConfig security)
       throws StartupException {
-    String prefix = prefix(name);
+    String prefix = Listeners.prefixOf(name);
     settings.require(prefix + ".listen");
     String protocol = settings.required(prefix + ".protocol", ListenerConfig::protocol);
     ListenerConfig listener = read(settings, name, protocol.endsWith("SSL"));
@@ -134,7 +148,7 @@ public record ListenerConfig(
 
   private static ListenerConfig read(Settings settings, String name, boolean encrypted)
       throws StartupException {
-    String prefix = prefix(name);
+    String prefix = Listeners.prefixOf(name);
     var endpoint = NodeConfig.endpoint(settings, prefix, DEFAULT_PORT);
     List<String> mechanisms =
         settings.optional(prefix + ".sasl", Mechanisms::parse).orElse(List.of());
@@ -158,8 +172,25 @@ public record ListenerConfig(
     } else if (settings.anySetUnder(prefix + ".oauth.")) {
       throw settings.error(prefix + ".oauth.* is set, but " + prefix + ".sasl lacks OAUTHBEARER");
     }
+    Optional<Path> plainUsers = settings.optional(prefix + ".plain.users.file", settings::path);
+    if (plainUsers.isPresent() && !mechanisms.contains(Mechanisms.PLAIN)) {
+      throw settings.error(
+          prefix + ".plain.users.file is set, but " + prefix + ".sasl lacks PLAIN");
+    }
+    var written = new HashMap<String, String>();
+    for (String key : KEYS) {
+      settings.optional(prefix + "." + key, it -> it).ifPresent(it -> written.put(key, it));
+    }
     return new ListenerConfig(
-        name, endpoint, encrypted, authentication, mechanisms, clientTrust, issuer);
+        name,
+        endpoint,
+        encrypted,
+        authentication,
+        mechanisms,
+        clientTrust,
+        issuer,
+        plainUsers,
+        written);
   }
 
   /**
@@ -224,6 +255,7 @@ public record ListenerConfig(
 
   private void checkExposure(Settings settings, SecurityConfig security) throws StartupException {
     boolean allowUnauthenticated = settings.flag(key("allow.unauthenticated"));
+    boolean allowUnencryptedLogins = settings.flag(key("allow.unencrypted.logins"));
     if (endpoint.listen().getAddress().isLoopbackAddress()) {
       return;
     }
@@ -233,10 +265,10 @@ public record ListenerConfig(
               .formatted(key("listen"), key("sasl"), key("allow.unauthenticated")));
     }
     for (String revealing : List.of(Mechanisms.PLAIN, Mechanisms.OAUTHBEARER)) {
-      if (!encrypted && mechanisms.contains(revealing)) {
+      if (!encrypted && mechanisms.contains(revealing) && !allowUnencryptedLogins) {
         throw settings.error(
-            "%s has %s, which beyond loopback needs TLS on the Kafka port"
-                .formatted(key("sasl"), revealing));
+            "%s has %s, which beyond loopback needs TLS on the Kafka port; to let anyone on the network read its logins, set %s=true"
+                .formatted(key("sasl"), revealing, key("allow.unencrypted.logins")));
       }
     }
     if (name.equals(Listeners.DEFAULT)) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.kafka.listener.Listener;
+import dev.baton.kafka.listener.PlainUsers;
 import dev.baton.kafka.listener.PortSettings;
 import dev.baton.kafka.socket.TlsPort;
 import dev.baton.server.net.Encryption;
@@ -12,6 +13,7 @@ import dev.baton.server.security.Caller;
 import dev.baton.server.security.Caller.Role;
 import dev.baton.server.security.Certificates;
 import dev.baton.server.security.IssuerTrust;
+import dev.baton.server.security.JaasUsers;
 import dev.baton.server.security.JwtVerifier;
 import dev.baton.server.security.MutualTls;
 import dev.baton.server.security.Operators;
@@ -137,8 +139,17 @@ final class NodeSecurity implements AutoCloseable {
     if (tokens != null && strict) {
       tokens.checkKeys();
     }
+    PlainUsers plainUsers =
+        config.plainUsers().isEmpty()
+            ? null
+            : JaasUsers.logins(keepWatching(JaasUsers.watch(config.plainUsers().get())));
     return new Listener(
-        config.info(), config.endpoint().listen(), config.authentication(), tls, tokens);
+        config.info(),
+        config.endpoint().listen(),
+        config.authentication(),
+        tls,
+        tokens,
+        plainUsers);
   }
 
   private JwtVerifier verifier(JwtVerifier.Issuer issuer) throws IOException {

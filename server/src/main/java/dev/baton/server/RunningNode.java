@@ -4,14 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.adopt.Adoption;
-import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.control.node.Node;
 import dev.baton.core.call.LastWrites;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState.Stage;
 import dev.baton.kafka.cleaner.CleanerWorker;
-import dev.baton.kafka.listener.Listener.Authentication;
 import dev.baton.server.admin.AdminApi;
 import dev.baton.server.admin.AdminGate;
 import dev.baton.server.admin.AdminListener;
@@ -316,13 +314,7 @@ final class RunningNode implements AutoCloseable {
 
   private void startAdoptionIfAny(Node node) {
     if (node.broker().catalog().adoptedKafka().getPropertiesCount() > 0) {
-      var listeners =
-          new OwnListeners(
-              config.listeners().stream().map(ListenerConfig::info).toList(),
-              config.listeners().stream()
-                  .filter(it -> it.authentication() == Authentication.NONE)
-                  .map(it -> it.info().getName())
-                  .toList());
+      var listeners = ListenerConfig.forAdoption(config.listeners());
       var started = new Adoption(node.broker(), node.operator().adopter(), listeners, loop);
       adoption = started;
       loop.execute(started::start);

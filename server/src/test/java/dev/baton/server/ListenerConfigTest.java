@@ -56,6 +56,7 @@ class ListenerConfigTest {
           @protocol=PLAINTEXT;@client.ca.file=ca       | listener.a.client.ca.file needs TLS
           @protocol=SSL;TLS;@client.crl.file=crl       | listener.a.client.ca.file is not set
           @protocol=SSL;TLS;@client.ca.file=ca;@client.principal.rules=CN | principal.rules: Invalid rule
+          @protocol=PLAINTEXT;@plain.users.file=x      | listener.a.sasl lacks PLAIN
           @protocol=PLAINTEXT;@oauth.issuer=x          | listener.a.sasl lacks OAUTHBEARER
           @protocol=SASL_PLAINTEXT;@sasl=OAUTHBEARER   | listener.a.oauth.issuer is not set
           @protocol=SASL_PLAINTEXT;@sasl=OAUTHBEARER;@oauth.issuer=x;@oauth.jwks.url=http://id.example/k | must begin with https
@@ -65,6 +66,17 @@ class ListenerConfigTest {
     assertThatThrownBy(() -> load(lines, Map.of()))
         .isInstanceOf(StartupException.class)
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void passwordsTravelInTheClearOnlyOnTheOperatorsWord() throws IOException {
+    String lines =
+        "@protocol=PLAINTEXT;@anonymous=acls;allow.unencrypted=true;listener.b.listen=192.0.2.1:1;listener.b.protocol=SASL_PLAINTEXT;listener.b.sasl=PLAIN";
+
+    assertThatThrownBy(() -> load(lines, Map.of()))
+        .hasMessageContaining("listener.b.allow.unencrypted.logins=true");
+    assertThat(load(lines + ";listener.b.allow.unencrypted.logins=true", Map.of()).listeners())
+        .hasSize(2);
   }
 
   /** "@" stands for the prefix of listener a, and "TLS" for the three files. */

@@ -2,47 +2,34 @@ package dev.baton.adopt.envoy;
 
 import static org.apache.kafka.common.internals.Topic.isInternal;
 
-import com.google.protobuf.ByteString;
-import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.survey.ServerConfigs;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.model.RealmSettings;
 import dev.baton.core.proto.AccessChange;
-import dev.baton.core.proto.Acl;
-import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.Topic;
-import dev.baton.core.proto.User;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.kafka.admin.ForeignSettings;
 import dev.baton.kafka.quota.Quota;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.image.TopicImage;
 
 /**
  * The changes that make the catalog's topics, configs, users and ACLs equal to Kafka's.
  *
  * @param nodes how many the cluster has for new topics
+ * @param haveLogins whether this node has any
  */
-record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog, int nodes) {
-  /** Keeps one entry of the catalog small. */
-  private static final int MAX_ITEMS_IN_A_CHANGE = 1_000;
-
+record CatalogDifferences(
+    KafkaView view, ServerConfigs configs, Catalog catalog, int nodes, boolean haveLogins) {
   private static final List<String> DELETING_CONFIGS =
       List.of(
           TopicConfig.CLEANUP_POLICY_CONFIG,
@@ -93,7 +80,12 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
     if (!areKnown(view, catalog) || catalog.adoptedKafka().getRetired()) {
       return List.of();
     }
-    Stream<Change> others = Stream.of(ofAccess(), ofGroups(), ofQuotas()).flatMap(Optional::stream);
+    Stream<Change> others =
+        Stream.of(
+                new AccessDifferences(view, configs, catalog, haveLogins).next(),
+                ofGroups(),
+                ofQuotas())
+            .flatMap(Optional::stream);
     Stream<Change> ofTopics =
         configs.isKnown() ? ofDefaults().map(Stream::of).orElseGet(this::ofTopics) : Stream.empty();
     return Stream.concat(others, ofTopics).toList();
@@ -195,12 +187,7 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
   }
 
   private Change creation(TopicImage theirs) {
-    int factor =
-        theirs.partitions().values().stream()
-            .mapToInt(it -> it.replicas.length - it.addingReplicas.length)
-            .max()
-            .orElseThrow();
-    int replicas = Math.min(factor, nodes);
+    int replicas = Math.min(KafkaView.replicationFactor(theirs), nodes);
     var topic =
         Topic.newBuilder()
             .setName(theirs.name())
@@ -213,92 +200,5 @@ record CatalogDifferences(KafkaView view, ServerConfigs configs, Catalog catalog
   /** A config that is left out here keeps the topic on Kafka: see {@link Objections#toTopic}. */
   private Map<String, String> configsOf(TopicImage topic, int replicas) {
     return ForeignSettings.ofTopic(catalog, replicas, nodes, view.configs(topic.name())).accepted();
-  }
-
-  /**
-   * Where there are too many for one change, the order never grants what neither side does: new
-   * denials and lost grants come first, then what grants more, and last the users.
-   */
-  private Optional<Change> ofAccess() {
-    var wanted = new LinkedHashSet<Acl>();
-    Set<Boolean> ranges = view.matchesRanges();
-    for (var acl : view.image().acls().acls().values()) {
-      // Where the brokers differ, Baton grants only what all of them do.
-      boolean matchesRanges =
-          acl.permissionType() == AclPermissionType.DENY
-              ? ranges.contains(true)
-              : !ranges.contains(false);
-      ForeignSettings.ofAcl(acl.toBinding(), matchesRanges).ifPresent(wanted::add);
-    }
-    var present = new LinkedHashSet<>(catalog.access().acls());
-    var steps = new ArrayList<Consumer<AccessChange.Builder>>();
-    boolean revokes = false;
-    for (boolean restricts : List.of(true, false)) {
-      wanted.stream()
-          .filter(it -> it.getDeny() == restricts && !present.contains(it))
-          .forEach(it -> steps.add(change -> change.addAddAcls(it)));
-      present.stream()
-          .filter(it -> it.getDeny() != restricts && !wanted.contains(it))
-          .forEach(it -> steps.add(change -> change.addRemoveAcls(it)));
-      revokes |= restricts && !steps.isEmpty();
-    }
-    for (AccessChange.UserChange user : ofUsers().toList()) {
-      steps.add(change -> change.addUsers(user));
-      revokes |= catalog.access().user(user.getName()) != null;
-    }
-    AccessChange.Builder change = AccessChange.newBuilder();
-    steps.stream().limit(MAX_ITEMS_IN_A_CHANGE).forEach(step -> step.accept(change));
-    return steps.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new Change.Access(change.build(), revokes));
-  }
-
-  private Stream<AccessChange.UserChange> ofUsers() {
-    var wanted = new TreeMap<String, List<Credential>>();
-    wanted.put(KafkaPrincipal.ANONYMOUS.getName(), new ArrayList<>());
-    catalog.access().users().forEach(user -> wanted.put(user.getName(), new ArrayList<>()));
-    view.image()
-        .scram()
-        .mechanisms()
-        .forEach(
-            (mechanism, users) ->
-                users.forEach(
-                    (name, keys) ->
-                        wanted
-                            .computeIfAbsent(name, _ -> new ArrayList<>())
-                            .add(
-                                Credential.newBuilder()
-                                    .setMechanism(mechanism.type())
-                                    .setSalt(ByteString.copyFrom(keys.salt()))
-                                    .setIterations(keys.iterations())
-                                    .setStoredKey(ByteString.copyFrom(keys.storedKey()))
-                                    .setServerKey(ByteString.copyFrom(keys.serverKey()))
-                                    .build())));
-    return wanted.entrySet().stream().flatMap(it -> ofUser(it.getKey(), it.getValue()).stream());
-  }
-
-  private Optional<AccessChange.UserChange> ofUser(String name, List<Credential> wanted) {
-    User ours = Objects.requireNonNullElse(catalog.access().user(name), User.getDefaultInstance());
-    List<Credential> present = ours.getCredentialsList();
-    boolean isNamed =
-        KafkaSettings.superUsers(catalog.adoptedKafka().getPropertiesMap()).contains(name);
-    // Without ACLs the name means nothing, and a user would close every node that has no logins.
-    boolean hasAcls = configs.brokers().isEmpty() ? ours.getExternal() : configs.hasAuthorizer();
-    // A user without a password exists only as an external one.
-    boolean isExternal = hasAcls && isNamed && name.equals(KafkaPrincipal.ANONYMOUS.getName());
-    boolean isSuper = isExternal || (isNamed && !wanted.isEmpty());
-    if (Set.copyOf(present).equals(Set.copyOf(wanted)) && ours.getSuperUser() == isSuper) {
-      return Optional.empty();
-    }
-    var change =
-        AccessChange.UserChange.newBuilder()
-            .setName(name)
-            .addAllRemoveMechanisms(present.stream().map(Credential::getMechanism).toList())
-            .addAllSetCredentials(wanted)
-            .setSuperUser(isSuper);
-    if (isExternal != ours.getExternal()) {
-      change.setExternal(isExternal);
-    }
-    return Optional.of(change.build());
   }
 }

@@ -27,6 +27,7 @@ final class CatalogLag {
   private final PolledConfigs configs;
   private final Supplier<KafkaView> latest;
   private final IntSupplier nodesForNewTopics;
+  private final boolean haveLogins;
 
   /** The offset of the last view of which the catalog had all of that kind. */
   private final Map<Kind, Long> copiedTo = new EnumMap<>(Kind.class);
@@ -40,12 +41,14 @@ final class CatalogLag {
       Catalog catalog,
       PolledConfigs configs,
       Supplier<KafkaView> latest,
-      IntSupplier nodesForNewTopics) {
+      IntSupplier nodesForNewTopics,
+      boolean haveLogins) {
     this.scheduler = scheduler;
     this.catalog = catalog;
     this.configs = configs;
     this.latest = latest;
     this.nodesForNewTopics = nodesForNewTopics;
+    this.haveLogins = haveLogins;
   }
 
   /** Gives true once the catalog has been seen to agree with this view or a later one. */
@@ -79,9 +82,10 @@ final class CatalogLag {
     }
     ServerConfigs given = configs.current(view);
     int nodes = nodesForNewTopics.getAsInt();
-    List<Object> source = List.of(catalog.version(), nodes, given, copiedPartsOf(view));
+    List<Object> source =
+        List.of(catalog.version(), catalog.featureLevel(), nodes, given, copiedPartsOf(view));
     if (!source.equals(compared)) {
-      var differences = new CatalogDifferences(view, given, catalog, nodes);
+      var differences = new CatalogDifferences(view, given, catalog, nodes, haveLogins);
       compared = source;
       changes = differences.next();
       doubt = differences.doubt();

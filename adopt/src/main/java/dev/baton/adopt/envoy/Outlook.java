@@ -6,6 +6,7 @@ import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.link.TopicSearch;
 import dev.baton.adopt.report.LogComparisons;
 import dev.baton.adopt.survey.KafkaSurvey;
+import dev.baton.adopt.survey.LoginObjections;
 import dev.baton.adopt.survey.Objections;
 import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.adopt.survey.ServerConfigs;
@@ -91,7 +92,8 @@ public final class Outlook implements Adopter.KafkaSide {
             broker.catalog(),
             configs,
             kafka::view,
-            broker.topics()::nodesForNewTopics);
+            broker.topics()::nodesForNewTopics,
+            listeners.haveLogins());
     topicSearch = new TopicSearch(kafka);
   }
 
@@ -246,6 +248,18 @@ public final class Outlook implements Adopter.KafkaSide {
         inKafka(partition)
             .map(it -> look.compare(new TopicIdPartition(it.topicId(), it.name())))
             .map(it -> it.next() instanceof Step.Wait(String cause) ? cause : null);
+  }
+
+  /** A plan asks one node what stands against the move, and the others only this. */
+  public Optional<String> unfitLogins() {
+    KafkaView view = kafka.view();
+    AdoptedKafka adopted = broker.catalog().adoptedKafka();
+    ServerConfigs given = adopted.getRetired() ? ServerConfigs.UNKNOWN : configs.current(view);
+    return given.isKnown()
+        ? new LoginObjections(view, given, listeners, adopted.getPropertiesMap())
+            .toOwnSettings()
+            .findFirst()
+        : Optional.empty();
   }
 
   CatalogLag lag() {

@@ -1,8 +1,8 @@
 package dev.baton.adopt.link;
 
+import static dev.baton.core.model.AdoptedProperties.SUPER_USERS;
 import static org.apache.kafka.clients.admin.AdminClientConfig.BOOTSTRAP_CONTROLLERS_CONFIG;
 import static org.apache.kafka.clients.admin.AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG;
-import static org.apache.kafka.common.config.SaslConfigs.SASL_JAAS_CONFIG;
 
 import dev.baton.core.model.AdoptedProperties;
 import dev.baton.files.SmallFiles;
@@ -14,36 +14,31 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.ClientUtils;
-import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigException;
-import org.apache.kafka.common.security.JaasContext;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
  * How to reach Kafka: an admin client's properties, with both {@code bootstrap.servers} and {@code
  * bootstrap.controllers}. One that starts with {@code controller.} applies to the controllers only.
  */
 public record KafkaSettings(Map<String, String> properties) {
-  /** As in a broker's file. Kafka shows it to nobody, so the operator must repeat it. */
-  public static final String SUPER_USERS = "super.users";
-
   private static final String CONTROLLER_PREFIX = "controller.";
   private static final String USER = "User:";
 
-  /** Throws {@link ConfigException} if either list of addresses is missing or malformed. */
+  /**
+   * Throws {@link ConfigException} if a list of addresses is malformed. The controllers may be
+   * missing, as a Kafka with ZooKeeper has none.
+   */
   public KafkaSettings {
     properties = Map.copyOf(properties);
     nodes(properties, BOOTSTRAP_SERVERS_CONFIG);
-    nodes(properties, BOOTSTRAP_CONTROLLERS_CONFIG);
+    if (properties.containsKey(BOOTSTRAP_CONTROLLERS_CONFIG)) {
+      nodes(properties, BOOTSTRAP_CONTROLLERS_CONFIG);
+    }
   }
 
   /**
@@ -79,27 +74,6 @@ public record KafkaSettings(Map<String, String> properties) {
     }
     all.remove(AdoptedProperties.FILE);
     return new KafkaSettings(all);
-  }
-
-  /** Opens the key stores and logins. It blocks, and throws as {@link #read} does. */
-  public void verify() {
-    for (Map<String, Object> each : List.of(forBrokers(), forControllers())) {
-      var config = new AdminClientConfig(each);
-      try {
-        if (config.getPassword(SASL_JAAS_CONFIG) != null) {
-          var _ = JaasContext.loadClientContext(config.values());
-        }
-      } catch (IllegalArgumentException _) {
-        // Kafka's message quotes the word at which its parser stopped, which may be the password.
-        throw new ConfigException(
-            SASL_JAAS_CONFIG + " is malformed, or names a forbidden login module");
-      }
-      try {
-        ClientUtils.createChannelBuilder(config, Time.SYSTEM, new LogContext()).close();
-      } catch (KafkaException | IllegalArgumentException e) {
-        throw new ConfigException(Objects.requireNonNullElse(e.getCause(), e).getMessage());
-      }
-    }
   }
 
   public static Set<String> superUsers(Map<String, String> properties) {

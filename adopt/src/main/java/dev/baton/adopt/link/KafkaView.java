@@ -65,6 +65,20 @@ public record KafkaView(MetadataImage image, String listener) {
             Replicas.toList(it.removingReplicas));
   }
 
+  public List<KafkaPartition> partitions(TopicImage topic) {
+    return topic.partitions().keySet().stream()
+        .flatMap(index -> Stream.ofNullable(partition(topic.id(), index)))
+        .toList();
+  }
+
+  /** Of a topic that has partitions. Replicas that a reassignment is adding do not count. */
+  public static int replicationFactor(TopicImage topic) {
+    return topic.partitions().values().stream()
+        .mapToInt(it -> it.replicas.length - it.addingReplicas.length)
+        .max()
+        .orElseThrow();
+  }
+
   public @Nullable Broker broker(int id) {
     BrokerRegistration it = image.cluster().broker(id);
     return it == null

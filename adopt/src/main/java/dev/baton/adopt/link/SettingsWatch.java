@@ -1,5 +1,6 @@
 package dev.baton.adopt.link;
 
+import dev.baton.core.model.AdoptedProperties;
 import java.io.File;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,12 +19,18 @@ public final class SettingsWatch {
   private @Nullable Reading inUse;
   private @Nullable Reading lastRead;
 
+  /** Kept until the next poll, by which time the new links share them. */
+  private @Nullable OpenLogins justOpened;
+
   /**
    * Gives the settings with which to connect anew, if there are any. A change counts once two calls
    * have seen it, so that a half-written file ends no connection. It blocks, and throws as {@link
    * KafkaSettings#read} does. Calls must not overlap.
    */
   public Optional<KafkaSettings> poll(Map<String, String> ofCatalog) {
+    if (justOpened != null) {
+      justOpened.close();
+    }
     KafkaSettings settings = KafkaSettings.read(ofCatalog);
     var read =
         new Reading(
@@ -38,7 +45,7 @@ public final class SettingsWatch {
     if (!isSteady || read.equals(inUse)) {
       return Optional.empty();
     }
-    settings.verify();
+    justOpened = new OpenLogins(settings);
     inUse = read;
     return Optional.of(settings);
   }
@@ -49,7 +56,7 @@ public final class SettingsWatch {
     Reading steady = inUse;
     if (steady != null && steady.equals(lastRead)) {
       left.computeIfPresent(
-          KafkaSettings.SUPER_USERS, steady.settings().properties()::getOrDefault);
+          AdoptedProperties.SUPER_USERS, steady.settings().properties()::getOrDefault);
     }
     return left;
   }

@@ -47,6 +47,9 @@ record Answers<T>(SortedMap<Integer, T> given, SortedMap<Integer, String> missin
   Optional<String> firstMissing() {
     return missing.entrySet().stream()
         .findFirst()
-        .map(it -> "Kafka's node %d gave no answer: %s".formatted(it.getKey(), it.getValue()));
+        .map(
+            it ->
+                "Kafka's node %d gave no answer: %s; Baton must reach every broker that is up, as a super user"
+                    .formatted(it.getKey(), it.getValue()));
   }
 }

@@ -1,12 +1,16 @@
 package dev.baton.adopt.survey;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.apache.kafka.clients.admin.AdminClientConfig.BOOTSTRAP_CONTROLLERS_CONFIG;
 
 import dev.baton.adopt.link.KafkaCluster;
+import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.adopt.link.KafkaView;
+import dev.baton.adopt.link.OpenLogins;
 import dev.baton.core.proto.AdoptedKafka;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -16,57 +20,107 @@ import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeClusterResult;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 
-/** Learns which cluster an operator's properties lead to, and that its metadata log can be read. */
-public final class FirstContact {
-  private static final int TIMEOUT_MS = 4_000;
+/**
+ * Which cluster an operator's properties lead to, as its brokers say. All of it blocks, and throws
+ * a {@link KafkaException} whose message is fit for the operator.
+ *
+ * @param patienceMs for each step
+ */
+public record FirstContact(
+    KafkaSettings settings, int patienceMs, String clusterId, Collection<Node> brokers) {
+  /** Both steps must fit in a request to the admin port. */
+  private static final int PATIENCE_OF_INIT_MS = 4_000;
 
-  private FirstContact() {}
-
-  /** It blocks, and throws a {@link KafkaException} whose message is fit for the operator. */
+  /** Also learns that the metadata log can be read. */
   public static AdoptedKafka make(Map<String, String> properties) throws InterruptedException {
     var settings = KafkaSettings.read(properties);
-    settings.verify();
-    try (Admin admin = Admin.create(settings.forBrokers())) {
-      DescribeClusterResult cluster =
-          admin.describeCluster(new DescribeClusterOptions().timeoutMs(TIMEOUT_MS));
-      String clusterId = cluster.clusterId().get();
+    try (var _ = new OpenLogins(settings);
+        Admin admin = Admin.create(settings.forBrokers())) {
+      FirstContact contact = with(settings, admin, PATIENCE_OF_INIT_MS);
       return AdoptedKafka.newBuilder()
-          .setClusterId(clusterId)
-          .setListener(listenerOf(cluster.nodes().get(), readMetadata(settings, clusterId)))
+          .setClusterId(contact.clusterId)
+          .setListener(contact.readLog().listener())
           .putAllProperties(properties)
           .build();
-    } catch (ExecutionException e) {
-      throw new KafkaException("no broker answers at bootstrap.servers: " + Answers.why(e), e);
     }
   }
 
-  private static KafkaView readMetadata(KafkaSettings settings, String clusterId)
-      throws InterruptedException, ExecutionException {
+  static FirstContact with(KafkaSettings settings, Admin admin, int patienceMs)
+      throws InterruptedException {
+    DescribeClusterResult cluster =
+        admin.describeCluster(new DescribeClusterOptions().timeoutMs(patienceMs));
+    try {
+      return new FirstContact(
+          settings, patienceMs, cluster.clusterId().get(), cluster.nodes().get());
+    } catch (ExecutionException e) {
+      throw new KafkaException(
+          e.getCause() instanceof AuthenticationException
+              ? "Kafka refuses Baton's login: %s; mend the file's sasl. or ssl. lines"
+                  .formatted(Answers.why(e))
+              : "no broker answers at bootstrap.servers: %s; check the addresses, and that security.protocol is their listener's"
+                  .formatted(Answers.why(e)),
+          e);
+    }
+  }
+
+  /** ZooKeeper's controller gives its orders in requests that KRaft's brokers lack. */
+  boolean hasZooKeeper() {
+    try (var link = new KafkaLink("contact", settings.forBrokers(), patienceMs / 4)) {
+      return Answers.of(
+              link,
+              brokers,
+              _ -> new ApiVersionsRequest.Builder(),
+              it -> ((ApiVersionsResponseData) it.data()).apiKeys())
+          .join()
+          .given()
+          .values()
+          .stream()
+          .anyMatch(it -> it.find(ApiKeys.LEADER_AND_ISR.id) != null);
+    }
+  }
+
+  KafkaView readLog() throws InterruptedException {
+    if (hasZooKeeper()) {
+      throw new KafkaException(
+          "Kafka keeps its metadata in ZooKeeper, and Baton joins only KRaft; upgrade it to 3.9, and finish Kafka's migration to KRaft");
+    }
+    if (!settings.properties().containsKey(BOOTSTRAP_CONTROLLERS_CONFIG)) {
+      throw new KafkaException(
+          "the file has no bootstrap.controllers; add it, with the HOST:PORT of each controller in the brokers' controller.quorum.voters or controller.quorum.bootstrap.servers");
+    }
     try (var kafka = new KafkaCluster(settings, clusterId, "")) {
       var read = new CompletableFuture<KafkaView>();
       kafka.onChange(() -> read.complete(kafka.view()));
       try {
-        return kafka.view().offset() >= 0 ? kafka.view() : read.get(TIMEOUT_MS, MILLISECONDS);
-      } catch (TimeoutException e) {
+        return dialled(
+            kafka.view().offset() >= 0 ? kafka.view() : read.get(patienceMs, MILLISECONDS));
+      } catch (TimeoutException | ExecutionException e) {
         throw new KafkaException(
             kafka.problem().orElse("Kafka's controller is slow")
-                + "; Baton needs KRaft controllers, not ZooKeeper, and a broker's rights there",
+                + "; Baton must reach this cluster's KRaft controllers at bootstrap.controllers, as a super user, and lines that begin with controller. give them another login",
             e);
       }
     }
   }
 
   /** Kafka describes its brokers by the listener at which it was asked. */
-  private static String listenerOf(Collection<Node> described, KafkaView view) {
-    return described.stream()
-        .filter(node -> view.broker(node.id()) != null && !view.isBaton(node.id()))
+  KafkaView dialled(KafkaView view) {
+    List<Node> own =
+        brokers.stream()
+            .filter(node -> view.broker(node.id()) != null && !view.isBaton(node.id()))
+            .toList();
+    return own.stream()
         .flatMap(
             node ->
                 view.image().cluster().broker(node.id()).listeners().values().stream()
                     .filter(it -> it.host().equals(node.host()) && it.port() == node.port()))
         .findFirst()
-        .orElseThrow(() -> new KafkaException("no broker of Kafka's own is at bootstrap.servers"))
-        .listener();
+        .map(it -> new KafkaView(view.image(), it.listener()))
+        .orElseThrow(() -> new KafkaException("no broker of Kafka's own is at bootstrap.servers"));
   }
 }

@@ -10,6 +10,7 @@ import dev.baton.adopt.importer.OffsetsLog;
 import dev.baton.adopt.link.KafkaCluster;
 import dev.baton.adopt.link.KafkaLink;
 import dev.baton.adopt.link.KafkaPartition;
+import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.link.KafkaWriter;
 import dev.baton.core.api.MovePlan.Check;
@@ -26,10 +27,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
@@ -43,6 +48,7 @@ import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.common.requests.DescribeLogDirsRequest;
@@ -54,33 +60,46 @@ import org.apache.kafka.metadata.ControllerRegistration;
 /** Asks Kafka's own nodes what its metadata log does not say. It changes nothing. */
 public final class KafkaSurvey implements AutoCloseable {
   private static final Set<String> UNSUPPORTED_GROUPS = Set.of("share", "streams");
+  private static final List<AclOperation> RIGHTS =
+      List.of(AclOperation.CLUSTER_ACTION, AclOperation.ALTER, AclOperation.DESCRIBE_CONFIGS);
 
   /**
    * What the survey has found.
    *
    * @param bytes of each partition's largest replica
    * @param commitBytes the heap that each partition's committed offsets would take
+   * @param unreadLogs those whose format is still unknown
    */
   public record Outcome(
-      List<Check> checks, Map<TopicPartition, Long> bytes, Map<TopicPartition, Long> commitBytes) {}
+      List<Check> checks,
+      Map<TopicPartition, Long> bytes,
+      Map<TopicPartition, Long> commitBytes,
+      long unreadLogs) {}
 
   private record Writer(String topic, KafkaWriter producer) {}
 
-  private final KafkaCluster kafka;
+  private final Supplier<KafkaView> latest;
+  private final KafkaSettings settings;
   private final KafkaLink toBrokers;
   private final KafkaLink toControllers;
   private final OldFormats oldFormats;
 
   public KafkaSurvey(KafkaCluster kafka) {
-    this.kafka = kafka;
-    toBrokers = kafka.newLink("survey");
+    this(kafka::view, kafka.settings(), kafka.newLink("survey"));
+  }
+
+  /** The link stays the caller's to close. */
+  KafkaSurvey(Supplier<KafkaView> latest, KafkaSettings settings, KafkaLink toBrokers) {
+    this.latest = latest;
+    this.settings = settings;
+    this.toBrokers = toBrokers;
     oldFormats = new OldFormats(toBrokers);
-    toControllers = new KafkaLink("survey-controllers", kafka.settings().forControllers());
+    toControllers = new KafkaLink("survey-controllers", settings.forControllers());
   }
 
   /** They lack what {@link ServerConfigs#withDefaultsOf} adds. */
   public CompletableFuture<ServerConfigs> configs() {
-    KafkaView view = kafka.view();
+    KafkaView view = latest.get();
     List<Node> controllers =
         view.image().cluster().controllers().values().stream().map(this::addressOf).toList();
     return configsOf(toBrokers, view.liveBrokers(), ServerConfigs::isDynamicDefault)
@@ -92,7 +111,7 @@ public final class KafkaSurvey implements AutoCloseable {
 
   /** What running clients and the partitions' own state have against taking them. */
   public CompletableFuture<Outcome> examine(List<KafkaPartition> taken, long wallClockMs) {
-    KafkaView view = kafka.view();
+    KafkaView view = latest.get();
     var transactions = transactionalIds(view.liveBrokers());
     var groups = groups(view.liveBrokers());
     var commits =
@@ -110,7 +129,8 @@ public final class KafkaSurvey implements AutoCloseable {
     var writers = writers(view.liveBrokers(), all);
     var formats = oldFormats.among(all, view);
     var sizes = sizes(view.liveBrokers());
-    return CompletableFuture.allOf(transactions, writers, commits, sizes, formats)
+    var rights = missingRights(view.liveBrokers());
+    return CompletableFuture.allOf(transactions, writers, commits, sizes, formats, rights)
         .thenApply(
             _ -> {
               Stream<String> silent =
@@ -124,6 +144,15 @@ public final class KafkaSurvey implements AutoCloseable {
                           "brokers",
                           silent,
                           "all " + view.liveBrokers().size() + " that are up answer"),
+                      check(
+                          "rights",
+                          rights.join().given().values().stream()
+                              .filter(it -> !it.isEmpty())
+                              .map(
+                                  it ->
+                                      "Baton's user lacks %s on Kafka's cluster; add it to super.users, or log in as the brokers do"
+                                          .formatted(it)),
+                          "Baton's user has a broker's rights on the cluster"),
                       transactional.toTopics(),
                       transactional.toGroups(),
                       ofGroups(groups.join(), commits.join(), ofGroups.size()),
@@ -139,13 +168,14 @@ public final class KafkaSurvey implements AutoCloseable {
                           droppedQuotas(view),
                           "Baton enforces all of Kafka's quotas")),
                   largest(sizes.join()),
-                  commits.join().byPartition());
+                  commits.join().byPartition(),
+                  formats.join().unread());
             });
   }
 
   /** Of each partition's largest replica on the brokers that answer. */
   public CompletableFuture<Map<TopicPartition, Long>> sizes() {
-    return sizes(kafka.view().liveBrokers()).thenApply(KafkaSurvey::largest);
+    return sizes(latest.get().liveBrokers()).thenApply(KafkaSurvey::largest);
   }
 
   private static Map<TopicPartition, Long> largest(Answers<Map<TopicPartition, Long>> sizes) {
@@ -164,7 +194,7 @@ public final class KafkaSurvey implements AutoCloseable {
 
   /** A controller may have several listeners, and the operator has named the one to use. */
   private Node addressOf(ControllerRegistration controller) {
-    List<Integer> named = kafka.settings().controllers().stream().map(Node::port).toList();
+    List<Integer> named = settings.controllers().stream().map(Node::port).toList();
     return controller.listeners().values().stream()
         .map(it -> new Node(controller.id(), it.host(), it.port()))
         .max(Comparator.comparing(it -> named.contains(it.port())))
@@ -242,6 +272,21 @@ public final class KafkaSurvey implements AutoCloseable {
         .map(it -> it.value());
   }
 
+  /** Kafka says of nobody that it is a super user, but it does list what a user may do. */
+  private CompletableFuture<Answers<List<AclOperation>>> missingRights(List<Node> brokers) {
+    return Answers.of(
+        toBrokers,
+        brokers,
+        _ ->
+            new DescribeClusterRequest.Builder(
+                new DescribeClusterRequestData().setIncludeClusterAuthorizedOperations(true)),
+        response -> {
+          int granted =
+              ((DescribeClusterResponseData) response.data()).clusterAuthorizedOperations();
+          return RIGHTS.stream().filter(it -> (granted & (1 << it.code())) == 0).toList();
+        });
+  }
+
   private CompletableFuture<Answers<Map<Long, String>>> transactionalIds(List<Node> brokers) {
     return Answers.of(
         toBrokers,
@@ -285,10 +330,7 @@ public final class KafkaSurvey implements AutoCloseable {
 
   private static List<KafkaPartition> offsetsPartitions(KafkaView view) {
     return Stream.ofNullable(view.image().topics().getTopic(GROUP_METADATA_TOPIC_NAME))
-        .flatMap(
-            topic ->
-                topic.partitions().keySet().stream()
-                    .flatMap(index -> Stream.ofNullable(view.partition(topic.id(), index))))
+        .flatMap(topic -> view.partitions(topic).stream())
         .toList();
   }
 
@@ -297,12 +339,15 @@ public final class KafkaSurvey implements AutoCloseable {
       return new Check(
           "formats",
           Result.WARNING,
-          found.unread() + " logs were not read in time; repeat the plan to go on with them");
+          found.unread() + " logs were not read in time; repeat the command to go on with them");
     }
     return check(
         "formats",
         found.old().stream()
-            .map(it -> it + " begins with records in a format from before Kafka 0.11"),
+            .map(
+                it ->
+                    it
+                        + " begins with records in a format from before Kafka 0.11; delete those, or copy the topic to a new one"),
         "no log begins in a format from before Kafka 0.11");
   }
 
@@ -312,7 +357,7 @@ public final class KafkaSurvey implements AutoCloseable {
         .filter(it -> UNSUPPORTED_GROUPS.contains(it.groupType().toLowerCase(Locale.ROOT)))
         .map(
             it ->
-                "'%s' is a %s group, which Baton does not support"
+                "'%s' is a %s group, which Baton does not support; move its members to a consumer group, and delete it"
                     .formatted(it.groupId(), it.groupType()));
   }
 

@@ -4,20 +4,14 @@ import static org.apache.kafka.common.config.TopicConfig.UNCLEAN_LEADER_ELECTION
 import static org.apache.kafka.common.internals.Topic.GROUP_METADATA_TOPIC_NAME;
 
 import dev.baton.adopt.link.KafkaPartition;
-import dev.baton.adopt.link.KafkaSettings;
 import dev.baton.adopt.link.KafkaView;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
-import dev.baton.core.proto.ListenerInfo;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.admin.ForeignSettings;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
-import org.apache.kafka.common.network.ListenerName;
-import org.apache.kafka.common.security.auth.KafkaPrincipal;
-import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.server.common.MetadataVersion;
 
@@ -41,11 +35,6 @@ public record Objections(
    */
   private static final int MIN_NODES = 3;
 
-  private static final String STANDARD_AUTHORIZER =
-      "org.apache.kafka.metadata.authorizer.StandardAuthorizer";
-  private static final String STANDARD_PRINCIPALS =
-      "org.apache.kafka.common.security.authenticator.DefaultKafkaPrincipalBuilder";
-
   /** Each stands against every partition. */
   public List<Check> toCluster() {
     if (!configs.isKnown()) {
@@ -53,8 +42,10 @@ public record Objections(
           new Check(
               "reachability",
               Result.BLOCKED,
-              "Kafka's brokers or controllers have not given their configs"));
+              "Kafka's brokers or controllers have not given their configs; Baton must reach both, as a super user"));
     }
+    var logins =
+        new LoginObjections(view, configs, listeners, catalog.adoptedKafka().getPropertiesMap());
     return List.of(
         check("versions", untestedVersions(), "Baton is tested with this version of Kafka"),
         Check.of(
@@ -69,16 +60,12 @@ public record Objections(
             "elections",
             uncleanControllers(),
             "Kafka's controllers elect only replicas that are in sync"),
-        check(
-            "logins",
-            Stream.concat(
-                brokers()
-                    .flatMap(it -> it.listeners().values().stream())
-                    .map(it -> Map.entry(it.listener(), it.securityProtocol()))
-                    .distinct()
-                    .flatMap(it -> unfitListener(it.getKey(), it.getValue())),
-                otherLogins()),
-            "clients log in to Baton as they do to Kafka"),
+        check("logins", logins.refusals(), "clients log in to Baton as they do to Kafka"),
+        Check.of(
+            "unverified",
+            Result.WARNING,
+            logins.doubts(),
+            "Kafka shows all that decides who logs in"),
         check(
             "listeners",
             brokers().flatMap(this::mixedNetworks),
@@ -109,7 +96,10 @@ public record Objections(
                             .filter(id -> !view.isBaton(id) && !it.adding().contains(id))
                             .count()
                         > nodes.size())
-            .map(it -> "topic %s has more replicas than Baton has nodes".formatted(it.topic())),
+            .map(
+                it ->
+                    "topic %s has more replicas than Baton has nodes; add nodes"
+                        .formatted(it.topic())),
         "every partition keeps its number of replicas");
   }
 
@@ -119,8 +109,20 @@ public record Objections(
             catalog, topic.getReplicas(), nodes.size(), view.configs(topic.getName()))
             .refused()
             .stream();
-    return Stream.concat(when(view.allowsUncleanElection(topic.getName()), unclean("it")), refused)
+    return Stream.concat(
+            when(view.allowsUncleanElection(topic.getName()), unclean("it")),
+            refused
+                .filter(it -> !it.startsWith(UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG))
+                .map(Objections::withRemedy))
         .map(why -> "topic " + topic.getName() + ": " + why);
+  }
+
+  /** To turn tiering off would delete the remote segments. */
+  private static String withRemedy(String refusedConfig) {
+    return refusedConfig
+        + (refusedConfig.contains("remote.")
+            ? "; copy the topic to one without tiered storage"
+            : "; change or delete that config on Kafka");
   }
 
   static Check check(String name, Stream<String> objections, String otherwise) {
@@ -171,7 +173,11 @@ public record Objections(
             .map(id -> "Kafka has a node " + id + " too; Baton's nodes need other ids");
     Stream<String> rival =
         view.nodeOfAnotherRealm(catalog.realmId()).stream()
-            .map(id -> "another realm has registered its node " + id + " with Kafka");
+            .map(
+                id ->
+                    "another realm has registered its node "
+                        + id
+                        + " with Kafka; finish that adoption, or stop that realm and run kafka-cluster.sh unregister for its nodes");
     return Stream.of(
             shared,
             rival,
@@ -187,31 +193,8 @@ public record Objections(
   }
 
   private static String unclean(String subject) {
-    return "%s has %s on, so Kafka could take writes beside Baton"
+    return "%s has %s on, so Kafka could take writes beside Baton; set it to false"
         .formatted(subject, UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG);
-  }
-
-  /** Each listener counts, that of Kafka's own followers included. */
-  private Stream<String> unfitListener(String name, SecurityProtocol protocol) {
-    ListenerInfo own = listeners.standInFor(name);
-    if (!own.getProtocol().equals(protocol.name)) {
-      return Stream.of(
-          "Kafka's listener %s is %s, and Baton's %s is %s; give every node a listener.%s like Kafka's"
-              .formatted(
-                  name, protocol, own.getName(), own.getProtocol(), OwnListeners.nameFor(name)));
-    }
-    boolean needsCertificate =
-        protocol.name.endsWith("SSL")
-            && atListener(name, "ssl.client.auth").anyMatch(it -> !it.equals("none"));
-    return Stream.concat(
-        when(
-            needsCertificate || own.getNeedsCertificate(),
-            "listener "
-                + name
-                + " asks for clients' certificates on either side, and such users are not carried over"),
-        atListener(name, "sasl.enabled.mechanisms")
-            .filter(_ -> own.getMechanismsCount() > 0)
-            .flatMap(it -> unfitMechanism(it, own)));
   }
 
   /**
@@ -230,76 +213,6 @@ public record Objections(
             });
   }
 
-  private Stream<String> otherLogins() {
-    boolean hasLogins = listeners.haveLogins();
-    boolean hasAcls = anyListener("authorizer.class.name").findAny().isPresent();
-    return Stream.of(
-            anyListener("authorizer.class.name")
-                .filter(it -> !it.equals(STANDARD_AUTHORIZER))
-                .map(it -> "Baton cannot run the authorizer " + it),
-            anyListener("principal.builder.class")
-                .filter(it -> !it.equals(STANDARD_PRINCIPALS))
-                .map(it -> "Baton cannot run the principal builder " + it),
-            when(
-                hasAcls && !hasLogins,
-                "Kafka enforces ACLs, and Baton does so only with kafka.sasl"),
-            unrestrictedListeners().filter(_ -> hasAcls && hasLogins),
-            when(
-                hasLogins && !hasAcls,
-                "Kafka has no authorizer, and Baton would refuse its users for want of ACLs"),
-            when(
-                hasAcls && !configs.valuesOf("allow.everyone.if.no.acl.found").isEmpty(),
-                "Kafka sets allow.everyone.if.no.acl.found, and Baton refuses whatever no ACL allows"),
-            when(
-                hasAcls
-                    && !configs.valuesOf(KafkaSettings.SUPER_USERS).isEmpty()
-                    && !catalog.adoptedKafka().containsProperties(KafkaSettings.SUPER_USERS),
-                "Kafka sets super.users, and shows it to nobody; add that line to the properties, and repeat baton init --adopt"),
-            when(
-                !view.image().delegationTokens().isEmpty(),
-                "Kafka has delegation tokens, which Baton does not accept"))
-        .flatMap(it -> it);
-  }
-
-  private Stream<String> unrestrictedListeners() {
-    boolean isSuper =
-        KafkaSettings.superUsers(catalog.adoptedKafka().getPropertiesMap())
-            .contains(KafkaPrincipal.ANONYMOUS.getName());
-    return view.listenerNames().stream()
-        .filter(
-            it -> !isSuper && listeners.unrestricted().contains(listeners.standInFor(it).getName()))
-        .map(
-            it ->
-                "Kafka enforces ACLs at its listener %s; give Baton's %s anonymous=acls"
-                    .formatted(it, listeners.standInFor(it).getName()));
-  }
-
-  private static Stream<String> unfitMechanism(String mechanism, ListenerInfo own) {
-    if (!own.getMechanismsList().contains(mechanism)) {
-      return Stream.of(
-          "Kafka offers the SASL mechanism %s, and Baton only %s"
-              .formatted(mechanism, own.getMechanismsList()));
-    }
-    return when(
-        !mechanism.startsWith("SCRAM-"),
-        "Kafka offers " + mechanism + ", whose users cannot be copied; move them to SCRAM");
-  }
-
-  /** No client meets the controllers' listeners, so they do not count. */
-  private Stream<String> anyListener(String name) {
-    return view.listenerNames().stream().flatMap(it -> atListener(it, name));
-  }
-
-  /** The items of a config's values, which a listener may set for itself. */
-  private Stream<String> atListener(String listener, String name) {
-    String own = ListenerName.normalised(listener).configPrefix() + name;
-    return configs.brokers().values().stream()
-        .map(all -> all.getOrDefault(own, all.getOrDefault(name, "")))
-        .flatMap(it -> Stream.of(it.split(",", -1)))
-        .map(String::strip)
-        .filter(it -> !it.isEmpty());
-  }
-
   private Stream<String> unfitGroupConfigs() {
     return Stream.concat(
         when(
@@ -309,7 +222,7 @@ public record Objections(
             .flatMap(
                 it ->
                     ForeignSettings.ofGroup(catalog, it.getKey(), it.getValue()).refused().stream()
-                        .map(why -> "group '%s': %s".formatted(it.getKey(), why))));
+                        .map(why -> "group '%s': %s".formatted(it.getKey(), withRemedy(why)))));
   }
 
   private Stream<String> unfitDefaults() {
@@ -319,13 +232,13 @@ public record Objections(
             .filter(it -> it.getValue().size() > 1)
             .map(
                 it ->
-                    "Kafka's brokers give topics different defaults for %s: %s"
+                    "Kafka's brokers give topics different defaults for %s: %s; give all brokers the same"
                         .formatted(it.getKey(), it.getValue()));
     Stream<String> refused =
         ForeignSettings.ofTopic(catalog, -1, nodes.size(), inForce.agreedTopicDefaults())
             .refused()
             .stream()
-            .map(why -> "a default of Kafka's brokers: " + why);
+            .map(why -> "a default of Kafka's brokers: " + withRemedy(why));
     return Stream.concat(disputed, refused);
   }
 }

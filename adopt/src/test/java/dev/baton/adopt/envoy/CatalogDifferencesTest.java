@@ -9,8 +9,10 @@ import dev.baton.adopt.survey.ServerConfigs;
 import dev.baton.core.model.RealmSettings;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.User;
 import dev.baton.groups.request.TopicIds;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +28,15 @@ import org.apache.kafka.common.metadata.RemoveUserScramCredentialRecord;
 import org.apache.kafka.common.metadata.UserScramCredentialRecord;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.server.common.MetadataVersion;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogDifferencesTest {
   private final BothSides sides = new BothSides();
+  private boolean haveLogins;
 
   @Test
   void aTopicIsCopiedWithItsIdAndTheConfigsThatBatonHonours() {
@@ -95,13 +101,16 @@ class CatalogDifferencesTest {
     sides.createInKafka("orders");
     create();
     sides.adopted.setMetadataOffset(sides.view().offset());
-    assertThat(new CatalogDifferences(before, sides.configs(), sides, 3).next()).isEmpty();
+    assertThat(new CatalogDifferences(before, sides.configs(), sides, 3, haveLogins).next())
+        .isEmpty();
   }
 
   @Test
   void topicsWaitForTheRetentionThatBrokersFilesSet() {
     sides.createInKafka("orders");
-    assertThat(new CatalogDifferences(sides.view(), ServerConfigs.UNKNOWN, sides, 3).next())
+    assertThat(
+            new CatalogDifferences(sides.view(), ServerConfigs.UNKNOWN, sides, 3, haveLogins)
+                .next())
         .isEmpty();
     sides.brokerConfigs.put("log.retention.hours", "-1");
     assertThat(next())
@@ -156,14 +165,9 @@ class CatalogDifferencesTest {
   void usersAndAclsAreCopiedAndRevoked() {
     byte[] key = {1, 2, 3};
     sides.adopted.putProperties("super.users", "User:other; User:billing");
-    sides.log(
-        new UserScramCredentialRecord()
-            .setName("billing")
-            .setMechanism((byte) 2)
-            .setIterations(4_096)
-            .setSalt(key)
-            .setStoredKey(key)
-            .setServerKey(key));
+    sides.useAcls();
+    offer("SCRAM-SHA-512");
+    sides.log(credential("billing", 2, key));
     sides.log(acl(1, "*", AclPermissionType.ALLOW));
     sides.log(acl(2, "never.matches", AclPermissionType.ALLOW));
     changeAccess();
@@ -177,6 +181,68 @@ class CatalogDifferencesTest {
     sides.log(new RemoveUserScramCredentialRecord().setName("billing").setMechanism((byte) 2));
     changeAccess();
     assertThat(sides.access.users()).isEmpty();
+    assertThat(sides.access.acls()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 11})
+  void aCredentialThatNoListenerAsksForIsNotCopied(int featureLevel) {
+    sides.featureLevel = featureLevel;
+    sides.brokerConfigs.put("sasl.enabled.mechanisms", "SCRAM-SHA-512");
+    sides.log(credential("billing", 2, new byte[] {1}));
+    assertThat(next()).isEmpty();
+    assertThat(whileUnknown()).isEmpty();
+
+    sides.useAcls();
+    offer("PLAIN");
+    assertThat(next()).isEmpty();
+  }
+
+  @Test
+  void aMechanismThatKafkaDoesNotOfferIsDroppedOnceAllNodesAgree() {
+    sides.featureLevel = 10;
+    sides.useAcls();
+    offer("SCRAM-SHA-512");
+    sides.log(credential("billing", 1, new byte[] {1}));
+    sides.log(credential("billing", 2, new byte[] {2}));
+    changeAccess();
+    assertThat(sides.access.user("billing").getCredentialsCount()).isEqualTo(2);
+
+    sides.featureLevel = 11;
+    changeAccess();
+    assertThat(sides.access.user("billing").getCredentialsList())
+        .extracting(Credential::getMechanism)
+        .containsExactly(2);
+    assertThat(whileUnknown()).isEmpty();
+  }
+
+  @Test
+  void superUsersNeedNoCredentialWhereKafkaNeedsNone() {
+    sides.useAcls();
+    sides.adopted.putProperties("super.users", "User:CN=broker,O=Acme;User:ANONYMOUS");
+    offer("SCRAM-SHA-512");
+    assertThat(next()).isEmpty();
+
+    sides.register(0, new Uuid(1, 1), SecurityProtocol.SSL);
+    sides.brokerConfigs.put("ssl.client.auth", "required");
+    changeAccess();
+    assertThat(sides.access.users()).extracting(User::getName).containsExactly("CN=broker,O=Acme");
+    assertThat(sides.access.user("CN=broker,O=Acme").getSuperUser()).isTrue();
+    assertThat(whileUnknown()).isEmpty();
+  }
+
+  @Test
+  void everyoneMayDoAllUntilKafkaHasAnAuthorizer() {
+    haveLogins = true;
+    offer("PLAIN");
+    assertThat(whileUnknown()).isEmpty();
+    changeAccess();
+    assertThat(sides.access.acls()).hasSize(4).allMatch(it -> it.getPrincipal().equals("User:*"));
+    assertThat(whileUnknown()).isEmpty();
+
+    sides.useAcls();
+    assertThat(((Change.Access) next().getFirst()).revokes()).isTrue();
+    changeAccess();
     assertThat(sides.access.acls()).isEmpty();
   }
 
@@ -196,7 +262,9 @@ class CatalogDifferencesTest {
     changeAccess();
     assertThat(sides.access.user("ANONYMOUS").getSuperUser()).isTrue();
     assertThat(next()).isEmpty();
-    assertThat(new CatalogDifferences(sides.view(), ServerConfigs.UNKNOWN, sides, 3).next())
+    assertThat(
+            new CatalogDifferences(sides.view(), ServerConfigs.UNKNOWN, sides, 3, haveLogins)
+                .next())
         .isEmpty();
 
     sides.adopted.putProperties("super.users", "User:other");
@@ -227,6 +295,25 @@ class CatalogDifferencesTest {
         .setPermissionType(permission.code());
   }
 
+  private static UserScramCredentialRecord credential(String user, int mechanism, byte[] key) {
+    return new UserScramCredentialRecord()
+        .setName(user)
+        .setMechanism((byte) mechanism)
+        .setIterations(4_096)
+        .setSalt(key)
+        .setStoredKey(key)
+        .setServerKey(key);
+  }
+
+  private void offer(String mechanism) {
+    sides.register(0, new Uuid(1, 1), SecurityProtocol.SASL_SSL);
+    sides.brokerConfigs.put("sasl.enabled.mechanisms", mechanism);
+  }
+
+  private List<Change> whileUnknown() {
+    return new CatalogDifferences(sides.view(), ServerConfigs.UNKNOWN, sides, 3, haveLogins).next();
+  }
+
   private void changeAccess() {
     assertThat(sides.access.apply(((Change.Access) next().getFirst()).change()))
         .isEqualTo(Replies.OK);
@@ -240,6 +327,6 @@ class CatalogDifferencesTest {
   }
 
   private List<Change> next() {
-    return new CatalogDifferences(sides.view(), sides.configs(), sides, 3).next();
+    return new CatalogDifferences(sides.view(), sides.configs(), sides, 3, haveLogins).next();
   }
 }

@@ -28,7 +28,8 @@ class CatalogLagTest {
           sides,
           new PolledConfigs(scheduler, () -> survey, Runnable::run),
           sides::view,
-          () -> 3);
+          () -> 3,
+          false);
 
   @BeforeEach
   void startInAgreement() {

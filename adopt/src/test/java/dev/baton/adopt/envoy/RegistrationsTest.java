@@ -8,6 +8,7 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.kafka.listener.Listener;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.message.BrokerRegistrationRequestData;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +30,7 @@ class RegistrationsTest {
     NodeInfo node =
         NodeInfo.newBuilder().setId(11).setKafkaAddress("n11:9092").setZone("west").build();
     var listeners =
-        new OwnListeners(List.of(Listener.open(new InetSocketAddress(0)).info()), List.of());
+        new OwnListeners(List.of(Listener.open(new InetSocketAddress(0)).info()), Map.of());
     return Registrations.registration(node, 42, listeners, new BothSides().view());
   }
 }

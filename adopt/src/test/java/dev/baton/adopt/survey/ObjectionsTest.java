@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ObjectionsTest {
   private final BothSides sides = new BothSides();
   private OwnListeners listeners =
-      new OwnListeners(List.of(listener("default", "PLAINTEXT")), List.of());
+      new OwnListeners(List.of(listener("default", "PLAINTEXT")), Map.of());
   private List<Integer> nodes = List.of(11, 12, 13);
 
   @Test
@@ -110,52 +110,11 @@ class ObjectionsTest {
     assertThat(blockers()).contains("CLIENTS is SSL");
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "listener.name.clients.ssl.client.auth, required, certificates",
-    "sasl.enabled.mechanisms, 'SCRAM-SHA-512,GSSAPI', GSSAPI",
-    "sasl.enabled.mechanisms, OAUTHBEARER, OAUTHBEARER",
-    "sasl.enabled.mechanisms, PLAIN, cannot be copied",
-    "authorizer.class.name, com.example.Rules, com.example.Rules",
-    "authorizer.class.name, '', no authorizer",
-    "principal.builder.class, com.example.Names, com.example.Names",
-    "super.users, '', super.users",
-    "allow.everyone.if.no.acl.found, '', allow.everyone"
-  })
-  void aLoginThatBatonLacksIsRefused(String name, String value, String cause) {
-    listeners =
-        new OwnListeners(
-            List.of(listener("default", "SASL_SSL", "SCRAM-SHA-512", "PLAIN", "OAUTHBEARER")),
-            List.of());
-    sides.register(0, new Uuid(1, 1), SecurityProtocol.SASL_SSL);
-    sides.brokerConfigs.put("sasl.enabled.mechanisms", "SCRAM-SHA-512");
-    sides.brokerConfigs.put(
-        "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
-    assertThat(blockers()).isEmpty();
-    sides.brokerConfigs.put(name, value);
-    assertThat(blockers()).contains(cause);
-  }
-
-  @Test
-  void aListenerMayBeUnrestrictedOnlyIfItIsOnKafka() {
-    listeners =
-        new OwnListeners(
-            List.of(
-                listener("default", "SASL_SSL", "SCRAM-SHA-512"), listener("clients", "PLAINTEXT")),
-            List.of("clients"));
-    sides.brokerConfigs.put(
-        "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
-    assertThat(blockers()).contains("anonymous=acls");
-
-    sides.adopted.putProperties("super.users", "User:ANONYMOUS");
-    assertThat(blockers()).isEmpty();
-  }
-
   @Test
   void theControllersListenerMayHaveALoginThatBatonLacks() {
     listeners =
         new OwnListeners(
-            List.of(listener("default", "PLAINTEXT"), listener("clients", "SSL")), List.of());
+            List.of(listener("default", "PLAINTEXT"), listener("clients", "SSL")), Map.of());
     sides.register(0, new Uuid(1, 1), SecurityProtocol.SSL);
     sides.brokerConfigs.put("listener.name.controller.ssl.client.auth", "required");
 

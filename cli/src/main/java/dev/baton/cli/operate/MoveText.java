@@ -20,6 +20,19 @@ public final class MoveText {
 
   private MoveText() {}
 
+  public static String ofChecks(List<MovePlan.Check> all) {
+    var checks = new Table("CHECK", "RESULT", "DETAIL");
+    for (MovePlan.Check check : all) {
+      check
+          .detail()
+          .lines()
+          .forEach(
+              cause ->
+                  checks.add(check.name(), check.result().name().toLowerCase(Locale.ROOT), cause));
+    }
+    return checks.toString();
+  }
+
   public static String of(MovePlan plan) {
     var text = new StringJoiner("\n\n");
     text.add(
@@ -43,16 +56,7 @@ public final class MoveText {
     if (plan.topics() != null && !plan.topics().isEmpty()) {
       text.add(of(plan.topics()));
     }
-    var checks = new Table("CHECK", "RESULT", "DETAIL");
-    for (MovePlan.Check check : plan.checks()) {
-      check
-          .detail()
-          .lines()
-          .forEach(
-              cause ->
-                  checks.add(check.name(), check.result().name().toLowerCase(Locale.ROOT), cause));
-    }
-    text.add(checks.toString());
+    text.add(ofChecks(plan.checks()));
     for (MovePlan.Client client : plan.clients()) {
       text.add(
           "%s, %,d connections, such as %s\n  %s%s"

@@ -50,7 +50,11 @@ class KafkaRunbookIT {
 
   @Test
   void applicationsThatKnowOnlyKafkaOutliveIt() throws Exception {
-    kafka.adoptBy(realm, 3, startKafka());
+    Map<String, String> file = startKafka();
+    assertThat(Program.run(Program.BATON, "check-kafka", kafka.propertiesFile(file)))
+        .contains("listener.plaintext.sasl=SCRAM-SHA-512")
+        .doesNotContain(password);
+    kafka.adoptBy(realm, 3, file);
     try (var writer = new CountingWriter(oldAddresses, login("shop"), PARTITIONS)) {
       writer.awaitProgress();
       var committed = Map.of(PARTITIONS.getFirst(), new OffsetAndMetadata(7, "kept"));

@@ -7,6 +7,7 @@ import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.RealmFolder;
 import dev.baton.cli.option.AdoptOption;
+import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,6 +40,31 @@ final class TestKafka implements AfterEachCallback {
   private Path dir;
   private Admin admin;
   private String store = "segments";
+
+  /** A test's brokers live too briefly to gain from the second compiler. */
+  private String jvmOptions = "-XX:TieredStopAtLevel=1";
+
+  private Function<LocalNode, String> nodeConfig = _ -> "";
+
+  /** For the brokers that {@link #up} starts. */
+  void addJvmOption(String option) {
+    jvmOptions += " " + option;
+  }
+
+  /** For the nodes that {@link #adoptBy} starts. */
+  void addNodeConfig(Function<LocalNode, String> lines) {
+    nodeConfig = lines;
+  }
+
+  /** A free address in the block of a node's Kafka address. */
+  static String secondAddress(String ofNode) {
+    Address first = Address.parse(ofNode);
+    return new Address(first.host(), first.port() + 10).toString();
+  }
+
+  Path dir() {
+    return dir;
+  }
 
   /** For the realm that {@link #adoptBy} founds. */
   void setStore(String format) {
@@ -63,9 +90,7 @@ final class TestKafka implements AfterEachCallback {
     words.addAll(List.of("--brokers", brokers, "--set", "log.cleaner.dedupe.buffer.size=4000000"));
     Stream.of(configs).forEach(config -> words.addAll(List.of("--set", config)));
     words.addAll(options);
-    // A test's brokers live too briefly to gain from the second compiler.
-    try (var script =
-        new Program(Map.of("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1"), words.toArray())) {
+    try (var script = new Program(Map.of("JAVA_TOOL_OPTIONS", jvmOptions), words.toArray())) {
       script.awaitSuccess();
     }
     var settings = new HashMap<String, Object>(login);
@@ -104,6 +129,10 @@ final class TestKafka implements AfterEachCallback {
             JvmOptions.sharing(nodes, 512L << 20));
     try (var local = new LocalRealm(new RealmFolder(realm.dir()))) {
       for (LocalNode node : local.create(spec)) {
+        Files.writeString(
+            node.folder().resolve(LocalNode.CONFIG),
+            nodeConfig.apply(node),
+            StandardOpenOption.APPEND);
         Files.writeString(
             node.folder().resolve(LocalNode.JVM_OPTIONS),
             "-Dbaton.adoption=true\n",

@@ -111,7 +111,10 @@ record KafkaPreflight(
                 count ->
                     Stream.of(
                             count.getValue().getKafka().getConnection(),
-                            count.getValue().getKafka().getCatalog())
+                            count.getValue().getKafka().getCatalog(),
+                            count.getKey() == host.directory().selfInfo().getId()
+                                ? ""
+                                : count.getValue().getKafka().getLogins())
                         .filter(it -> !it.isEmpty())
                         .map(it -> "node " + count.getKey() + ": " + it));
     Stream<String> unlike =

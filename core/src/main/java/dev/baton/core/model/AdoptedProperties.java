@@ -15,9 +15,14 @@ public final class AdoptedProperties {
   /** Names the file, if it has other properties, or super users that it may later take away. */
   public static final String FILE = "properties.file";
 
-  private static final String SUPER_USERS = "super.users";
+  /** As in a broker's file. Kafka shows it to nobody, so the operator must repeat it. */
+  public static final String SUPER_USERS = "super.users";
+
+  /** Likewise. */
+  public static final String ALLOW_EVERYONE = "allow.everyone.if.no.acl.found";
+
   private static final Set<String> PUBLIC =
-      Set.of(FILE, "bootstrap.servers", "bootstrap.controllers", SUPER_USERS);
+      Set.of(FILE, "bootstrap.servers", "bootstrap.controllers", SUPER_USERS, ALLOW_EVERYONE);
 
   private AdoptedProperties() {}
 

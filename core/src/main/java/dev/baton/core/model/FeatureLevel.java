@@ -72,6 +72,9 @@ public final class FeatureLevel {
   /** The batches of an adoption's cut carry their fingerprints. */
   public static final int IMPORTED_FINGERPRINTS = 11;
 
+  /** An adoption copies only the credentials and super users that Kafka's listeners ask for. */
+  public static final int USED_CREDENTIALS = 11;
+
   public static final int LATEST = 11;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

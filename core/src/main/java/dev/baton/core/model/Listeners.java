@@ -12,6 +12,11 @@ public final class Listeners {
 
   private Listeners() {}
 
+  /** What the names of its settings begin with, before the dot. */
+  public static String prefixOf(String name) {
+    return name.equals(DEFAULT) ? "kafka" : "listener." + name;
+  }
+
   /**
    * Where the node takes a client that has come to another node by {@code used}, or null if it
    * would turn that client away. The name is not enough: a client speaks one protocol to all nodes,

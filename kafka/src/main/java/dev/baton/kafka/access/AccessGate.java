@@ -13,6 +13,7 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
 import dev.baton.kafka.wire.ConnectionPhase;
 import dev.baton.kafka.wire.RefusalLog;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -75,6 +76,14 @@ public final class AccessGate implements AutoCloseable {
   public void admit(Client client, String user, Predicate<User> passwordStands) {
     client.loggedIn(
         new Session(user, it -> it != null && passwordStands.test(it), client.addresses()));
+    check(client);
+  }
+
+  /** Lets in one of the listener's own users, for as long as it is listed with that password. */
+  public void admitListed(Client client, String user, BooleanSupplier isListed) {
+    var session = new Session(user, _ -> true, client.addresses());
+    session.isListed = isListed;
+    client.loggedIn(session);
     check(client);
   }
 

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ final class Session implements Client.Login {
   /** When its OAuth token runs out, by the node's monotonic clock. */
   long expiresAtMs = Long.MAX_VALUE;
 
+  /** Whether the listener's own users still include it, if it is one of those. */
+  @Nullable BooleanSupplier isListed;
+
   Session(String user, Predicate<@Nullable User> passwordStands, List<InetAddress> addresses) {
     this.user = user;
     this.passwordStands = passwordStands;
@@ -59,6 +63,9 @@ final class Session implements Client.Login {
 
   /** Takes up any change. False if the password, or a right that was used, is gone. */
   boolean follow(Access access) {
+    if (isListed != null && !isListed.getAsBoolean()) {
+      return false;
+    }
     if (accessVersion == access.version()) {
       return true;
     }

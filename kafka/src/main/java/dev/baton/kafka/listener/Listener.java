@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param info what other nodes know of it
  * @param tokens null unless it offers OAUTHBEARER
+ * @param plainUsers null if PLAIN is checked against the catalog's users
  */
 public record Listener(
     ListenerInfo info,
     InetSocketAddress bind,
     Authentication authentication,
     @Nullable TlsPort tls,
-    @Nullable TokenVerifier tokens) {
+    @Nullable TokenVerifier tokens,
+    @Nullable PlainUsers plainUsers) {
 
   /** How a client comes by the user whose ACLs apply to it. */
   public enum Authentication {
@@ -38,6 +40,6 @@ public record Listener(
         ListenerInfo.newBuilder()
             .setName(Listeners.DEFAULT)
             .setProtocol(SecurityProtocol.PLAINTEXT.name);
-    return new Listener(info.build(), bind, Authentication.NONE, null, null);
+    return new Listener(info.build(), bind, Authentication.NONE, null, null, null);
   }
 }

@@ -12,7 +12,7 @@ public final class Mechanisms {
   /** Whoever overhears a token can use it, so this needs TLS as PLAIN does. */
   public static final String OAUTHBEARER = "OAUTHBEARER";
 
-  private static final List<String> KNOWN =
+  public static final List<String> KNOWN =
       List.of("SCRAM-SHA-256", "SCRAM-SHA-512", PLAIN, OAUTHBEARER);
 
   private Mechanisms() {}

@@ -12,7 +12,12 @@ import javax.security.sasl.SaslException;
 
 /** PLAIN (RFC 4616), checked against a SCRAM credential so that no password is ever stored. */
 final class PlainAuthenticator implements Authenticator {
-  private record Message(String user, String password) {}
+  record Message(String user, String password) {
+    @Override
+    public String toString() {
+      return "(a login)";
+    }
+  }
 
   private final List<String> offered;
 
@@ -56,7 +61,7 @@ final class PlainAuthenticator implements Authenticator {
     return all.stream().anyMatch(preferred) ? all.stream().filter(preferred).toList() : all;
   }
 
-  private static Message parse(byte[] token) throws SaslException {
+  static Message parse(byte[] token) throws SaslException {
     String[] parts = new String(token, UTF_8).split("\0", -1);
     if (parts.length != 3 || !(parts[0].isEmpty() || parts[0].equals(parts[1]))) {
       throw new SaslException("malformed, or made for another user");

@@ -6,6 +6,7 @@ import dev.baton.kafka.access.AccessGate;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.listener.Listener;
+import dev.baton.kafka.listener.PlainUsers;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.metrics.LoopCounters;
 import dev.baton.kafka.mirror.Mirror;
@@ -190,6 +191,11 @@ public final class SaslApi implements AutoCloseable {
 
     void take(Exchange exchange, byte[] token) {
       boolean fits = token.length <= Limits.LOGIN_TOKEN_BYTES;
+      PlainUsers listed = client.listener().plainUsers();
+      if (fits && listed != null && mechanism.equals(Mechanisms.PLAIN)) {
+        takeListed(exchange, listed, token);
+        return;
+      }
       if (claim == null && fits) {
         claim = claimIn(token).orElse(null);
       }
@@ -203,6 +209,26 @@ public final class SaslApi implements AutoCloseable {
           () -> answer(token, claimed.credentials()),
           answer -> answer.ifPresentOrElse(a -> send(exchange, claimed, a), () -> fail(exchange)),
           exchange::finish);
+    }
+
+    private void takeListed(Exchange exchange, PlainUsers users, byte[] token) {
+      PlainAuthenticator.Message login;
+      try {
+        login = PlainAuthenticator.parse(token);
+      } catch (SaslException _) {
+        fail(exchange);
+        return;
+      }
+      users
+          .logIn(login.user(), login.password())
+          .filter(_ -> !mirror.catalog().access().isBlocked(login.user()))
+          .ifPresentOrElse(
+              isListed -> {
+                over = true;
+                gate.admitListed(client, login.user(), isListed);
+                exchange.answer(new SaslAuthenticateResponseData());
+              },
+              () -> fail(exchange));
     }
 
     private Optional<Claim> claimIn(byte[] token) {

@@ -30,7 +30,9 @@ public final class RetireCommand extends RealmCommand {
       clients start there, and go back there after a fault. Baton cannot see which clients those are.
       So stop the brokers one at a time, and point each one's name at Baton, or run in its place:
         baton signpost --listen HOST:PORT --to NODES
-      With TLS, Baton's certificates must name the brokers' hosts too. Stop the controllers last.""";
+      With TLS, Baton's certificates must name the brokers' hosts too. Stop the controllers last.
+      Kafka's super users remain, which may be its brokers or ANONYMOUS. baton user list shows them,
+      and baton user remove ends those that no client needs.""";
 
   @Parameters(paramLabel = "CLUSTER", description = "The cluster's name.")
   String cluster = "";
