@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * Tells whether the journal spends most of its time in syncs, because they are many or slow. Any
  * other work of the disk then delays live writes.
  */
-final class JournalStrain {
+public final class JournalStrain {
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(250);
   private static final long MEMORY_NANOS = MILLISECONDS.toNanos(1_000);
 
@@ -14,13 +14,13 @@ final class JournalStrain {
   private long syncingNanos;
   private volatile long strainedUntilNanos;
 
-  JournalStrain(long nowNanos) {
+  public JournalStrain(long nowNanos) {
     sampleStartNanos = nowNanos;
     strainedUntilNanos = nowNanos;
   }
 
   /** For the journal's writer. */
-  void onSync(long startNanos, long endNanos) {
+  public void onSync(long startNanos, long endNanos) {
     syncingNanos += endNanos - startNanos;
     long sampledNanos = endNanos - sampleStartNanos;
     if (sampledNanos >= SAMPLE_NANOS) {
@@ -33,7 +33,7 @@ final class JournalStrain {
   }
 
   /** Any thread may ask. */
-  boolean isStrained(long nowNanos) {
+  public boolean isStrained(long nowNanos) {
     return nowNanos - strainedUntilNanos < 0;
   }
 }

@@ -201,7 +201,8 @@ public final class Mover {
     int waitMs = WaitLimit.waitOf(host.directory(), scope.move()).ms();
     double perSecond = pace.refill(scope.move(), nodes, nowMs, waitMs, nodePaces.share());
     nodePaces.refill(host.directory(), scope.move(), nowMs, perSecond);
-    int maxShadowing = Math.max(MIN_SHADOWING, SHADOWING_PER_NODE * nodes);
+    int maxShadowing =
+        host.scheduler().scale().ofPartitions(Math.max(MIN_SHADOWING, SHADOWING_PER_NODE * nodes));
     int unplaced = 0;
     while (pace.allows()
         && left.shadowing.size() < maxShadowing
@@ -350,8 +351,10 @@ public final class Mover {
         return false;
       }
     }
-    touched.forEach(nodePaces::spend);
-    pace.spend(item.id(), host.routes().all().size());
+    for (int i = 0; i < host.scheduler().scale().partitions(); i++) {
+      touched.forEach(nodePaces::spend);
+      pace.spend(item.id(), host.routes().all().size());
+    }
     placementClient.plan(
         item,
         Plan.newBuilder()

@@ -101,9 +101,10 @@ public final class Balancer {
     putOff = false;
     takers = null;
     copies = copiesUnderWay;
-    stepsLeft =
+    long steps =
         Math.max(
             STEPS_PER_SECOND * intervalMs / 1000, host.directory().nodesOf(host.cluster()).size());
+    stepsLeft = Math.ceilDiv(steps, host.scheduler().scale().partitions());
   }
 
   /** Whether seats must leave a low disk, or go back from a stand-in, even during a move. */

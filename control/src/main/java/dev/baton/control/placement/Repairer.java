@@ -61,7 +61,7 @@ public final class Repairer {
 
   /** Begins a round, of which there is one in each such interval. */
   public void begin(long intervalMs) {
-    budgetMs = intervalMs;
+    budgetMs = (double) intervalMs / host.scheduler().scale().partitions();
   }
 
   /** Whether replacements may be left for the next round. */

@@ -55,7 +55,7 @@ public final class TemporaryMembers {
 
   /** Begins a round, of which there is one in each such interval. */
   public void begin(long intervalMs) {
-    stepsLeft = intervalMs / MS_PER_HANDOFF;
+    stepsLeft = intervalMs / MS_PER_HANDOFF / host.scheduler().scale().partitions();
   }
 
   /** Whether handoffs may be left for the next round. */

@@ -80,7 +80,7 @@ public final class BackgroundPacer {
         scheduler.wallClockMs(),
         longestWriteMs,
         hasRoom,
-        spentBytes * 1000 / INTERVAL_MS,
+        spentBytes * scheduler.scale().traffic() * 1000 / INTERVAL_MS,
         heldBack);
     interval++;
     weightAskingBefore = weightAsking;
@@ -132,7 +132,7 @@ public final class BackgroundPacer {
 
     /** A size for one step that keeps a slow flow smooth. */
     public int stepBytes(int maxBytes) {
-      return (int) Math.min(bytesIn(BURST_MS), maxBytes);
+      return (int) Math.min(bytesIn(BURST_MS), scheduler.scale().ofTraffic(maxBytes));
     }
 
     /** Counts bytes that are read or written. A negative number returns an advance. */
@@ -143,7 +143,7 @@ public final class BackgroundPacer {
 
     private double share() {
       int weights = Math.max(work.weight, Math.max(weightAsking, weightAskingBefore));
-      return rate.bytesPerSecond() * work.weight / weights;
+      return rate.bytesPerSecond() * work.weight / weights / scheduler.scale().traffic();
     }
 
     private double bytesIn(long ms) {

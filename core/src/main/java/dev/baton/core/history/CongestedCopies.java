@@ -41,7 +41,8 @@ final class CongestedCopies {
     if (isCongestedTowards(holder)) {
       double nowMs = (double) scheduler.nowMs();
       double fromMs = Math.max(nowMs, nextReadAtMs.getOrDefault(holder, nowMs));
-      nextReadAtMs.put(holder, fromMs + bytes * directory.nodes().size() / BYTES_PER_MS);
+      double bytesPerMs = BYTES_PER_MS / scheduler.scale().traffic();
+      nextReadAtMs.put(holder, fromMs + bytes * directory.nodes().size() / bytesPerMs);
     } else {
       nextReadAtMs.remove(holder);
     }

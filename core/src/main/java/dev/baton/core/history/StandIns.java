@@ -113,7 +113,9 @@ public final class StandIns {
 
     private boolean awaitsHolder() {
       return expectsHolder(host.directory(), replica.route())
-          && waitedMs() < Math.min(waitingBytes / BYTES_PER_MS, MAX_WAIT_MS);
+          && waitedMs()
+              < Math.min(
+                  waitingBytes / host.scheduler().scale().ofTraffic(BYTES_PER_MS), MAX_WAIT_MS);
     }
 
     private boolean awaitsReturnOfSeat() {

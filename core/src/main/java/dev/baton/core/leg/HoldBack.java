@@ -25,7 +25,9 @@ final class HoldBack {
       return 0;
     }
     long from = Math.clamp(feed.sentIndex, log.baseIndex(), log.lastIndex());
-    int room = feed.throttle.take(MESSAGE_BYTES + log.bytes(from, log.lastIndex()));
+    int scale = replica.host().scheduler().scale().traffic();
+    long wanted = MESSAGE_BYTES + log.bytes(from, log.lastIndex());
+    int room = Math.ceilDiv(feed.throttle.take(wanted * scale), scale);
     if (room == 0) {
       feed.heldBack = true;
       feed.throttle.whenRoom(

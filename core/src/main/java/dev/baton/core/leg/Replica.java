@@ -509,7 +509,7 @@ public final class Replica {
   boolean keepsOver(double share) {
     Log log = persistent.log();
     long onNode = Math.clamp(host.heapBytes() / 6, MIN_KEPT_BYTES_ON_NODE, MAX_KEPT_BYTES_ON_NODE);
-    return replicas.entryBytes() > share * onNode
+    return replicas.entryBytes() > share * host.scheduler().scale().ofTraffic(onNode)
         || log.bytes(log.baseIndex(), persistent.commitIndex()) > share * MAX_KEPT_BYTES;
   }
 

@@ -1,6 +1,5 @@
 package dev.baton.core.peer;
 
-import dev.baton.core.codec.WriterPool;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
@@ -58,8 +57,8 @@ public final class Link {
   /** Whether that flush must not wait for the link's {@link SendPace}. */
   boolean flushIsUrgent;
 
-  Link(NodeInfo info, long nowMs, WriterPool buffers) {
-    this.outbox = new Outbox(buffers);
+  Link(NodeInfo info, long nowMs, Outbox outbox) {
+    this.outbox = outbox;
 
     this.info = info;
     this.changedAtMs = nowMs;

@@ -606,7 +606,7 @@ public final class NodeDirectory {
   }
 
   private Link newLink(NodeInfo node) {
-    return new Link(node, scheduler.nowMs(), outboxBuffers);
+    return new Link(node, scheduler.nowMs(), new Outbox(outboxBuffers, scheduler.scale()));
   }
 
   private Stream<NodeInfo> everyone() {

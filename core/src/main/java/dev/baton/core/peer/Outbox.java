@@ -8,6 +8,7 @@ import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.ReplicaMessage;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.port.Network;
+import dev.baton.core.port.Scale;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Piece;
@@ -36,6 +37,8 @@ final class Outbox {
   private record Watch(long messages, Runnable action) {}
 
   private final WriterPool buffers;
+  private final int liveWindowBytes;
+  private final int envelopeBytes;
 
   /** Each holds the encoded messages of one envelope. Only the last takes more. */
   private final Deque<ProtoWriter> live = new ArrayDeque<>(2);
@@ -56,7 +59,9 @@ final class Outbox {
   private long liveInFlight;
   private long bulkInFlight;
 
-  Outbox(WriterPool buffers) {
+  Outbox(WriterPool buffers, Scale scale) {
+    liveWindowBytes = scale.ofTraffic(LIVE_WINDOW_BYTES);
+    envelopeBytes = scale.ofTraffic(MAX_ENVELOPE_BYTES);
     this.buffers = buffers;
   }
 
@@ -94,7 +99,7 @@ final class Outbox {
 
   /** Whether live messages fill the window, or will once they are sent. */
   boolean isBackedUp(long comingBytes) {
-    return liveInFlight + waitingLiveBytes() + comingBytes >= LIVE_WINDOW_BYTES;
+    return liveInFlight + waitingLiveBytes() + comingBytes >= liveWindowBytes;
   }
 
   /** Whether so much waits that gathering more would save hardly a packet. */
@@ -157,7 +162,7 @@ final class Outbox {
   }
 
   private ProtoWriter openBuffer() {
-    if (live.isEmpty() || live.getLast().size() >= MAX_ENVELOPE_BYTES) {
+    if (live.isEmpty() || live.getLast().size() >= envelopeBytes) {
       closedLiveBytes = waitingLiveBytes();
       // The window counts what buffers hold, so those that queue must have little to spare.
       int most = live.isEmpty() ? MAX_FIRST_BUFFER_BYTES : MAX_ENVELOPE_BYTES * 3 / 2;
@@ -171,7 +176,7 @@ final class Outbox {
   }
 
   private boolean isLiveReady() {
-    return !live.isEmpty() && liveInFlight < LIVE_WINDOW_BYTES;
+    return !live.isEmpty() && liveInFlight < liveWindowBytes;
   }
 
   private boolean isBulkReady() {

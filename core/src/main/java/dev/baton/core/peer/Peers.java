@@ -283,7 +283,7 @@ public final class Peers {
     link.outbox.confirm(envelope.getConfirmsSequence());
     publishLoadIfOverdue();
     deliver(link, encoded);
-    if (link.unconfirmedBytes >= Outbox.MAX_ENVELOPE_BYTES) {
+    if (link.unconfirmedBytes >= scheduler.scale().ofTraffic(Outbox.MAX_ENVELOPE_BYTES)) {
       flushSoon(link);
     } else if (link.outbox.isReady()) {
       flushAtPace(link);

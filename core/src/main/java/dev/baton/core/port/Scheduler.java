@@ -57,6 +57,11 @@ public interface Scheduler {
     return cpuMs();
   }
 
+  /** Any thread may ask. */
+  default Scale scale() {
+    return Scale.FULL;
+  }
+
   Timer after(long delayMs, Runnable action);
 
   /** Runs the action after the events that are ready now, so that their output is batched. */

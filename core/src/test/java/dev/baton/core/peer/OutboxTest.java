@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.codec.WriterPool;
+import dev.baton.core.port.Scale;
 import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.PeerMessage;
@@ -11,7 +12,7 @@ import dev.baton.core.proto.Request;
 import org.junit.jupiter.api.Test;
 
 class OutboxTest {
-  private final Outbox outbox = new Outbox(new WriterPool(0));
+  private final Outbox outbox = new Outbox(new WriterPool(0), Scale.FULL);
   private long sequence;
 
   @Test

@@ -60,7 +60,9 @@ public final class FetchApi {
     this.metadataCache = metadataCache;
     this.leaders = leaders;
     this.congestion = new Congestion(mirror.scheduler(), mirror::usualCallMs);
-    var spacing = new FetchSpacing(loops, mirror::usualCallMs, congestion::delayMs);
+    var spacing =
+        new FetchSpacing(
+            loops * mirror.scheduler().scale().traffic(), mirror::usualCallMs, congestion::delayMs);
     this.context =
         new LongPoll.Context(
             mirror,

@@ -21,6 +21,7 @@ final class Tails {
   private static final long LINGER_MS = 5_000;
 
   private final Mirror mirror;
+  private final long maxCachedBytes;
   private final PartitionMap<Tail> tails = new PartitionMap<>();
 
   /** Once for each batch that it holds, oldest first. */
@@ -31,6 +32,7 @@ final class Tails {
 
   Tails(Mirror mirror) {
     this.mirror = mirror;
+    maxCachedBytes = mirror.scheduler().scale().ofTraffic(CACHE_BYTES);
     mirror.watchRoutes(
         partition -> {
           Tail tail = tails.get(partition);
@@ -51,7 +53,7 @@ final class Tails {
   private void onCached(Tail tail, int bytes) {
     holders.add(tail);
     cachedBytes += bytes + OVERHEAD_BYTES_PER_BATCH;
-    while (cachedBytes > CACHE_BYTES) {
+    while (cachedBytes > maxCachedBytes) {
       cachedBytes -= holders.remove().evictOldest() + OVERHEAD_BYTES_PER_BATCH;
     }
   }

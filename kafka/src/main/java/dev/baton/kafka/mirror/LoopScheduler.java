@@ -3,6 +3,7 @@ package dev.baton.kafka.mirror;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.baton.core.port.Scale;
 import dev.baton.core.port.Scheduler;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
@@ -44,6 +45,11 @@ final class LoopScheduler implements Scheduler {
   @Override
   public long wallClockMs() {
     return clock.wallClockMs();
+  }
+
+  @Override
+  public Scale scale() {
+    return clock.scale();
   }
 
   @Override

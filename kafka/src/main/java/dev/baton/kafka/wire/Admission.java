@@ -1,5 +1,6 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.core.port.Scale;
 import dev.baton.kafka.memory.Limits;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -100,6 +101,7 @@ final class Admission {
   private final Executor loop;
   private final int maxQueuedWork;
   private final int maxWritingWork;
+  private final int receiptWork;
   private final WritePace pace;
   private final Runnable onPaceAllows = this::giveTurnsSoon;
   private final Runnable onReceipt = this::onReceipt;
@@ -131,13 +133,15 @@ final class Admission {
       int maxQueuedWork,
       int maxWritingWork,
       WritePace pace,
-      LongSupplier nowMs) {
+      LongSupplier nowMs,
+      Scale scale) {
     this.nowMs = nowMs;
     this.pace = pace;
     this.loop = loop;
     this.afterProtocol = afterProtocol;
-    this.maxQueuedWork = maxQueuedWork;
-    this.maxWritingWork = maxWritingWork;
+    this.maxQueuedWork = scale.ofTraffic(maxQueuedWork);
+    this.maxWritingWork = scale.ofTraffic(maxWritingWork);
+    receiptWork = scale.ofTraffic(RECEIPT_WORK);
   }
 
   /** How often a connection has had to wait. Any loop may ask. */
@@ -200,8 +204,8 @@ final class Admission {
       pace.spend(work);
     }
     workSinceReceiptAsked += work;
-    while (workSinceReceiptAsked >= RECEIPT_WORK) {
-      workSinceReceiptAsked -= RECEIPT_WORK;
+    while (workSinceReceiptAsked >= receiptWork) {
+      workSinceReceiptAsked -= receiptWork;
       afterProtocol.execute(onReceipt);
     }
     if (turn != null) {
@@ -237,7 +241,7 @@ final class Admission {
   }
 
   private void onReceipt() {
-    queuedWork -= RECEIPT_WORK;
+    queuedWork -= receiptWork;
     giveTurns();
   }
 

@@ -54,7 +54,8 @@ record ClientLoop(
             maxQueuedWork,
             Limits.WRITING_WORK / shares,
             new WritePace(mirror.scheduler(), mirror::backlog, shares),
-            mirror.scheduler()::nowMs);
+            mirror.scheduler()::nowMs,
+            mirror.scheduler().scale());
     return new ClientLoop(
         loop,
         random,

@@ -67,6 +67,6 @@ final class WritePace {
   }
 
   void spend(int work) {
-    allowance -= pacing ? work : 0;
+    allowance -= pacing ? work * scheduler.scale().traffic() : 0;
   }
 }

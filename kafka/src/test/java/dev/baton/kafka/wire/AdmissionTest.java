@@ -2,6 +2,7 @@ package dev.baton.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.port.Scale;
 import dev.baton.core.port.Scheduler;
 import dev.baton.kafka.wire.Admission.Kind;
 import java.util.ArrayDeque;
@@ -33,7 +34,8 @@ class AdmissionTest {
           QUEUED,
           WRITING,
           new WritePace(clock, () -> backlog, 1),
-          clock::nowMs);
+          clock::nowMs,
+          Scale.FULL);
   private long quietMs = 1_000;
   private Kind crowdKind = Kind.OTHER;
   private int started;

@@ -10,6 +10,7 @@ import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.peer.BusyNotices;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;

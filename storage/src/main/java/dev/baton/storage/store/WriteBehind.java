@@ -57,9 +57,10 @@ final class WriteBehind {
   private final Flushes flushes;
   private final Consumer<DamagedRecordsException> onDamage;
 
-  /** The only field that the writing threads change. The rest belong to the protocol loop. */
-  private final AtomicLong bytesLeftInPass = new AtomicLong();
+  /** The only field that the writing threads use. The rest belong to the protocol loop. */
+  private final AtomicLong passesEnded = new AtomicLong();
 
+  private long bytesLeftInPass;
   private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
   private Runnable onRoom = () -> {};
   private Runnable onWritten = () -> {};
@@ -174,7 +175,7 @@ final class WriteBehind {
   }
 
   long unwrittenBytes() {
-    return buffer.openBytes() + bytesLeftInPass.get();
+    return buffer.openBytes() + bytesLeftInPass;
   }
 
   /**
@@ -185,6 +186,12 @@ final class WriteBehind {
     while (!awaitingRoom.isEmpty() && unwrittenBytes() <= budgetBytes * 9 / 16) {
       awaitingRoom.remove().run();
     }
+  }
+
+  /** The news of a step may come after that of its pass's end. */
+  private void giveRoom(long inPass, long writtenBytes) {
+    bytesLeftInPass -= inPass == passesEnded.get() ? writtenBytes : 0;
+    madeRoom();
   }
 
   private void madeRoom() {
@@ -259,7 +266,7 @@ final class WriteBehind {
   }
 
   private List<Unwritten> takeAll() {
-    bytesLeftInPass.set(buffer.openBytes());
+    bytesLeftInPass = buffer.openBytes();
     return buffer.startWritingAll();
   }
 
@@ -310,7 +317,8 @@ final class WriteBehind {
   }
 
   private void finishWriting() {
-    bytesLeftInPass.set(0);
+    bytesLeftInPass = 0;
+    passesEnded.incrementAndGet();
     buffer.finishWriting();
   }
 
@@ -336,15 +344,16 @@ final class WriteBehind {
 
   /** Gives room back, on a writing thread. */
   private final class Progress implements IntConsumer {
+    private final long inPass = passesEnded.get();
     private long bytesInStep;
 
     @Override
     public void accept(int bytes) {
       bytesInStep += bytes;
       if (bytesInStep > budgetBytes / ROOM_STEPS) {
-        bytesLeftInPass.addAndGet(-bytesInStep);
+        long written = bytesInStep;
         bytesInStep = 0;
-        workers.onLoop(WriteBehind.this::madeRoom);
+        workers.onLoop(() -> giveRoom(inPass, written));
       }
     }
   }

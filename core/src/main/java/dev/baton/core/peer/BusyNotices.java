@@ -1,4 +1,4 @@
-package dev.baton.server.peer;
+package dev.baton.core.peer;
 
 import static dev.baton.core.peer.Peers.HEARTBEAT_MS;
 
