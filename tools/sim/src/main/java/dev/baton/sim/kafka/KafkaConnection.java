@@ -7,32 +7,38 @@ import dev.baton.sim.world.TcpConnection;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
 /** Requests and answers on one connection. A timeout closes it, as in a stock client. */
-final class KafkaConnection implements TcpConnection.Receiver {
+public final class KafkaConnection implements TcpConnection.Receiver {
   private record Call(RequestHeader header, Consumer<Optional<AbstractResponse>> next) {}
 
   private final Realm realm;
   private final Incarnation server;
   private final TcpConnection tcp;
-  private final Queue<Call> calls = new ArrayDeque<>();
+  private final Deque<Call> calls = new ArrayDeque<>();
   private ByteString incoming = ByteString.EMPTY;
   private boolean open = true;
 
   KafkaConnection(Realm realm, Incarnation server, InetAddress from) {
-    this.realm = realm;
-    this.server = server;
-    tcp = server.connect(from, this);
+    this(realm, server, client -> server.connect(from, client));
   }
 
-  boolean isOpen() {
+  public KafkaConnection(
+      Realm realm, Incarnation server, Function<TcpConnection.Receiver, TcpConnection> dial) {
+    this.realm = realm;
+    this.server = server;
+    tcp = dial.apply(this);
+  }
+
+  public boolean isOpen() {
     return open;
   }
 
@@ -49,13 +55,8 @@ final class KafkaConnection implements TcpConnection.Receiver {
       ApiMessage request,
       int timeoutMs,
       Consumer<Optional<AbstractResponse>> next) {
-    note(header, request);
-    var call = new Call(header, next);
-    calls.add(call);
-    ByteBuffer body =
-        RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion());
-    int size = body.remaining();
-    tcp.send(ByteBuffer.allocate(Integer.BYTES + size).putInt(size).put(body).flip());
+    send(header, request, next);
+    Call call = calls.getLast();
     realm
         .timeline()
         .afterMs(
@@ -67,7 +68,18 @@ final class KafkaConnection implements TcpConnection.Receiver {
             });
   }
 
-  void close() {
+  /** The same for a client that keeps its own time. */
+  public void send(
+      RequestHeader header, ApiMessage request, Consumer<Optional<AbstractResponse>> next) {
+    note(header, request);
+    calls.add(new Call(header, next));
+    ByteBuffer body =
+        RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion());
+    int size = body.remaining();
+    tcp.send(ByteBuffer.allocate(Integer.BYTES + size).putInt(size).put(body).flip());
+  }
+
+  public void close() {
     if (open) {
       tcp.close();
       closed();

@@ -75,6 +75,7 @@ public final class Incarnation {
     // Dice of their own, so that these draws shift no others.
     var threads =
         new SimulatedThreads(realm, new Dice(id), new SharedWrites(() -> partsWith(storage)));
+    var transfers = new SimulatedTransfers(realm, machine, loop);
     node =
         new Node(
             new Node.Config(
@@ -91,8 +92,8 @@ public final class Incarnation {
                 loop,
                 threads,
                 dice.fork(),
-                this::send,
-                new SimulatedTransfers(realm, machine, loop),
+                loop.share() == null ? this::send : transfers.withBusyNotices(this::send),
+                transfers,
                 storage.journal(),
                 store,
                 storage.folder(),
@@ -115,6 +116,11 @@ public final class Incarnation {
     var loop =
         new Loop(
             machine.id(), realm.timeline(), dice.fork(), machine::wallClockMs, machine.bootId());
+    Hardware hardware = realm.hardware();
+    if (hardware != null) {
+      loop.runOn(hardware, machine);
+    }
+    Hardware.Share share = loop.share();
     Drive drive = machine.drive();
     Executor diskWork =
         task -> realm.timeline().afterMicros(drive.workMicros(), () -> loop.run(task));
@@ -137,7 +143,7 @@ public final class Incarnation {
               machine.cluster(),
               format,
               realm.layout().storage(),
-              host);
+              share == null ? host : share.storage(host));
       var process = new Incarnation(realm, machine, loop, dice, storage, id);
       try {
         process.replay(storage);
@@ -270,6 +276,11 @@ public final class Incarnation {
   /** Dials the Kafka port of a process that serves. */
   public TcpConnection connect(InetAddress from, TcpConnection.Receiver client) {
     return Objects.requireNonNull(port).connect(from, client);
+  }
+
+  public TcpConnection connect(
+      InetAddress from, TcpConnection.Path path, TcpConnection.Receiver client) {
+    return Objects.requireNonNull(port).connect(from, path, client);
   }
 
   @Override

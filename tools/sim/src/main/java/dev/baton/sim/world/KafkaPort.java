@@ -8,10 +8,15 @@ import dev.baton.kafka.socket.Platform;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** A process's Kafka port: the production code above the sockets, on two client loops. */
+/** A process's Kafka port: the production code above the sockets. */
 final class KafkaPort {
+  /** As often as the real port. */
+  private static final long REPORT_MS = 250;
+
   private final Loop process;
   private final Timeline timeline;
   private final Dice dice;
@@ -23,20 +28,33 @@ final class KafkaPort {
     this.timeline = timeline;
     this.dice = dice;
     LongSupplier nanos = () -> timeline.nowMicros() * 1_000;
+    Hardware.Share share = process.share();
+    PortLoop protocol = newLoop(share == null ? null : share.protocolLoop());
+    List<PortLoop> clients =
+        share == null
+            ? List.of(newLoop(null), newLoop(null))
+            : share.clientLoops().stream().map(this::newLoop).toList();
     service =
         new KafkaService(
-            broker,
-            new KafkaService.Loops(newLoop(), List.of(newLoop(), newLoop()), List.of()),
+            share == null ? broker : share.metered(broker),
+            new KafkaService.Loops(protocol, clients, List.of()),
             new Platform(nanos, nanos, dice),
             PortSettings.of(listener));
     service.attachTo(broker);
+    if (share != null) {
+      keepReporting(broker);
+    }
   }
 
   /** The kernel completes the handshake, even while the process is paused. */
   TcpConnection connect(InetAddress from, TcpConnection.Receiver client) {
-    var connection = new TcpConnection(process, timeline, dice.spread(20, 3_000), client);
+    return connect(from, new TcpConnection.Delay(timeline, dice.spread(20, 3_000)), client);
+  }
+
+  TcpConnection connect(InetAddress from, TcpConnection.Path path, TcpConnection.Receiver client) {
+    var connection = new TcpConnection(process, path, client);
     long dialledAtMs = timeline.nowMs();
-    process.run(
+    process.runHere(
         () -> {
           long waitedMs = timeline.nowMs() - dialledAtMs;
           if (!service.acceptor().accept(listener, from, waitedMs, connection::accept)) {
@@ -46,7 +64,12 @@ final class KafkaPort {
     return connection;
   }
 
-  private PortLoop newLoop() {
-    return new PortLoop(process, timeline, dice);
+  private void keepReporting(Broker broker) {
+    broker.noteWriteWait(service.acceptor().takeLongestWaitMs());
+    process.after(REPORT_MS, () -> keepReporting(broker));
+  }
+
+  private PortLoop newLoop(@Nullable Executor thread) {
+    return new PortLoop(process, timeline, dice, thread);
   }
 }

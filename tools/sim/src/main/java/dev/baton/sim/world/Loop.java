@@ -1,5 +1,6 @@
 package dev.baton.sim.world;
 
+import dev.baton.core.port.Scale;
 import dev.baton.core.port.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The protocol loop of one process. It can be frozen, and once stopped it runs nothing more. */
 final class Loop implements Scheduler {
@@ -54,6 +56,8 @@ final class Loop implements Scheduler {
   private boolean working;
   private boolean inTurn;
   private Cpu cpu = Cpu.BOUNDLESS;
+  private Scale scale = Scale.FULL;
+  private Hardware.@Nullable Share share;
   private long owedMicros;
   private long cpuMicros;
   private long occupiedMicros;
@@ -65,6 +69,21 @@ final class Loop implements Scheduler {
     this.dice = dice;
     this.wallClockMs = wallClockMs;
     originMicros = (dice.nextBoolean() ? 0 : dice.nextLong(1L << 40)) - timeline.nowMicros();
+  }
+
+  /** Before it has any task. From now on the hardware decides when tasks run. */
+  void runOn(Hardware hardware, Machine machine) {
+    scale = hardware.scale();
+    share = hardware.startProcess(machine);
+  }
+
+  Hardware.@Nullable Share share() {
+    return share;
+  }
+
+  @Override
+  public Scale scale() {
+    return scale;
   }
 
   @Override
@@ -84,12 +103,12 @@ final class Loop implements Scheduler {
 
   @Override
   public long cpuMs() {
-    return cpuMicros / 1000;
+    return (share == null ? cpuMicros : share.protocolLoop().cpuMicros()) / 1000;
   }
 
   @Override
   public long occupiedMs() {
-    return occupiedMicros / 1000;
+    return (share == null ? occupiedMicros : share.protocolLoop().occupiedMicros()) / 1000;
   }
 
   @Override
@@ -102,6 +121,10 @@ final class Loop implements Scheduler {
 
   @Override
   public void soon(Runnable action) {
+    if (share != null) {
+      share.protocolLoop().afterTurn(() -> runHere(action));
+      return;
+    }
     // A full loop ends each turn with these, so they wait neither for its sockets nor later timers.
     Runnable task = cpu.stepMicros() > 0 ? new Task(action) : action;
     timeline.afterMicros(0, () -> run(task));
@@ -109,6 +132,15 @@ final class Loop implements Scheduler {
 
   /** Runs the action now, or when the pause ends. */
   void run(Runnable action) {
+    if (share == null) {
+      runHere(action);
+    } else {
+      share.protocolLoop().execute(() -> runHere(action));
+    }
+  }
+
+  /** The same for a task whose thread has come to it. */
+  void runHere(Runnable action) {
     if (stopped) {
       return;
     }
@@ -220,6 +252,9 @@ final class Loop implements Scheduler {
 
   void stop() {
     stopped = true;
+    if (share != null) {
+      share.release();
+    }
     requests.clear();
     backlog.clear();
   }

@@ -216,6 +216,10 @@ public final class Machine {
     return info;
   }
 
+  Hardware.@Nullable Share share() {
+    return process == null ? null : process.loop().share();
+  }
+
   List<String> seeds() {
     return seeds;
   }

@@ -9,11 +9,13 @@ import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Delayed;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One of the Kafka port's event loops. It freezes and stops with its process's protocol loop. */
 final class PortLoop extends AbstractExecutorService implements ScheduledExecutorService {
@@ -23,9 +25,12 @@ final class PortLoop extends AbstractExecutorService implements ScheduledExecuto
   private final Timeline timeline;
   private final Dice dice;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final @Nullable Executor thread;
   private boolean awake;
 
-  PortLoop(Loop process, Timeline timeline, Dice dice) {
+  /** Without a thread of some {@link Hardware}, its tasks take no time. */
+  PortLoop(Loop process, Timeline timeline, Dice dice, @Nullable Executor thread) {
+    this.thread = thread;
     this.process = process;
     this.timeline = timeline;
     this.dice = dice;
@@ -33,6 +38,10 @@ final class PortLoop extends AbstractExecutorService implements ScheduledExecuto
 
   @Override
   public void execute(Runnable task) {
+    if (thread != null) {
+      runOnThread(task);
+      return;
+    }
     tasks.add(task);
     if (!awake) {
       awake = true;
@@ -98,6 +107,14 @@ final class PortLoop extends AbstractExecutorService implements ScheduledExecuto
     return isShutdown();
   }
 
+  private void runOnThread(Runnable task) {
+    if (thread == null) {
+      process.run(task);
+    } else {
+      thread.execute(() -> process.runHere(task));
+    }
+  }
+
   private void takeTurn() {
     while (!tasks.isEmpty() && !isShutdown()) {
       timeline.countStep();
@@ -118,7 +135,7 @@ final class PortLoop extends AbstractExecutorService implements ScheduledExecuto
 
     void set(long delayMicros) {
       dueMicros = timeline.nowMicros() + delayMicros;
-      timeline.afterMicros(delayMicros, () -> process.run(this::fire));
+      timeline.afterMicros(delayMicros, () -> runOnThread(this::fire));
     }
 
     @Override

@@ -47,6 +47,7 @@ public final class Realm {
   private final Set<String> retired = new HashSet<>();
   private boolean keepsRemovedNodes;
   private boolean speaksKafka;
+  private @Nullable Hardware hardware;
   private ProducerLimits producerLimits = ProducerLimits.forHeap(1 << 30);
   private long heapBytes = 1 << 30;
   private Consumer<Machine> preparation = _ -> {};
@@ -122,6 +123,15 @@ public final class Realm {
    */
   public void speakKafka() {
     speaksKafka = true;
+  }
+
+  /** Before the boot. */
+  public void runOn(Hardware hardware) {
+    this.hardware = hardware;
+  }
+
+  @Nullable Hardware hardware() {
+    return hardware;
   }
 
   boolean speaksKafka() {

@@ -1,6 +1,8 @@
 package dev.baton.sim.world;
 
 import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.peer.BusyNotices;
+import dev.baton.core.port.Network;
 import dev.baton.core.port.Transfers;
 import dev.baton.core.proto.HistoryReply;
 import dev.baton.core.proto.HistoryRequest;
@@ -8,7 +10,9 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.TransferRequest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,7 @@ final class SimulatedTransfers implements Transfers {
   private final Machine machine;
   private final Loop loop;
   private final List<Fetch> underWay = new ArrayList<>();
+  private final Set<String> beingTold = new HashSet<>();
 
   SimulatedTransfers(Realm realm, Machine machine, Loop loop) {
     this.realm = realm;
@@ -34,22 +39,32 @@ final class SimulatedTransfers implements Transfers {
   @Override
   public void fetch(
       String address, TransferRequest request, Consumer<@Nullable PackedBatches> done) {
-    var fetch = new Fetch(address, request, done);
-    underWay.add(fetch);
-    Machine holder = realm.at(address);
-    if (holder == null) {
-      fetch.fail();
-    } else {
-      realm
-          .wires()
-          .sendApart(
-              machine, holder, asMessage(request), 0, () -> fetch.serve(holder), fetch::fail);
-    }
+    new Fetch(address, request, done).start();
   }
 
   @Override
   public void cancel(String address) {
     underWay.stream().filter(fetch -> fetch.address.equals(address)).toList().forEach(Fetch::fail);
+  }
+
+  /** Adds the notices that the transfer loop sends in the protocol loop's long turns. */
+  Network withBusyNotices(Network network) {
+    var notices = new BusyNotices(network, this::tell, loop::nowMs);
+    keepChecking(notices);
+    return notices;
+  }
+
+  private void keepChecking(BusyNotices notices) {
+    if (!loop.isStopped()) {
+      notices.check();
+      realm.timeline().afterMs(BusyNotices.CHECK_MS, () -> keepChecking(notices));
+    }
+  }
+
+  private void tell(String address, TransferRequest notice) {
+    if (!loop.isPaused() && beingTold.add(address)) {
+      new Fetch(address, notice, _ -> {}).start();
+    }
   }
 
   private static PeerMessage asMessage(TransferRequest request) {
@@ -76,19 +91,39 @@ final class SimulatedTransfers implements Transfers {
       this.done = done;
     }
 
+    void start() {
+      underWay.add(this);
+      Machine holder = realm.at(address);
+      if (holder == null) {
+        fail();
+      } else {
+        realm
+            .wires()
+            .sendApart(machine, holder, asMessage(request), 0, () -> serve(holder), this::fail);
+      }
+    }
+
+    private boolean end() {
+      if (request.hasBusySender()) {
+        beingTold.remove(address);
+      }
+      return underWay.remove(this);
+    }
+
     void serve(Machine holder) {
       Incarnation process = holder.process();
       if (process == null) {
         fail();
         return;
       }
-      int roomBytes = Math.min(PackedBatches.roomFor(request.getMaxBytes()), MAX_ROOM_BYTES);
+      int wantedBytes = PackedBatches.roomFor(request.getMaxBytes());
+      int roomBytes = loop.share() == null ? Math.min(wantedBytes, MAX_ROOM_BYTES) : wantedBytes;
       PackedBatches answer = PackedBatches.in(ByteBuffer.allocate(roomBytes));
       process.serve(request, answer, () -> reply(holder, answer.bytes()));
     }
 
     void fail() {
-      if (underWay.remove(this)) {
+      if (end()) {
         realm.trace().count("transfer: failed");
         loop.soon(() -> done.accept(null));
       }
@@ -97,7 +132,7 @@ final class SimulatedTransfers implements Transfers {
     private void reply(Machine holder, ByteBuffer bytes) {
       Runnable arrival =
           () -> {
-            if (underWay.remove(this)) {
+            if (end()) {
               realm.trace().count("transfer: answered");
               loop.run(() -> done.accept(PackedBatches.read(bytes)));
             }

@@ -23,35 +23,96 @@ public final class TcpConnection {
     void closed();
   }
 
+  /** The network between the two ends. Each way keeps its order. No bytes make no packet. */
+  public interface Path {
+    void toNode(int bytes, Runnable arrival);
+
+    void toClient(int bytes, Runnable arrival);
+
+    /** The client's kernel refuses what has come after its close. */
+    default void reset(Runnable arrival) {
+      toNode(CLOSE_BYTES, arrival);
+    }
+
+    /** See {@link TcpConnection#stall}. */
+    void stall(long forMs);
+
+    /** Told on the client loop that has read them. */
+    default void onRead(ByteBuffer bytes) {}
+
+    default int queueDelayMicros() {
+      return 0;
+    }
+
+    /** What the node has sent, and its kernel has no room for. */
+    default long unsentBytes() {
+      return 0;
+    }
+  }
+
+  /** It takes all that is sent, so no answer ever waits for room. */
+  static final class Delay implements Path {
+    private final Timeline timeline;
+    private final long micros;
+    private long lastArrivalMicros;
+
+    Delay(Timeline timeline, long micros) {
+      this.timeline = timeline;
+      this.micros = micros;
+    }
+
+    @Override
+    public void toNode(int bytes, Runnable arrival) {
+      lastArrivalMicros = Math.max(lastArrivalMicros, timeline.nowMicros() + micros);
+      timeline.afterMicros(lastArrivalMicros - timeline.nowMicros(), arrival);
+    }
+
+    @Override
+    public void reset(Runnable arrival) {
+      timeline.afterMicros(micros, arrival);
+    }
+
+    @Override
+    public void stall(long forMs) {
+      lastArrivalMicros = Math.max(lastArrivalMicros, timeline.nowMicros()) + forMs * 1_000;
+    }
+
+    @Override
+    public void toClient(int bytes, Runnable arrival) {
+      timeline.afterMicros(micros, arrival);
+    }
+  }
+
+  /** A close counts as a byte, as in TCP. */
+  private static final int CLOSE_BYTES = 1;
+
   private final Loop process;
-  private final Timeline timeline;
-  private final long delayMicros;
+  private final Path path;
   private final Receiver client;
   private final Queue<ByteBuffer> unread = new ArrayDeque<>();
   private @Nullable NodeEnd nodeEnd;
-  private long lastArrivalMicros;
   private boolean clientHasClosed;
 
   /** The node's kernel has the client's close, or its reset. */
   private boolean hungUp;
 
-  TcpConnection(Loop process, Timeline timeline, long delayMicros, Receiver client) {
+  TcpConnection(Loop process, Path path, Receiver client) {
     this.process = process;
-    this.timeline = timeline;
-    this.delayMicros = delayMicros;
+    this.path = path;
     this.client = client;
   }
 
   /** What the client sends from now on, a close too, arrives only after this time. */
   public void stall(long forMs) {
-    lastArrivalMicros = Math.max(lastArrivalMicros, timeline.nowMicros()) + forMs * 1_000;
+    path.stall(forMs);
   }
 
   public void send(ByteBuffer bytes) {
-    toNode(
+    path.toNode(
+        bytes.remaining(),
         () -> {
           if (process.isStopped()) {
-            toClient(this::tellOfClose);
+            path.toClient(CLOSE_BYTES, this::tellOfClose);
           } else {
             unread.add(bytes);
             wake();
@@ -61,7 +122,7 @@ public final class TcpConnection {
 
   public void close() {
     clientHasClosed = true;
-    toNode(this::hangUp);
+    path.toNode(CLOSE_BYTES, this::hangUp);
   }
 
   ClientStream accept(Executor loop, ClientStream.Owner owner) {
@@ -87,16 +148,6 @@ public final class TcpConnection {
     }
   }
 
-  private void toNode(Runnable arrival) {
-    lastArrivalMicros = Math.max(lastArrivalMicros, timeline.nowMicros() + delayMicros);
-    timeline.afterMicros(lastArrivalMicros - timeline.nowMicros(), arrival);
-  }
-
-  private void toClient(Runnable arrival) {
-    timeline.afterMicros(delayMicros, arrival);
-  }
-
-  /** The kernel takes all that is flushed, so no answer ever waits for room. */
   private final class NodeEnd implements ClientStream {
     private final Executor loop;
     private final Owner owner;
@@ -104,6 +155,7 @@ public final class TcpConnection {
     private int unacknowledged;
     private boolean reading = true;
     private boolean mute;
+    private boolean blocked;
     private boolean open = true;
 
     NodeEnd(Executor loop, Owner owner) {
@@ -154,17 +206,17 @@ public final class TcpConnection {
 
     @Override
     public int queueDelayMicros() {
-      return 0;
+      return path.queueDelayMicros();
     }
 
     @Override
     public boolean isWritable() {
-      return true;
+      return unsentBytes() == 0;
     }
 
     @Override
     public long unsentBytes() {
-      return 0;
+      return path.unsentBytes();
     }
 
     @Override
@@ -177,7 +229,8 @@ public final class TcpConnection {
     public void flush() {
       if (!mute) {
         unacknowledged += unflushed.size();
-        unflushed.forEach(bytes -> toClient(() -> deliver(bytes.flip())));
+        unflushed.forEach(bytes -> path.toClient(bytes.position(), () -> deliver(bytes.flip())));
+        blocked |= !isWritable();
       }
       unflushed.clear();
     }
@@ -185,7 +238,7 @@ public final class TcpConnection {
     @Override
     public void finishOutput() {
       mute = true;
-      toClient(TcpConnection.this::tellOfClose);
+      path.toClient(CLOSE_BYTES, TcpConnection.this::tellOfClose);
     }
 
     @Override
@@ -199,16 +252,25 @@ public final class TcpConnection {
 
     private void deliver(ByteBuffer bytes) {
       if (clientHasClosed) {
-        timeline.afterMicros(delayMicros, TcpConnection.this::hangUp);
+        path.reset(TcpConnection.this::hangUp);
       } else {
-        toNode(() -> unacknowledged--);
+        path.toNode(0, this::acknowledged);
         client.received(bytes);
+      }
+    }
+
+    private void acknowledged() {
+      unacknowledged--;
+      if (blocked && open && isWritable()) {
+        blocked = false;
+        loop.execute(owner::drained);
       }
     }
 
     private void read() {
       while (open && (reading || hungUp) && hasUnread()) {
         process.charge(1);
+        path.onRead(unread.element());
         owner.received(unread.remove());
       }
       if (hungUp) {

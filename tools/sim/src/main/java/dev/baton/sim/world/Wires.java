@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The network between nodes. Left alone, each wire delivers everything, in order. */
 public final class Wires {
@@ -87,15 +88,23 @@ public final class Wires {
   public static List<PeerMessage> messagesIn(Envelope envelope) {
     List<PeerMessage> messages = new ArrayList<>(envelope.getMessagesList());
     for (Piece piece : envelope.getPiecesList()) {
-      if (piece.getOffset() == 0 && piece.getLast()) {
-        try {
-          messages.add(PeerMessage.parseFrom(piece.getBytes()));
-        } catch (InvalidProtocolBufferException e) {
-          throw new Violation("NoException", "a whole piece is no message", e);
-        }
+      PeerMessage whole = wholeMessage(piece);
+      if (whole != null) {
+        messages.add(whole);
       }
     }
     return messages;
+  }
+
+  /** Null if the piece is only part of one. */
+  public static @Nullable PeerMessage wholeMessage(Piece piece) {
+    try {
+      return piece.getOffset() == 0 && piece.getLast()
+          ? PeerMessage.parseFrom(piece.getBytes())
+          : null;
+    } catch (InvalidProtocolBufferException e) {
+      throw new Violation("NoException", "a whole piece is no message", e);
+    }
   }
 
   public void setWeather(Weather weather) {
@@ -207,6 +216,11 @@ public final class Wires {
       trace.envelope(to.id(), envelope, "LOST ");
       return;
     }
+    Hardware.Share share = from.share();
+    if (share != null) {
+      share.send(to, envelope, () -> to.receive(envelope));
+      return;
+    }
     if (wire.resendChance > 0 && dice.chance(wire.resendChance)) {
       wire.lastArrivalMicros =
           Math.max(wire.lastArrivalMicros, timeline.nowMicros() + RESEND_MICROS);
@@ -234,6 +248,11 @@ public final class Wires {
         !wire.cuts.isEmpty()
             || dice.chance(weather.lost)
             || filters.stream().anyMatch(filter -> filter.matches(from.id(), to.id(), like));
+    Hardware.Share share = from.share();
+    if (share != null && !lost) {
+      share.transfer(to, bytes, arrival);
+      return;
+    }
     long micros =
         transitMicros(wire, from, to)
             + (wire.bytesPerSecond > 0 ? bytes * 1_000_000L / wire.bytesPerSecond : 0)

@@ -1,0 +1,25 @@
+package dev.baton.sim.hardware;
+
+import dev.baton.core.port.Scale;
+
+/**
+ * What a realm runs on, at full scale. Rates are for a second, and may be infinite.
+ *
+ * @param cores of a host, beside those that its network takes
+ * @param oneDisk whether all nodes share one disk of that rate
+ * @param packets of a host, each way. Clients' hosts have as many
+ * @param sharedHosts whether each target shares the host of a source, as far as there are any
+ * @param linkMegabytes between the clusters, each way. Clients are beside the source
+ */
+public record Specs(
+    Scale scale,
+    double cores,
+    int clientLoops,
+    double diskMegabytes,
+    boolean oneDisk,
+    double packets,
+    boolean sharedHosts,
+    int clientHosts,
+    double linkMegabytes,
+    long roundTripMicros,
+    long linkRoundTripMicros) {}
