@@ -7,7 +7,7 @@
 | 1016793 | A recovery amid faults gave up a record that a surviving disk had |
 | 1021191 | A recovery amid faults halted a node: `SalvagedState.seal` built a history whose open chunk does not reach its end |
 
-Seed 1025849 was [a bug in the product](restarted-leader-serves-deleted-records.md). In these twelve the simulator was wrong:
+Seed 1025849 was [a bug in the product](restarted-leader-serves-deleted-records.md). In these the simulator was wrong. Those above 2,000,000 are from later commits.
 
 | Seeds | What the check said | Cause | Now |
 |---|---|---|---|
@@ -16,6 +16,7 @@ Seed 1025849 was [a bug in the product](restarted-leader-serves-deleted-records.
 | 1066038 | Compaction removed a key too soon | The request for a lag of 2,987 ms never took effect. The check had forgotten the 212 ms that were set before compaction was on | An earlier value counts once a request turns compaction on without naming that config |
 | 1009429 | An entry has a date that no clock gave | Two clocks were behind. The leader took the later, which it had heard 2 ms late. The check allowed for that delay only beside right clocks | It allows the same delay beside a wrong one |
 | 1001580 | An aborted transaction's batches committed with the next | The simulated client first sent them after the abort, as they had been waiting for Metadata. librdkafka purges those too | So does the simulated one |
+| 2014743 | A reader ended with a key's old value | A scheduled message whose write had got no answer was delivered during the last read, which stopped at the earlier end | It reads on to the present end |
 
 **Wrong guess.** That the garbled batches were a risk of loss, since all four had been garbled in a replay. That is only when a store is given batches that are no longer wanted.
 

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
 
 /** A scenario's verbs for topics that Kafka clients use, through the nodes' Kafka ports. */
@@ -113,15 +114,16 @@ final class KafkaScenario {
   /** As kafkajs, which every node serves instead of sending it on to the leader. */
   List<SentRecord> readAll(TopicPartition partition, int node) {
     long beganMs = realm.timeline().nowMs();
-    List<SentRecord> got = readUpTo(checks.end(partition), partition, node);
+    // A scheduled message whose write got no answer may still be delivered during the read.
+    List<SentRecord> got = readUpTo(() -> checks.end(partition), partition, node);
     checks.readAll(partition, got, realm.timeline().nowMs() - beganMs);
     return got;
   }
 
-  List<SentRecord> readUpTo(long end, TopicPartition partition, int node) {
+  List<SentRecord> readUpTo(LongSupplier end, TopicPartition partition, int node) {
     var reader = new CommittedReader(clients, Library.KAFKAJS, partition);
     long deadlineMs = realm.timeline().nowMs() + SETTLING_LIMIT_MS;
-    while (reader.position() < end) {
+    while (reader.position() < end.getAsLong()) {
       if (realm.timeline().nowMs() > deadlineMs) {
         throw new Violation(
             "Progress (read back)",

@@ -158,7 +158,7 @@ final class TransactionLoss {
   List<SentRecord> readAll(PartitionId id) {
     var partition = new TopicPartition(scenario.clients().topicName(id), id.index());
     long end = awaitStableEnd(id);
-    List<SentRecord> got = kafka.readUpTo(end, partition, scenario.leader(id).id());
+    List<SentRecord> got = kafka.readUpTo(() -> end, partition, scenario.leader(id).id());
     if (partition.topic().equals("a")) {
       checks.readAll(partition, got);
     }
