@@ -2,6 +2,7 @@ package dev.baton.storage;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
+import dev.baton.storage.journal.CheckpointFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,10 +23,12 @@ final class ErasureFixture {
 
   private ErasureFixture() {}
 
-  /** Leaves the owner out, as the store goes beside another disk's journal. */
+  /** Leaves the owner and the checkpoint out, as the store goes beside another disk's journal. */
   static void copy(Path fromFolder, Path toFolder) throws IOException {
     Files.createDirectories(toFolder);
-    try (var files = Files.newDirectoryStream(fromFolder, it -> !it.endsWith(StoreOwner.FILE))) {
+    var leftOut = List.of(StoreOwner.FILE, CheckpointFile.NAME);
+    try (var files =
+        Files.newDirectoryStream(fromFolder, it -> leftOut.stream().noneMatch(it::endsWith))) {
       for (Path file : files) {
         Files.copy(file, toFolder.resolve(file.getFileName()));
       }

@@ -3,8 +3,15 @@ package dev.baton.cli.endtoend;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 
 /**
  * What clients had been told when a realm was killed in mid-move. It is kept in one archive with
@@ -14,13 +21,17 @@ import java.util.Map;
  * @param producerId of the idempotent producer that sent every message
  * @param clusters the cluster that took each topic's writes. A topic has one partition
  * @param messages in the order of sending
+ * @param rows what transactions had written to further topics, less what compaction had removed.
+ *     Archives below level 9 have none, and no open transaction
  */
 record Fixture(
     Map<String, String> passwords,
     long producerId,
     Map<String, String> clusters,
     List<Message> messages,
-    List<Commit> commits) {
+    List<Commit> commits,
+    List<Row> rows,
+    OpenTransaction open) {
 
   static final Path FOLDER = Path.of("src/test/fixtures");
   static final String CONTENTS = "contents.json";
@@ -53,6 +64,51 @@ record Fixture(
   }
 
   record Commit(String group, String topic, long offset, String metadata) {}
+
+  enum Fate {
+    COMMITTED,
+
+    /** It has committed, and compaction may remove it. */
+    REPLACED,
+    ABORTED,
+    OPEN
+  }
+
+  record Row(String topic, long offset, String key, String value, Fate fate) {
+    boolean isOf(String otherTopic, String otherKey) {
+      return topic.equals(otherTopic) && key.equals(otherKey);
+    }
+
+    Row replaced() {
+      return new Row(topic, offset, key, value, Fate.REPLACED);
+    }
+  }
+
+  record OpenTransaction(String id, long producerId, short epoch, Commit offset) {}
+
+  Fixture {
+    rows = rows == null ? List.of() : rows;
+  }
+
+  /** From its start to its end, or to its last stable offset. */
+  static List<ConsumerRecord<String, String>> readTopic(
+      Map<String, Object> login, String topic, boolean committed) {
+    var settings = new HashMap<>(login);
+    settings.put("isolation.level", committed ? "read_committed" : "read_uncommitted");
+    settings.put("fetch.max.wait.ms", 10);
+    var text = new StringDeserializer();
+    try (var consumer = new KafkaConsumer<>(settings, text, text)) {
+      var partition = new TopicPartition(topic, 0);
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      long end = consumer.endOffsets(List.of(partition)).get(partition);
+      var log = new ArrayList<ConsumerRecord<String, String>>();
+      for (int polls = 0; consumer.position(partition) < end && polls < 300; polls++) {
+        consumer.poll(Duration.ofMillis(100)).forEach(log::add);
+      }
+      return log;
+    }
+  }
 
   static Fixture read(Path folder) throws IOException {
     return JSON.readValue(folder.resolve(CONTENTS).toFile(), Fixture.class);

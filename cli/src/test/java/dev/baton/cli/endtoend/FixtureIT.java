@@ -1,27 +1,34 @@
 package dev.baton.cli.endtoend;
 
+import static dev.baton.cli.endtoend.Fixture.Fate.COMMITTED;
+import static dev.baton.cli.endtoend.Fixture.Fate.OPEN;
+import static dev.baton.cli.endtoend.Fixture.Fate.REPLACED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.baton.cli.endtoend.Fixture.Commit;
+import dev.baton.cli.endtoend.Fixture.Fate;
 import dev.baton.cli.endtoend.Fixture.Message;
+import dev.baton.cli.endtoend.Fixture.Row;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.serialization.StringDeserializer;
+import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +43,9 @@ class FixtureIT {
   /** What each topic must hold, in order. */
   private final Map<String, List<Message>> logs = new HashMap<>();
 
+  private final List<Commit> commits = new ArrayList<>();
   private long pending;
+  private boolean hasOpenCommitted;
 
   static List<Path> archives() throws IOException {
     try (Stream<Path> files = Files.list(Fixture.FOLDER)) {
@@ -65,6 +74,10 @@ class FixtureIT {
     realm.local("stop", 1001, "--kill");
     checkContents();
     checkProducer("new");
+    if (fixture.open() != null) {
+      commitOpenTransaction();
+      checkContents();
+    }
   }
 
   /** Makes a realm for its configs and free ports, and puts the archive's disks in it. */
@@ -79,6 +92,7 @@ class FixtureIT {
     }
     Program.run("tar", "-xzf", archive, "-C", realm.dir());
     fixture = Fixture.read(realm.dir());
+    commits.addAll(fixture.commits());
     realm.local("start", 1001, 2001);
     Program.await("every partition has a leader", () -> realm.status().unavailable() == 0);
   }
@@ -100,8 +114,11 @@ class FixtureIT {
     Program.await(pending + " messages are pending", () -> realm.status().scheduled() == pending);
     var settings = Logins.settings(realm, Fixture.READER, fixture.passwords().get(Fixture.READER));
     logs.forEach((topic, log) -> assertThat(read(settings, topic)).containsExactlyElementsOf(log));
+    fixture.rows().stream()
+        .collect(Collectors.groupingBy(Row::topic))
+        .forEach((topic, rows) -> checkRows(settings, topic, rows));
 
-    var commits = new ArrayList<Commit>();
+    var stored = new ArrayList<Commit>();
     try (Admin admin = Admin.create(settings)) {
       for (GroupListing listing : admin.listGroups().all().get()) {
         String group = listing.groupId();
@@ -111,10 +128,54 @@ class FixtureIT {
             .get()
             .forEach(
                 (partition, at) ->
-                    commits.add(new Commit(group, partition.topic(), at.offset(), at.metadata())));
+                    stored.add(new Commit(group, partition.topic(), at.offset(), at.metadata())));
       }
     }
-    assertThat(commits).containsExactlyInAnyOrderElementsOf(fixture.commits());
+    assertThat(stored).containsExactlyInAnyOrderElementsOf(commits);
+  }
+
+  /** Nothing is withdrawn, nothing aborted or open is shown, and nothing compacted comes back. */
+  private void checkRows(Map<String, Object> settings, String topic, List<Row> rows) {
+    Set<Fate> due = hasOpenCommitted ? Set.of(COMMITTED, OPEN) : Set.of(COMMITTED);
+    Set<Fate> allowed = EnumSet.copyOf(due);
+    allowed.add(REPLACED);
+
+    assertThat(Fixture.readTopic(settings, topic, true))
+        .as(topic)
+        .map(it -> tuple(it.offset(), it.key(), it.value()))
+        .doesNotHaveDuplicates()
+        .containsAll(tuples(rows, due))
+        .isSubsetOf(tuples(rows, allowed));
+    assertThat(Fixture.readTopic(settings, topic, false))
+        .as(topic)
+        .map(it -> tuple(it.offset(), it.key(), it.value()))
+        .containsAll(tuples(rows, Set.of(COMMITTED, OPEN)))
+        .isSubsetOf(tuples(rows, EnumSet.allOf(Fate.class)));
+  }
+
+  private static List<Tuple> tuples(List<Row> rows, Set<Fate> fates) {
+    return rows.stream()
+        .filter(it -> fates.contains(it.fate()))
+        .map(it -> tuple(it.offset(), it.key(), it.value()))
+        .toList();
+  }
+
+  private void commitOpenTransaction() throws Exception {
+    String password = fixture.passwords().get(Logins.SUPER_USER);
+    try (var producer = new FixtureProducer(realm.bootstrap("new"), password)) {
+      producer.commit(fixture.open());
+    }
+    try (Admin admin = Admin.create(Logins.settings(realm, Logins.SUPER_USER, password))) {
+      String id = fixture.open().id();
+      Program.await(
+          "its markers are written",
+          () ->
+              admin.describeTransactions(List.of(id)).description(id).get().state()
+                  == TransactionState.COMPLETE_COMMIT);
+    }
+    hasOpenCommitted = true;
+    Commit offset = fixture.open().offset();
+    commits.replaceAll(it -> it.group().equals(offset.group()) ? offset : it);
   }
 
   /**
@@ -138,18 +199,7 @@ class FixtureIT {
   }
 
   private static List<Message> read(Map<String, Object> settings, String topic) {
-    var text = new StringDeserializer();
-    try (var consumer = new KafkaConsumer<>(settings, text, text)) {
-      var partition = new TopicPartition(topic, 0);
-      consumer.assign(List.of(partition));
-      consumer.seekToBeginning(List.of(partition));
-      long end = consumer.endOffsets(List.of(partition)).get(partition);
-      var log = new ArrayList<Message>();
-      for (int polls = 0; consumer.position(partition) < end && polls < 300; polls++) {
-        consumer.poll(Duration.ofMillis(100)).forEach(record -> log.add(messageOf(record)));
-      }
-      return log;
-    }
+    return Fixture.readTopic(settings, topic, false).stream().map(FixtureIT::messageOf).toList();
   }
 
   private static Message messageOf(ConsumerRecord<String, String> record) {

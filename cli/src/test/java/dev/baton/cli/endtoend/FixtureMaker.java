@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.cli.endtoend.Fixture.Commit;
+import dev.baton.cli.endtoend.Fixture.Fate;
 import dev.baton.cli.endtoend.Fixture.Message;
 import dev.baton.cli.local.NodeListing;
 import dev.baton.core.api.PartitionStatus;
@@ -62,19 +63,36 @@ class FixtureMaker {
     Path archive = Fixture.FOLDER.resolve(System.getProperty("baton.fixture") + ".tar.gz");
     assertThat(archive).as("a fixture is never replaced").doesNotExist();
     startRealm();
-    Instant soon = Instant.now().plusSeconds(45);
+    var superUser = Logins.settings(realm, Logins.SUPER_USER, password);
+    try (var ledgers = new FixtureLedgers(superUser, TOPICS)) {
+      fillAndPack(ledgers, archive);
+    }
+  }
+
+  private void fillAndPack(FixtureLedgers ledgers, Path archive) throws Exception {
+    transact(ledgers);
+    for (String phase : TOPICS) {
+      ledgers.awaitCompacted(phase);
+    }
+    transact(ledgers);
+    Instant soon = Instant.now().plusSeconds(90);
 
     write(2, soon);
     write(2, soon.plus(Duration.ofDays(365)));
     write(100, Instant.EPOCH);
     commit("classic", "classic", 40);
     commit("kip-848", "consumer", 60);
-    move("released", "--topics", "released");
-    move("draining", "--topics", "draining", "--copy-rate", TRICKLE);
+    move("released", "--topics", "released*");
+    // So that each store has had a pass of its own.
+    transact(ledgers);
+    ledgers.awaitCompacted("released");
+    move("draining", "--topics", "draining*", "--copy-rate", TRICKLE);
     realm.baton("move", "start", "--from=old", "--to=new", "--copy-first", "--copy-rate", TRICKLE);
     Program.await(
         "each topic is in its phase, and the group shards have moved",
         () -> partitions().stream().allMatch(FixtureMaker::isInPlace));
+    transact(ledgers);
+    ledgers.write(Fate.OPEN);
     // Enough for checkpoints, after which the earlier records are only in the stores.
     write(100, Instant.EPOCH);
     commit("late", "classic", 150);
@@ -83,8 +101,16 @@ class FixtureMaker {
 
     assertThat(partitions()).allMatch(FixtureMaker::isInPlace);
     assertThat(realm.status().scheduled()).isEqualTo(4L * TOPICS.size());
-    killAndPack(archive);
+    commits.add(ledgers.committed());
+    killAndPack(ledgers, archive);
+    ledgers.close();
     Program.await("the first scheduled messages are due", () -> Instant.now().isAfter(soon));
+  }
+
+  private static void transact(FixtureLedgers ledgers) throws Exception {
+    for (Fate fate : List.of(Fate.COMMITTED, Fate.ABORTED, Fate.COMMITTED)) {
+      ledgers.write(fate);
+    }
   }
 
   private void startRealm() throws Exception {
@@ -176,9 +202,10 @@ class FixtureMaker {
   }
 
   private static boolean isInPlace(PartitionStatus partition) {
+    String phase = topicOf(partition).replaceFirst("\\..*", "");
     return partition.name().startsWith("groups-")
         ? partition.phase().equals("released")
-        : !TOPICS.contains(topicOf(partition)) || partition.phase().equals(topicOf(partition));
+        : !TOPICS.contains(phase) || partition.phase().equals(phase);
   }
 
   private static String topicOf(PartitionStatus partition) {
@@ -190,15 +217,17 @@ class FixtureMaker {
     return List.of(new ObjectMapper().readValue(json, PartitionStatus[].class));
   }
 
-  private void killAndPack(Path archive) throws Exception {
+  private void killAndPack(FixtureLedgers ledgers, Path archive) throws Exception {
     Map<String, String> clusters =
         partitions().stream()
             .filter(partition -> TOPICS.contains(topicOf(partition)))
             .collect(Collectors.toMap(FixtureMaker::topicOf, PartitionStatus::cluster));
+    Fixture.OpenTransaction open = ledgers.open();
     realm.local("stop", 1001, 2001, "--kill");
 
     var passwords = Map.of(Logins.SUPER_USER, password, Fixture.READER, READER_PASSWORD);
-    new Fixture(passwords, producerId, new TreeMap<>(clusters), messages, commits)
+    new Fixture(
+            passwords, producerId, new TreeMap<>(clusters), messages, commits, ledgers.rows(), open)
         .write(realm.dir());
     Files.createDirectories(Fixture.FOLDER);
     var tar = new ArrayList<Object>(List.of("tar", "-czf", archive, "-C", realm.dir()));

@@ -11,6 +11,8 @@ import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -65,6 +67,18 @@ final class FixtureProducer implements AutoCloseable {
     var outcome = answer.responses().iterator().next().partitionResponses().getFirst();
     assertThat(Errors.forCode(outcome.errorCode())).as(message.key()).isEqualTo(Errors.NONE);
     return message.at(outcome.baseOffset());
+  }
+
+  /** Ends another producer's transaction in its name, by KIP-890's protocol. */
+  void commit(Fixture.OpenTransaction open) throws IOException {
+    var request =
+        new EndTxnRequestData()
+            .setTransactionalId(open.id())
+            .setProducerId(open.producerId())
+            .setProducerEpoch(open.epoch())
+            .setCommitted(true);
+    var answer = (EndTxnResponseData) wire.call(request, (short) 5).orElseThrow();
+    assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.NONE);
   }
 
   @Override
