@@ -27,6 +27,8 @@ if it ran out. The price falls on an application that sets old timestamps and sl
 
 Below level 4 the evicted ranges were at first kept only in memory, as replicas differ in them. But a snapshot may differ too, so long as the fold does not read it.
 
+From level 11 a producer first [leaves its last batch behind](bugs/forgotten-retry-stored-twice.md), and all this applies only once that is dropped too.
+
 ## Other records under a taken sequence
 
 The batch's CRC will not do, as kafkajs encodes each retry anew. The fingerprint covers keys and values only.

@@ -1,19 +1,30 @@
-# A plain batch with another producer's id shuts that producer out
+# A plain batch with another producer's id shut that producer out
 
-**Partly fixed. Found by** a model that read the code.
+**Found by** a model that read the code. It is another form of [the refused batch that fenced a transaction](refused-batch-fences-other-transaction.md).
 
-**How it showed.** It has not been tried on a running realm. It is another form of [the refused batch that fenced a transaction](refused-batch-fences-other-transaction.md).
+**How it showed.** On three real nodes, one user sent a batch with another's producer id and epoch 30,000, before or after the owner's first. The owner's batches then got `INVALID_PRODUCER_EPOCH`.
+Ten batches in the owner's own epoch took its sequences instead.
 
-**Cause.** An idempotent batch outside a transaction goes past no coordinator, and its partition takes any higher epoch for its producer id. The id's owner then has too low an epoch there.
+**Cause.** An idempotent batch outside a transaction goes past no coordinator, and its partition takes any higher epoch for its producer id.
 
 **Fix.** From level 10, a plain batch cannot raise the epoch of a producer that has written there in a transaction. If it came first, its epoch gives way to that of the transaction, which a coordinator has enrolled.
 
-**Rejected.** A mark in transactional producers' ids, as the ids that exist would lack it.
+From level 11, a logged-in client's batch carries a hash of its user, and a producer's row keeps the first that it sees (`ProducerOwners`). The fold turns any other user's batch or refusal away. The port then sends it again
+under a stand-in id, made from the id and the user (`OwnedIds`). So it does not matter who came first: each user has its own sequences. A transaction's batches belong to the coordinator, so a transactional id can pass between users.
+A client with no login claims nothing and may use any id, so logins can be turned on node by node. A row from before that, or from Kafka, goes to the next user that writes.
 
-**What remains.** An idempotent producer raises its own epoch, so another's batch looks the same. A partition could note each id's first user, but the other user could come first.
-The id would have to name its user, and has no bits to spare. A plain batch in a transactional producer's own epoch still costs it one abort, and a borrower that has a transactional batch refused before the owner's first still shuts it out.
+| Option | Verdict |
+|---|---|
+| The id names its user, or that it is transactional | It has no bits to spare, and the ids that exist would lack them |
+| A lower epoch may take a row back | Built and taken back: a new epoch no longer shut out the old one's late copies |
+| Refuse all but the first user | Ids can be guessed, so the wrong user could come first |
+| Key every row by id and user | Imports and recoveries know only the id, and all producers would start anew when logins are turned on |
+| Copy the row for a second user | A producer could then change its user unharmed, but a late copy from its former self would be stored twice |
 
-**Tests.** In `TransactionFoldTest`, `aPlainBatchWithItsIdDoesNotFenceATransactionalProducer` and `norDoesOneThatComesBeforeItsFirst`. `norDoesItFenceAnIdempotentProducer` is expected to fail.
+**Cost.** With logins, 6 bytes in each entry, 4 in each row, and two more lookups in the table for a batch. A producer whose id was taken sends each batch twice inside the realm.
+One that logs in under a new name in mid-epoch waits 10 s, and gets "perhaps stored". It must start a new epoch, which kafkajs never does.
 
-**Built, run and taken back.** A lower epoch could take an idempotent producer's row back. The open test then passed, but a new epoch no longer shut out the old one's late copies
-(`ProducerTableTest.aNewEpochStartsAtZeroAndOnlyThenShutsOutTheOld`).
+**What remains.** An id that has no owner while its producer is in mid-epoch can be taken, with that same result: until its first batch after an upgrade, an adoption or a recovery, or once its last batch is forgotten.
+Another's refused batch that comes first costs the owner a retry for each batch.
+
+**Tests.** In `TransactionFoldTest`, `aPlainBatchWithItsIdDoesNotFenceATransactionalProducer` and the five after it. `ProducerOwnersTest`.

@@ -2,7 +2,7 @@
 
 **Found by** a model that read the code.
 
-**How it showed.** On three real nodes, a client wrote 4 s after its certificate had expired. All six peer connections also ran on past the certificates with which they had begun.
+**How it showed.** On three real nodes, a client wrote 4 s after its certificate had expired. Peer connections also ran on past the certificates with which they had begun.
 
 **Cause.** Dates were checked only in the handshake.
 

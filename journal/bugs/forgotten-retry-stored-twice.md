@@ -19,20 +19,26 @@ timestamp a batch is new (`new_after_ms`): half an hour ago by most members' clo
 kafkajs gives a retry new timestamps, and Sarama can. So for any library but Java and librdkafka, the search also goes back through 16 MiB from the batch's time.
 Each such producer that wakes costs those reads, once for each partition that has forgotten it.
 
-**What is left.** Such a retry after its process has stood still for an hour, if its first copy has been removed or lies further back.
-It is byte for byte the new batch that every woken producer sends, and refusing those would fail an ordinary send after each idle hour. Kafka
-takes any batch of a producer that it has forgotten, by default after a day. And no earlier release notes whose clock is ahead.
+That left such a retry whose first copy had been removed, or lay further back. By its timestamps it is the new batch of any producer that wakes, so only its sequence can tell.
+From level 11, a producer whose row goes leaves its last batch behind, in about 15 bytes of the partition's state (`IdleProducers`). Its next batch gives it the row back, so the usual rules judge it, and no library is told anything.
+Four are kept for each row of the table. Beyond that the oldest are dropped, and their ids noted. A batch of such a producer is refused unless the search finds it, or its library is Java or librdkafka, whose timestamps prove it new.
 
-Three ways to close that were weighed, and none was built. A hash of each forgotten producer's last batch takes 8 bytes where a row takes 80, so it moves the bound and does
-not end it, and Kafka's day would triple a crowded table. A search of the whole log misses what has expired, and makes each woken kafkajs wait or retry, which harms it.
-Rows on disk need a lane in the store that moves, is verified and is recovered with its partition.
+On one real node with a heap of 128 MiB, whose clock skipped an hour, 33,000 producers crowded others out. Two of those then retried a deleted batch with new timestamps, one after a `kill -9`.
+Before, both were stored twice, and an idle kafka-python failed every send, as it never starts a new epoch. Now both got their first offsets, and idle kafkajs, librdkafka and kafka-python went on.
 
-**Cost.** A forgotten producer's new batch with old timestamps fails if the partition has since removed records of that age. So does that of a
-producer whose clock is ahead, while it is behind the latest timestamp of any other such producer.
+| Option | Verdict |
+|---|---|
+| Refuse what the search cannot prove absent | Built and taken back: every kafkajs producer that woke failed for good |
+| Search the whole log | It misses what has expired |
+| Keep last batches only as evidence for the port | Built first, as it needed no feature level. It stopped the doubles, but a woken producer still needed a new epoch, so kafka-python still failed |
+| Rows in a lane of the store | No bound but the disk. Not built: the fold does no I/O, and the lane would have to be moved, verified and recovered |
+| Last batches in the state, which give rows back, and a refusal beyond them | **Chosen** |
 
-**Tests.** `ProduceTest.findsAForgottenProducersRetryThoughItHasNewTimestamps`, `startsNoNewEpochForAForgottenProducersBatchThatMayHaveBeenRemoved`, `searchesFarForAForgottenProducersBatchThatOnlySeemsNew`
-and `norForOneThatSeemsNewAsItsProducersClockIsAhead`, and `ProducerStoriesTest.aForgottenProducersRetryDoesNotSeemNewThoughItsClockIsAhead`.
-What is left has `ProduceTest.norForOneThatItsProducerHasStampedAnew`, expected to fail.
+**Cost.** Up to 60 bytes more for each 100 of a crowded table, in the heap and in checkpoints. A woken producer needs room in the table, even for a retry.
+One of another library than those two that sleeps while five tables' worth of others come must be replaced, as its sends to that partition fail. So can an old one's first send there, since the dropped ids are kept as ranges.
+A dropped Java or librdkafka producer's new batch fails if it has old timestamps, and the partition has since removed records of that age. So does that of one whose clock is ahead, while it is behind the latest timestamp of any other such producer.
 
-**Built, run and taken back.** Libraries that may stamp anew got "perhaps stored" unless the search proved the batch absent for all time. The open test then passed,
-but three others in `ProduceTest` failed, among them a forgotten producer's new message.
+**What is left.** A producer that was forgotten below level 11 is judged by its timestamps alone.
+
+**Tests.** `IdleProducersTest`. In `ProduceTest`, `findsAForgottenProducersRetryThoughItHasNewTimestamps`, `searchesFarForAForgottenProducersBatchThatOnlySeemsNew`,
+`startsNoNewEpochForAForgottenProducersBatchThatMayHaveBeenRemoved` and the three after it. In `ProducerStoriesTest`, `aFullPartitionRefusesNewcomersUntilOthersAreIdleAndStillKnowsTheirRetries` and `aForgottenProducersRetryDoesNotSeemNewThoughItsClockIsAhead`.

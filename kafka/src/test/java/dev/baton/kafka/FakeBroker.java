@@ -20,6 +20,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.ListenerInfo;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.OperatorAction;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
@@ -93,6 +94,9 @@ final class FakeBroker implements Broker, Broker.Topics {
   Status callStatus = Status.OK;
   boolean wasForgotten;
   long newAfterMs;
+  long takenProducerId = -1;
+  Records lastWrite = Records.getDefaultInstance();
+  boolean sequencesDropped;
 
   /** Unless negative, where each producer has an open transaction. */
   long openFrom = -1;
@@ -361,12 +365,21 @@ final class FakeBroker implements Broker, Broker.Topics {
       realm.soon(() -> done.accept(groupReply));
       return;
     }
+    if (request.getWrite().hasRecords()) {
+      lastWrite = request.getWrite().getRecords();
+      if (lastWrite.getProducerId() == takenProducerId) {
+        Reply.Builder taken = Replies.of(Status.NOT_YET).toBuilder().setHasOtherOwner(true);
+        realm.soon(() -> done.accept(taken.build()));
+        return;
+      }
+    }
     Reply verdict =
         callStatus == Status.OK
             ? realm.apply(partition, request)
             : Replies.of(callStatus).toBuilder()
                 .setWasForgotten(wasForgotten)
                 .setNewAfterMs(newAfterMs)
+                .setSequencesDropped(sequencesDropped)
                 .build();
     Reply reply = verdict.toBuilder().setAppendTimesTo(appendTimesTo).build();
     if (heldReplies == null) {

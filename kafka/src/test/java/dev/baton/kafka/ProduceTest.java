@@ -309,14 +309,22 @@ class ProduceTest extends OnFakeRealm {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it is byte for byte the new batch of a producer that wakes",
-      withExceptions = AssertionError.class)
   void norForOneThatItsProducerHasStampedAnew() throws IOException {
     storeRemoveAndForget(sentAt(1, 7, 0));
+    realm.run(() -> realm.old.sequencesDropped = true);
 
     assertThat(write(client, 0, sentAt(realm.wallClockMs(), 7, 0)).errorCode())
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+  }
+
+  @Test
+  void butALibraryThatKeepsItsTimestampsProvesABatchNewByThem() throws IOException {
+    storeRemoveAndForget(sentAt(1, 7, 0));
+    realm.run(() -> realm.old.sequencesDropped = true);
+    client.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+
+    assertThat(write(client, 0, sentAt(realm.wallClockMs(), 7, 1)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_PRODUCER_ID.code());
   }
 
   @Test

@@ -68,6 +68,7 @@ final class HeapTally {
           case DataContent data ->
               data.commits().heapBytes()
                   + (long) data.producers().size() * PRODUCER_BYTES
+                  + data.producers().idleBytes()
                   + data.transactionBytes()
                   + data.schedule().indexBytes();
           case KeyedContent shard -> shard.heapBytes();

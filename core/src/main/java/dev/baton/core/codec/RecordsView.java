@@ -23,6 +23,7 @@ public final class RecordsView {
   public int receivedBy;
   public long elapsedMs;
   public int fingerprint;
+  public int owner;
   public int predecessor;
   public boolean anyQuorum;
   public long sentAfterIndex;
@@ -68,6 +69,7 @@ public final class RecordsView {
         case Records.RECEIVED_BY_FIELD_NUMBER -> receivedBy = (int) in.number();
         case Records.ELAPSED_MS_FIELD_NUMBER -> elapsedMs = in.number();
         case Records.FINGERPRINT_FIELD_NUMBER -> fingerprint = (int) in.number();
+        case Records.OWNER_FIELD_NUMBER -> owner = (int) in.number();
         case Records.PREDECESSOR_FIELD_NUMBER -> predecessor = (int) in.number();
         case Records.ANY_QUORUM_FIELD_NUMBER -> anyQuorum = in.flag();
         case Records.SENT_AFTER_INDEX_FIELD_NUMBER -> sentAfterIndex = in.number();
@@ -99,6 +101,7 @@ public final class RecordsView {
     receivedBy = 0;
     elapsedMs = Stamp.ABSENT;
     fingerprint = 0;
+    owner = 0;
     predecessor = 0;
     anyQuorum = false;
     sentAfterIndex = 0;

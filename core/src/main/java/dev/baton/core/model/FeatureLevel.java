@@ -75,6 +75,12 @@ public final class FeatureLevel {
   /** An adoption copies only the credentials and super users that Kafka's listeners ask for. */
   public static final int USED_CREDENTIALS = 11;
 
+  /** A producer that a partition forgets leaves its last batch behind, and can go on from it. */
+  public static final int IDLE_PRODUCERS = 11;
+
+  /** In a partition, a producer id belongs to the user that first writes with it. */
+  public static final int OWNED_PRODUCERS = 11;
+
   public static final int LATEST = 11;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

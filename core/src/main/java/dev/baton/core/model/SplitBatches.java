@@ -62,7 +62,11 @@ public final class SplitBatches {
   }
 
   public static boolean isName(long producerId) {
-    return standIn(producerId) >= LEAST_STAND_IN;
+    return isStandIn(standIn(producerId));
+  }
+
+  public static boolean isStandIn(long producerId) {
+    return producerId >= LEAST_STAND_IN;
   }
 
   public static long standIn(long name) {

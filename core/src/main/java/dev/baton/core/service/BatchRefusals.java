@@ -3,6 +3,7 @@ package dev.baton.core.service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.ProducerOwners;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Refuse;
@@ -49,14 +50,21 @@ final class BatchRefusals {
             .setFingerprint(batch.getFingerprint())
             .setForGap(verdict.getStatus() == Status.OUT_OF_SEQUENCE)
             .setTransactional(batch.hasTransactional())
+            .setOwner(batch.getOwner())
             .setElapsedMs(admission.takeElapsedMs());
-    int level = batch.hasTransactional() ? FeatureLevel.TRANSACTIONS : FeatureLevel.PROOFS;
     term.propose(
-        Entry.newBuilder().setFeatureLevel(level).setRefuse(entry),
+        Entry.newBuilder().setFeatureLevel(levelOf(batch)).setRefuse(entry),
         reply ->
             done.accept(
                 reply.getStatus() == Status.REFUSED
                     ? verdict.toBuilder().setRefusedAtIndex(reply.getRefusedAtIndex()).build()
                     : reply));
+  }
+
+  private static int levelOf(Records batch) {
+    if (batch.getOwner() != ProducerOwners.NONE) {
+      return FeatureLevel.OWNED_PRODUCERS;
+    }
+    return batch.hasTransactional() ? FeatureLevel.TRANSACTIONS : FeatureLevel.PROOFS;
   }
 }

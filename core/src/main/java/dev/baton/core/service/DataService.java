@@ -14,6 +14,7 @@ import dev.baton.core.model.AppendTimes;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Hot;
+import dev.baton.core.model.ProducerOwners;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.SplitBatches;
@@ -465,6 +466,8 @@ final class DataService implements Service {
     long aheadUntilMs = data.stampedAhead().untilMs(records.getProducerId());
     Chunk oldest = data.records().first();
     return data.toRetry(reply).toBuilder()
+        .setSequencesDropped(
+            data.producers().mayHaveDropped(records.getProducerId(), records.getProducerEpoch()))
         .setNewAfterMs(Math.max(aheadUntilMs, clocks.appendMs() - StampedAhead.SURELY_NEW_MS))
         .setRetainedSinceMs(oldest == null || aheadUntilMs > 0 ? 0 : oldest.getLastAppendMs())
         .build();
@@ -492,7 +495,11 @@ final class DataService implements Service {
 
   /** The lowest whose fold has all the rules that apply to the batch. */
   private int levelOf(Records records) {
-    if ((records.hasTransactional() || records.getProducerEpoch() > 0)
+    if (records.getOwner() != ProducerOwners.NONE) {
+      return FeatureLevel.OWNED_PRODUCERS;
+    } else if (records.hasProducerId() && admission.keepsIdle()) {
+      return FeatureLevel.IDLE_PRODUCERS;
+    } else if ((records.hasTransactional() || records.getProducerEpoch() > 0)
         && host.directory().nodeState().getFeatureLevel() >= FeatureLevel.OWNED_EPOCHS) {
       return FeatureLevel.OWNED_EPOCHS;
     } else if (records.hasTransactional()) {

@@ -56,6 +56,10 @@ final class ProducerAdmission {
     return elapsedMs;
   }
 
+  boolean keepsIdle() {
+    return host.directory().nodeState().getFeatureLevel() >= FeatureLevel.IDLE_PRODUCERS;
+  }
+
   /** The answer for a new producer that there is no room for, or null. */
   @Nullable Reply refusal(long id, int epoch) {
     ProducerTable table = table();
@@ -89,11 +93,13 @@ final class ProducerAdmission {
     nextSearchMs = Long.MAX_VALUE;
     var order =
         ForgetProducers.newBuilder()
+            .setKeepsIdle(keepsIdle())
             .setElapsedMs(takeElapsedMs())
             .setIdleMs(limits.keptMs())
             .setAtMost(Math.ceilDiv(table().size(), FORGET_ONE_IN));
+    int level = order.getKeepsIdle() ? FeatureLevel.IDLE_PRODUCERS : FeatureLevel.FENCES;
     term.propose(
-        Entry.newBuilder().setFeatureLevel(FeatureLevel.FENCES).setForgetProducers(order),
+        Entry.newBuilder().setFeatureLevel(level).setForgetProducers(order),
         reply -> {
           if (Replies.isOk(reply)) {
             host.observer().on(Observer.Event.PRODUCERS_FORGOTTEN, replica.id());

@@ -8,7 +8,10 @@ package dev.baton.core.service;
  * @param keptMs how long after its last batch a producer is remembered, however short room is
  */
 public record ProducerLimits(int perPartition, long perNode, long keptMs) {
-  /** A producer takes about 100 bytes, so this gives them a tenth of the heap. */
+  /**
+   * A producer takes about 100 bytes, and up to 60 for idle ones without a row: a sixth of the
+   * heap.
+   */
   private static final int HEAP_BYTES_PER_PRODUCER = 1_024;
 
   public static ProducerLimits forHeap(long bytes) {

@@ -262,6 +262,7 @@ public final class DataContent implements Content {
         sent.hasProducerId()
             ? producers.acknowledgement(
                 sent.getProducerId(),
+                sent.getOwner(),
                 sent.getProducerEpoch(),
                 sent.getFirstSequence(),
                 sent.getCount(),
@@ -302,26 +303,32 @@ public final class DataContent implements Content {
       if (featureLevel >= FeatureLevel.FENCES) {
         producers.leaveLegacyRules();
       }
+      if (featureLevel >= FeatureLevel.IDLE_PRODUCERS) {
+        producers.keepIdle();
+      }
+      long nowMs = producers.advance(sent.elapsedMs, sent.appendTimeMs);
+      producers.recall(sent.producerId);
       boolean afterLoss = sent.predecessor == Records.Predecessor.LOST_VALUE;
       boolean resumes = afterLoss || sent.predecessor == Records.Predecessor.NONE_VALUE;
-      Reply barred =
-          producers.bar(
-              sent.producerId,
-              sent.producerEpoch,
-              sent.firstSequence,
-              resumes,
-              sent.sentAfterIndex);
+      Reply barred = producers.keepForOwner(sent);
+      if (barred == null) {
+        barred =
+            producers.bar(
+                sent.producerId,
+                sent.producerEpoch,
+                sent.firstSequence,
+                resumes,
+                sent.sentAfterIndex);
+      }
       if (barred == null && featureLevel >= FeatureLevel.OWNED_EPOCHS) {
         barred = producers.keepEpochForCoordinator(sent);
       }
       if (barred != null) {
-        producers.advance(sent.elapsedMs, sent.appendTimeMs);
-        return barred;
+        return Replies.isOk(barred) ? toRetry(barred) : barred;
       }
       if (afterLoss) {
         producers.dropIfOutrun(sent.producerId, sent.producerEpoch, sent.firstSequence);
       }
-      long nowMs = producers.advance(sent.elapsedMs, sent.appendTimeMs);
       Reply verdict =
           transactional != null
               ? producers.admitInTransaction(sent, resumes, offset, nowMs)
@@ -338,6 +345,7 @@ public final class DataContent implements Content {
       if (verdict != null) {
         return review(sent, Replies.isOk(verdict) ? toRetry(verdict) : verdict);
       }
+      producers.claim(sent.producerId, sent.owner);
       if (sent.hasSentTimestamp) {
         appendTimesTo = records.nextOffset() + 1;
       }
@@ -409,6 +417,7 @@ public final class DataContent implements Content {
    */
   public void noteStored(Records sent, long offset) {
     producers.leaveLegacyRules();
+    producers.recall(sent.getProducerId());
     producers.skipIfOutrun(sent.getProducerId(), sent.getProducerEpoch(), sent.getFirstSequence());
     producers.admit(
         sent.getProducerId(),

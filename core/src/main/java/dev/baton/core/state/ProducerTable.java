@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.codec.RecordsView;
 import dev.baton.core.model.Hot;
+import dev.baton.core.model.ProducerOwners;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <p>To forget a producer that is still retrying would store its batch twice. So producers age by
  * the time that leaders have measured between batches, which no setting of a clock can change, and
  * a batch adds one week at most. A producer goes after 26 idle weeks, or when a leader needs room
- * and has it forgotten. From then on its batches are refused, until it starts a new epoch.
+ * and has it forgotten. From feature level 11 it is first kept among the {@link IdleProducers}.
+ * After that its batches are refused, until it starts a new epoch.
  *
  * <p>Logs from below feature level 4 must replay as they were first folded. So until its first
  * entry of that level a table evicts by itself, and keeps no record of whom: see {@link
@@ -45,6 +48,11 @@ public final class ProducerTable {
       Replies.of(
           Status.PRODUCER_FORGOTTEN,
           "the partition may have forgotten this idle producer, which must start a new epoch");
+
+  private static final Reply OTHER_OWNER =
+      Replies.of(Status.NOT_YET, "another user has written here with this producer id").toBuilder()
+          .setHasOtherOwner(true)
+          .build();
 
   private static final int MAX_RANGES = 1_024;
   private static final int LEGACY_MAX_PRODUCERS = 250_000;
@@ -71,9 +79,11 @@ public final class ProducerTable {
    */
   private final Set<Long> transactional;
 
+  private final IdleProducers idle;
   @Hot private final Refusals refusals;
   private final LongPredicate isInTransaction;
   private boolean legacy;
+  private boolean keepsIdle;
   private int week;
   private long weekStartMs;
   private long steadyMs;
@@ -94,6 +104,8 @@ public final class ProducerTable {
     forgotten = state.getForgottenList();
     unrecorded = state.getEvictedList();
     transactional = new TreeSet<>(state.getTransactionalProducersList());
+    idle = new IdleProducers(state);
+    keepsIdle = state.getKeepsIdleProducers();
     refusals = new Refusals(state.getRefusalsList());
     for (Producer stored : state.getProducersList()) {
       rows.put(stored.getId(), Sequences.of(stored).pack(Sequences.NO_ROW));
@@ -106,9 +118,19 @@ public final class ProducerTable {
     return rows.size() + refusals.size();
   }
 
+  /** The room that is taken by the producers without a row. */
+  public long idleBytes() {
+    return idle.bytes();
+  }
+
+  /** See {@link IdleProducers}. */
+  public boolean mayHaveDropped(long id, int epoch) {
+    return idle.mayHaveDropped(id, epoch);
+  }
+
   /** Whether taking this batch could add a producer to the table. */
   public boolean isNewcomer(long id, int epoch) {
-    return !rows.containsKey(id) && !ProducerRanges.cover(forgotten, id, epoch);
+    return !rows.containsKey(id) && !hasForgotten(id, epoch);
   }
 
   /** Whether this replica saw the producer go, and the fold would take it for a new one. */
@@ -199,6 +221,45 @@ public final class ProducerTable {
     return null;
   }
 
+  /** See {@link ProducerOwners}. A row from before logins has none, unless it is transactional. */
+  private boolean hasOtherOwner(long id, int sender) {
+    if (sender == ProducerOwners.NONE) {
+      return false;
+    }
+    int owner = Sequences.ownerOf(rows.getOrDefault(id, Sequences.NO_ROW));
+    return owner == ProducerOwners.NONE
+        ? sender != ProducerOwners.COORDINATOR && transactional.contains(id)
+        : sender != owner;
+  }
+
+  /**
+   * Comes before {@link #admit}. A transaction that its coordinator has enrolled takes the id from
+   * any user, whose row and refusals then mean nothing.
+   *
+   * @return the answer for a batch that may not use the id, or null
+   */
+  @Nullable Reply keepForOwner(RecordsView sent) {
+    long id = sent.producerId;
+    if (!hasOtherOwner(id, sent.owner)) {
+      return null;
+    } else if (sent.owner == ProducerOwners.COORDINATOR) {
+      rows.remove(id);
+      refusals.remove(id);
+      return null;
+    }
+    Reply stored =
+        acknowledgement(
+            id, sent.owner, sent.producerEpoch, sent.firstSequence, sent.count, sent.fingerprint);
+    return stored == null ? OTHER_OWNER : stored;
+  }
+
+  /** For a batch that has just been stored. */
+  void claim(long id, int sender) {
+    if (sender != ProducerOwners.NONE && Sequences.ownerOf(row(id)) != sender) {
+      rows.put(id, Sequences.of(row(id)).pack(row(id), sender));
+    }
+  }
+
   /** Whether the producer's next sequence in that epoch lies beyond this one. */
   boolean hasPassed(long id, int epoch, int sequence) {
     byte[] row = rows.get(id);
@@ -218,7 +279,27 @@ public final class ProducerTable {
   public boolean hasForgotten(long id, int epoch) {
     return !forgotten.isEmpty()
         && !rows.containsKey(id)
-        && ProducerRanges.cover(forgotten, id, epoch);
+        && ProducerRanges.cover(forgotten, id, epoch)
+        && !idle.has(id);
+  }
+
+  /** Every entry of feature level 11 that can remove a row calls this first. */
+  void keepIdle() {
+    keepsIdle = true;
+  }
+
+  /** Gives an idle producer its row back. Whatever may make a row calls this first. */
+  void recall(long id) {
+    if (idle.isEmpty() || rows.containsKey(id)) {
+      return;
+    }
+    IdleProducers.Idle found = idle.remove(id);
+    if (found != null) {
+      rows.put(id, Sequences.rowOf(found, week, (int) (steadyMs / 1000)));
+      if (found.refusal() != null) {
+        refusals.put(found.refusal());
+      }
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // The same array means that it was changed in place.
@@ -275,6 +356,7 @@ public final class ProducerTable {
    */
   void noteImported(long id, int epoch, int first, int count, int fingerprint, long offset) {
     leaveLegacyRules();
+    recall(id);
     byte[] row = rows.getOrDefault(id, Sequences.NO_ROW);
     Sequences known =
         row.length == 0 || Sequences.of(row).epoch() != epoch
@@ -287,6 +369,7 @@ public final class ProducerTable {
 
   /** The same for a producer that Kafka remembers, though its batches have expired there. */
   void seed(long id, int epoch, int nextSequence) {
+    recall(id);
     byte[] row = rows.get(id);
     if (row == null
         || Sequences.of(row).epoch() < epoch
@@ -323,11 +406,18 @@ public final class ProducerTable {
     leaveLegacyRules();
     long nowMs = advance(batch.getElapsedMs(), 0);
     long id = batch.getProducerId();
+    recall(id);
     int epoch = batch.getProducerEpoch();
     int first = batch.getFirstSequence();
-    Reply stored = acknowledgement(id, epoch, first, batch.getCount(), batch.getFingerprint());
+    Reply stored =
+        acknowledgement(
+            id, batch.getOwner(), epoch, first, batch.getCount(), batch.getFingerprint());
     if (stored != null) {
       return stored;
+    }
+    if (hasOtherOwner(id, batch.getOwner())) {
+      // A refusal does not show that a coordinator has enrolled its batch, so it takes no id over.
+      return batch.getTransactional() ? Replies.of(Status.REFUSED) : OTHER_OWNER;
     }
     if (batch.getForGap() && first == nextSequence(id, epoch)) {
       return Replies.of(Status.NOT_YET, "the gap before the batch has just closed");
@@ -352,13 +442,19 @@ public final class ProducerTable {
     return barred != null && (resumes || first == nextSequence(id, epoch)) ? barred : null;
   }
 
-  /** The acknowledgement of a batch that is stored already, or null. It changes nothing. */
-  @Nullable Reply acknowledgement(long id, int epoch, int first, int count, int fingerprint) {
+  /**
+   * The acknowledgement of a batch that is stored already, or null. It changes nothing. In another
+   * owner's row the records must match, as after a producer has logged in under a new name.
+   */
+  @Nullable Reply acknowledgement(
+      long id, int sender, int epoch, int first, int count, int fingerprint) {
     if (!hasPassed(id, epoch, first)) {
       return null;
     }
     Reply verdict = requireNonNull(Sequences.of(row(id)).judge(first, count, fingerprint));
-    return Replies.isOk(verdict) ? verdict : null;
+    return Replies.isOk(verdict) && !(verdict.getPresumedRetry() && hasOtherOwner(id, sender))
+        ? verdict
+        : null;
   }
 
   /** Zero for a producer that is not known in that epoch. */
@@ -404,6 +500,7 @@ public final class ProducerTable {
 
   Reply forget(ForgetProducers order) {
     leaveLegacyRules();
+    keepsIdle |= order.getKeepsIdle();
     long nowMs = advance(order.getElapsedMs(), 0);
     if (Math.abs(nowMs - weekStartMs) >= WEEK_MS) {
       startWeek(nowMs);
@@ -417,7 +514,7 @@ public final class ProducerTable {
   public List<ProducerPosition> positions() {
     var positions = new ArrayList<ProducerPosition>();
     for (long id : ids()) {
-      if (!SplitBatches.isName(SplitBatches.standIn(id))) {
+      if (!SplitBatches.isStandIn(id)) {
         Sequences known = Sequences.of(row(id));
         positions.add(
             new ProducerPosition(id, known.epoch(), (known.next() - 1) & Integer.MAX_VALUE));
@@ -430,7 +527,9 @@ public final class ProducerTable {
   List<ProducerRange> everyone() {
     int any = Short.MAX_VALUE;
     return ProducerRanges.union(
-        forgotten.stream().map(range -> range.toBuilder().setEpoch(any).build()).toList(),
+        Stream.concat(forgotten.stream(), idle.everyone().stream())
+            .map(range -> range.toBuilder().setEpoch(any).build())
+            .toList(),
         Arrays.stream(ids()).mapToObj(id -> ProducerRanges.only(id, any)).toList(),
         ProducerRanges.FEW);
   }
@@ -439,6 +538,7 @@ public final class ProducerTable {
     state.setWeek(week).setWeekStartMs(weekStartMs).setSteadyMs(steadyMs);
     state.addAllForgotten(forgotten).addAllEvicted(unrecorded).addAllRefusals(refusals.all());
     state.addAllTransactionalProducers(transactional);
+    idle.writeTo(state.setKeepsIdleProducers(keepsIdle));
     if (legacy) {
       for (long id : ids()) {
         state.addProducers(Sequences.of(row(id)).stored().setId(id));
@@ -512,13 +612,13 @@ public final class ProducerTable {
     }
     long latest = going[count - 1];
     long ties = Arrays.stream(going, 0, count).filter(at -> at == latest).count();
-    List<ProducerRange> gone = new ArrayList<>();
+    List<Long> gone = new ArrayList<>();
     for (int i = 0; i < ids.length; i++) {
       if (times[i] < latest || (times[i] == latest && ties-- > 0)) {
-        gone.add(remove(ids[i]));
+        gone.add(ids[i]);
       }
     }
-    record(gone);
+    removeAll(gone);
     return count;
   }
 
@@ -537,16 +637,34 @@ public final class ProducerTable {
     week++;
     weekStartMs = nowMs;
     forgetOnlyRefused(Sequences.activeAt(week - FORGET_AFTER_WEEKS, 0));
-    List<ProducerRange> gone = new ArrayList<>();
+    List<Long> gone = new ArrayList<>();
     for (long id : ids()) {
-      Sequences idle = Sequences.of(row(id));
-      if (week - idle.week() > FORGET_AFTER_WEEKS && !isInTransaction.test(id)) {
-        gone.add(remove(id));
-      } else if (week - idle.week() > SHRINK_AFTER_WEEKS) {
-        rows.put(id, idle.shrunkToLastBatch().pack(row(id)));
+      Sequences known = Sequences.of(row(id));
+      if (week - known.week() > FORGET_AFTER_WEEKS && !isInTransaction.test(id)) {
+        gone.add(id);
+      } else if (week - known.week() > SHRINK_AFTER_WEEKS) {
+        rows.put(id, known.shrunkToLastBatch().pack(row(id)));
       }
     }
+    removeAll(gone);
+  }
+
+  private void removeAll(List<Long> ids) {
+    int size = rows.size();
+    var kept = new ArrayList<IdleProducers.Idle>();
+    var gone = new ArrayList<ProducerRange>();
+    for (long id : ids) {
+      if (keepsIdle && !transactional.contains(id)) {
+        kept.add(Sequences.idleOf(id, requireNonNull(rows.remove(id)), refusals.of(id)));
+        refusals.remove(id);
+      } else {
+        gone.add(remove(id));
+      }
+    }
+    gone.addAll(idle.add(kept, size));
     record(gone);
+    // A map never shrinks by itself, and a node's bound counts producers.
+    rows.compact();
   }
 
   /** The range takes the place of the producer's refusals too, as it bars all of their epochs. */
@@ -568,7 +686,5 @@ public final class ProducerTable {
     } else {
       forgotten = ProducerRanges.union(forgotten, gone, MAX_RANGES);
     }
-    // A map never shrinks by itself, and a node's bound counts producers.
-    rows.compact();
   }
 }

@@ -28,12 +28,20 @@ final class Refusals {
   @Hot private final Map<Long, Refusal> byProducer = new TreeMap<>();
 
   Refusals(List<Refusal> stored) {
-    stored.forEach(refusal -> byProducer.put(refusal.getProducerId(), refusal));
+    stored.forEach(this::put);
   }
 
   /** By rising producer id. */
   Collection<Refusal> all() {
     return byProducer.values();
+  }
+
+  @Nullable Refusal of(long id) {
+    return byProducer.get(id);
+  }
+
+  void put(Refusal refusal) {
+    byProducer.put(refusal.getProducerId(), refusal);
   }
 
   int size() {

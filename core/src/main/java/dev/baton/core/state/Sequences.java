@@ -1,10 +1,13 @@
 package dev.baton.core.state;
 
+import dev.baton.core.model.ProducerOwners;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.KafkaBatch;
 import dev.baton.core.proto.Producer;
+import dev.baton.core.proto.Refusal;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.state.IdleProducers.Idle;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * row    length (2 bytes), epoch, next sequence, week, node, 2 x size + resumed, if resumed: start,
- *        and the batches from the newest
+ *        the batches from the newest, and if the length has its highest bit set: owner (4 bytes)
  * batch  2 x count + irregular, offset, second, fingerprint (4 bytes), if irregular: sequence, node
  * </pre>
  *
@@ -47,6 +50,9 @@ final class Sequences {
   private static final int NO_FINGERPRINT = 0;
 
   private static final int LENGTH_BYTES = 2;
+
+  /** In the length's second byte. It is set only from feature level 11. */
+  private static final int OWNED = 0x80;
 
   /** An array takes a 12-byte header and is padded to 8, so lengths of 4, 12, 20... waste none. */
   private static final int ALIGNMENT = 8;
@@ -128,11 +134,22 @@ final class Sequences {
 
   /** The length of the row that begins there, without the slack of its array. */
   static int rowLength(byte[] bytes, int at) {
-    return (bytes[at] & 0xFF) | (bytes[at + 1] & 0xFF) << 8;
+    return (bytes[at] & 0xFF) | (bytes[at + 1] & (OWNED - 1)) << 8;
   }
 
-  /** Writes over the old row and returns it, unless that is a poor fit. */
+  /** See {@link ProducerOwners}. It unpacks nothing. */
+  static int ownerOf(byte[] row) {
+    return row.length == 0 || (row[1] & OWNED) == 0
+        ? ProducerOwners.NONE
+        : OF_THREAD.get().cursor.at(row, rowLength(row, 0) - Integer.BYTES).readFixed();
+  }
+
+  /** Writes over the old row and returns it, unless that is a poor fit. Its owner stays. */
   byte[] pack(byte[] old) {
+    return pack(old, ownerOf(old));
+  }
+
+  byte[] pack(byte[] old, int owner) {
     Varints out = cursor.at(packed, LENGTH_BYTES);
     out.write(epoch);
     out.write(next);
@@ -163,9 +180,12 @@ final class Sequences {
       node = batch.node;
       second = batch.second;
     }
+    if (owner != ProducerOwners.NONE) {
+      out.writeFixed(owner);
+    }
     int length = out.position();
     packed[0] = (byte) length;
-    packed[1] = (byte) (length >>> 8);
+    packed[1] = (byte) (length >>> 8 | (owner == ProducerOwners.NONE ? 0 : OWNED));
     boolean fits = length <= old.length && old.length - length < 2 * ALIGNMENT;
     byte[] row = fits ? old : new byte[length + Math.floorMod(ALIGNMENT / 2 - length, ALIGNMENT)];
     System.arraycopy(packed, 0, row, 0, length);
@@ -241,6 +261,22 @@ final class Sequences {
             .setProducerEpoch(epoch)
             .setFirstSequence(last.first)
         : null;
+  }
+
+  static Idle idleOf(long id, byte[] row, @Nullable Refusal refusal) {
+    int owner = ownerOf(row);
+    Sequences it = of(row);
+    Batch last = it.batches[it.size - 1];
+    return new Idle(
+        id, owner, it.epoch, it.start, it.next, last.count, last.offset, last.fingerprint, refusal);
+  }
+
+  /** The row of a producer that is active again. */
+  static byte[] rowOf(Idle idle, int week, int second) {
+    Sequences it = startingAt(idle.epoch(), wrap(idle.next() - idle.count()));
+    it.add(idle.offset(), idle.count(), idle.fingerprint(), 0, week, second);
+    it.start = idle.start();
+    return it.pack(NO_ROW, idle.owner());
   }
 
   /** Orders producers by the week, and then the second, of their last batches. */

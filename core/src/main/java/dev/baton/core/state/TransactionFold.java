@@ -65,6 +65,7 @@ public record TransactionFold(DataContent data) {
         data.producers()
             .acknowledgement(
                 sent.producerId,
+                sent.owner,
                 sent.producerEpoch,
                 sent.firstSequence,
                 sent.count,

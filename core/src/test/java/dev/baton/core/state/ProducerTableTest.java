@@ -3,6 +3,7 @@ package dev.baton.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.baton.core.model.ProducerOwners;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Producer;
@@ -71,6 +72,7 @@ class ProducerTableTest {
   void packingLosesNothing(
       @ForAll int epoch,
       @ForAll int next,
+      @ForAll int owner,
       @ForAll @Size(15) List<Long> numbers,
       @ForAll @Size(5) List<Integer> fingerprints,
       @ForAll @Size(max = 200) byte[] old) {
@@ -82,9 +84,10 @@ class ProducerTableTest {
             .addAllFingerprints(fingerprints)
             .build();
 
-    byte[] row = Sequences.of(stored).pack(old);
+    byte[] row = Sequences.of(stored).pack(old, owner);
 
     assertThat(Sequences.of(row).stored().build()).isEqualTo(stored);
+    assertThat(Sequences.ownerOf(Sequences.of(row).pack(row))).isEqualTo(owner);
   }
 
   @Test
@@ -107,7 +110,7 @@ class ProducerTableTest {
     assertThat(send(0, 0, 2)).isEqualTo("already at 0");
     fingerprint = 2;
     assertThat(send(0, 0, 2)).isEqualTo("OUT_OF_SEQUENCE");
-    assertThat(table.acknowledgement(PRODUCER, 0, 0, 2, fingerprint)).isNull();
+    assertThat(table.acknowledgement(PRODUCER, ProducerOwners.NONE, 0, 0, 2, fingerprint)).isNull();
     fingerprint = 0;
     assertThat(send(0, 0, 2)).as("through a node of 0.1.0").isEqualTo("already at 0");
   }
@@ -116,7 +119,7 @@ class ProducerTableTest {
   void aRetryThatIsTooOldIsToldWhereTheNextBatchThatIsRememberedLies() {
     IntStream.range(0, 8).forEach(sequence -> send(0, sequence, 1));
 
-    assertThat(table.acknowledgement(PRODUCER, 0, 1, 1, 0))
+    assertThat(table.acknowledgement(PRODUCER, ProducerOwners.NONE, 0, 1, 1, 0))
         .returns(3L, Reply::getStoredBefore)
         .returns(true, Reply::getPresumedRetry);
   }
@@ -141,7 +144,7 @@ class ProducerTableTest {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
     for (int sequence = 0; sequence < 1_000_000; sequence++) {
-      table.acknowledgement(PRODUCER, 0, sequence, 1, sequence);
+      table.acknowledgement(PRODUCER, ProducerOwners.NONE, 0, sequence, 1, sequence);
       table.admit(PRODUCER, 0, sequence, 1, sequence, false, sequence >> 16, sequence, sequence);
     }
 

@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import static dev.baton.core.model.ProducerOwners.COORDINATOR;
 import static dev.baton.core.testing.SampleTransactions.batch;
 import static dev.baton.core.testing.SampleTransactions.marker;
 import static dev.baton.core.testing.SampleTransactions.name;
@@ -9,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.model.BatchHeaders;
 import dev.baton.core.model.BatchHeaders.Kind;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.ProducerOwners;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.Stability;
 import dev.baton.core.proto.AbortedTransaction;
@@ -29,7 +31,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionFoldTest {
   private final List<Batch> stored = new ArrayList<>();
@@ -390,17 +391,67 @@ class TransactionFoldTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it is byte for byte that producer's own new epoch",
-      withExceptions = AssertionError.class)
   void norDoesItFenceAnIdempotentProducer() {
-    level = FeatureLevel.OWNED_EPOCHS;
-    write(Samples.records("own", 1).setProducerId(1));
+    level = FeatureLevel.OWNED_PRODUCERS;
+    write(plainBatch("ann", 0));
 
-    write(Samples.records("another's", 1).setProducerId(1).setProducerEpoch(30_000));
+    assertThat(write(plainBatch("eve", 0).setProducerEpoch(30_000))).isEqualTo(Status.NOT_YET);
+    assertThat(write(plainBatch("eve", 1))).isEqualTo(Status.NOT_YET);
+    var refusal = Refuse.newBuilder().setProducerId(1).setProducerEpoch(30_000).setCount(1);
+    apply(Entry.newBuilder().setRefuse(refusal.setOwner(ProducerOwners.of("eve"))));
+    apply(Entry.newBuilder().setRefuse(refusal.setOwner(COORDINATOR).setTransactional(true)));
 
-    assertThat(write(Samples.records("own", 1).setProducerId(1).setFirstSequence(1)))
+    assertThat(write(plainBatch("ann", 1))).isEqualTo(Status.OK);
+    assertThat(write(plainBatch("ann", 0).setProducerEpoch(1))).isEqualTo(Status.OK);
+    assertThat(write(plainBatch("eve", 0).setProducerEpoch(2))).isEqualTo(Status.NOT_YET);
+    assertThat(stored).hasSize(3);
+  }
+
+  @Test
+  void anotherUsersSequencesAcknowledgeOnlyTheSameRecords() {
+    level = FeatureLevel.OWNED_PRODUCERS;
+    for (int sequence = 0; sequence < 10; sequence++) {
+      write(plainBatch("eve", sequence));
+    }
+
+    for (int sequence : List.of(0, 9)) {
+      assertThat(state.data().acknowledgeRetry(plainBatch("ann", sequence).build())).isNull();
+      assertThat(write(plainBatch("ann", sequence))).isEqualTo(Status.NOT_YET);
+    }
+    assertThat(write(plainBatch("eve", 9).setOwner(ProducerOwners.of("eve, renamed"))))
         .isEqualTo(Status.OK);
+    assertThat(stored).hasSize(10);
+  }
+
+  @Test
+  void aProducerGoesOnWhileLoginsAreTurnedOn() {
+    level = FeatureLevel.OWNED_PRODUCERS;
+    write(plainBatch("ann", 0).clearOwner());
+    write(plainBatch("ann", 1));
+    write(plainBatch("ann", 2).clearOwner());
+
+    assertThat(write(plainBatch("eve", 3))).isEqualTo(Status.NOT_YET);
+    assertThat(write(plainBatch("ann", 3))).isEqualTo(Status.OK);
+    assertThat(stored).hasSize(4);
+  }
+
+  @Test
+  void aTransactionTakesItsIdFromAnyUserAndKeepsIt() {
+    level = FeatureLevel.OWNED_PRODUCERS;
+    write(plainBatch("eve", 0));
+
+    assertThat(write(batch(name(1, 0, 0), 0).setOwner(COORDINATOR))).isEqualTo(Status.OK);
+    assertThat(write(plainBatch("eve", 1))).isEqualTo(Status.NOT_YET);
+    assertThat(write(batch(name(1, 0, 0), 1).setOwner(COORDINATOR))).isEqualTo(Status.OK);
+    assertThat(stored).hasSize(3);
+  }
+
+  private static Records.Builder plainBatch(String user, int sequence) {
+    return Samples.records(user, 1)
+        .setProducerId(1)
+        .setFirstSequence(sequence)
+        .setFingerprint(user.hashCode())
+        .setOwner(ProducerOwners.of(user));
   }
 
   private static Records.Builder scheduling(Transaction name, int sequence, long dueMs) {

@@ -1,6 +1,7 @@
 package dev.baton.kafka.access;
 
 import dev.baton.core.api.Access;
+import dev.baton.core.model.ProducerOwners;
 import dev.baton.core.model.Rights;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.User;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ final class Session implements Client.Login {
   }
 
   private final String user;
+  private final int owner;
   private final Predicate<@Nullable User> passwordStands;
 
   /** It has only the rights that each of these would give it. */
@@ -52,6 +55,9 @@ final class Session implements Client.Login {
 
   Session(String user, Predicate<@Nullable User> passwordStands, List<InetAddress> addresses) {
     this.user = user;
+    // While logins are turned on, one producer can be anonymous at some nodes and named at others.
+    boolean isAnonymous = user.equals(KafkaPrincipal.ANONYMOUS.getName());
+    this.owner = isAnonymous ? ProducerOwners.NONE : ProducerOwners.of(user);
     this.passwordStands = passwordStands;
     this.addresses = addresses;
   }
@@ -59,6 +65,11 @@ final class Session implements Client.Login {
   @Override
   public String user() {
     return user;
+  }
+
+  @Override
+  public int owner() {
+    return owner;
   }
 
   /** Takes up any change. False if the password, or a right that was used, is gone. */

@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.ProducerOwners;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
@@ -78,6 +79,7 @@ final class BatchChecker {
   private short version;
   private short acks;
   private @Nullable String transactionalId;
+  private int owner;
 
   // Of the request's first transactional batch.
   private long transactionalProducerId;
@@ -95,6 +97,7 @@ final class BatchChecker {
     BatchChecker checker = OF_LOOP.get();
     checker.version = version;
     checker.acks = acks;
+    checker.owner = ProducerOwners.NONE;
     checker.decompressedBytes = 0;
     checker.workLeftBytes = Long.MAX_VALUE;
     checker.transactionalId = transactionalId;
@@ -106,6 +109,17 @@ final class BatchChecker {
   /** Has {@link #check} throw {@link TooMuchWork} before it expands more of this request. */
   void limitWork(long bytes) {
     workLeftBytes = bytes;
+  }
+
+  /** Names the request's sender in each of its batches that has a producer id. */
+  void setOwner(int sender) {
+    owner = sender;
+  }
+
+  private int ownerOf(BatchHeader batch) {
+    return owner != ProducerOwners.NONE && batch.isTransactional()
+        ? ProducerOwners.COORDINATOR
+        : owner;
   }
 
   long decompressedBytes() {
@@ -170,6 +184,7 @@ final class BatchChecker {
             .setProducerId(batch.producerId())
             .setProducerEpoch(batch.producerEpoch())
             .setFirstSequence(batch.baseSequence())
+            .setOwner(ownerOf(batch))
             .setCount(batch.count())
             .setMaxTimestamp(batch.maxTimestamp())
             .setAnyQuorum(acks >= 0);
@@ -202,6 +217,7 @@ final class BatchChecker {
           .setProducerId(batch.producerId())
           .setProducerEpoch(batch.producerEpoch())
           .setFirstSequence(batch.baseSequence())
+          .setOwner(ownerOf(batch))
           .setFingerprint(scanner.fingerprint());
     }
     if (batch.isTransactional()) {

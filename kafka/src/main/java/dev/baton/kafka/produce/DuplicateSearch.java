@@ -81,7 +81,13 @@ final class DuplicateSearch {
   private Reply unfound(Client client, Records retry, Reply verdict, Miss miss) {
     return Replies.isOk(verdict)
         ? OldRetries.ofPresumed(verdict, miss, client.profile().has(Trait.NUMBERS_RECORDS_ONCE))
-        : OldRetries.ofForgotten(verdict, miss, retry, mirror.scheduler().wallClockMs());
+        : OldRetries.ofForgotten(
+            verdict, miss, retry, mayStampAnew(client), mirror.scheduler().wallClockMs());
+  }
+
+  /** The libraries that number their records once also stamp them once. */
+  private static boolean mayStampAnew(Client client) {
+    return !client.profile().has(Trait.NUMBERS_RECORDS_ONCE);
   }
 
   private void startNext() {
@@ -163,7 +169,7 @@ final class DuplicateSearch {
             }
             searchedByTime = true;
             startOffset = Math.max(startOffset, first.startOffset());
-            if (!Replies.isOk(verdict) && mayBeStampedAnew()) {
+            if (!Replies.isOk(verdict) && mayStampAnew(client)) {
               before =
                   first.batches().isEmpty()
                       ? first.endOffset()
@@ -171,11 +177,6 @@ final class DuplicateSearch {
             }
             scan(first, until, otherwise);
           });
-    }
-
-    /** The libraries that number their records once also stamp them once. */
-    boolean mayBeStampedAnew() {
-      return !client.profile().has(Trait.NUMBERS_RECORDS_ONCE);
     }
 
     /**

@@ -65,12 +65,21 @@ final class OldRetries {
 
   /**
    * A producer that is told that it was forgotten sends the same records again as new ones. So it
-   * is told only if they were not stored: the search has covered all that could be their first
-   * copy, or it has gone as far as it can and they are too young.
+   * is told only if they were not stored. The search has covered all that could be their first
+   * copy, or it has gone as far as it can and they are too young. Both rest on timestamps, so they
+   * prove nothing for a library that may stamp a retry anew. Such a one passes only if it was
+   * forgotten below feature level 11, when no producer's sequences were kept.
    */
-  static Reply ofForgotten(Reply verdict, Miss miss, Records batch, long nowMs) {
+  static Reply ofForgotten(
+      Reply verdict, Miss miss, Records batch, boolean mayBeStampedAnew, long nowMs) {
     if (miss == Miss.NOT_SEARCHED || miss == Miss.BUSY) {
       return Replies.of(Status.NOT_YET, "this node cannot look for the batch's first copy now");
+    }
+    if (verdict.getSequencesDropped() && mayBeStampedAnew) {
+      return Replies.of(
+          Status.MAY_BE_STORED,
+          "the partition has forgotten this idle producer, and cannot tell this batch from a"
+              + " retry: go on with a new producer");
     }
     boolean wouldBeRetained =
         verdict.getRetainedSinceMs() > 0

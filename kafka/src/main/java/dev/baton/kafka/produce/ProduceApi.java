@@ -43,6 +43,7 @@ public final class ProduceApi {
   private final Redirects redirects;
   private final ProducerTraffic traffic;
   private final ForcedRefresh refresh;
+  private final OwnedIds owned;
   private final DuplicateSearch firstOffsets;
   private final TopicRulesCache topicRules;
   private final StoredAppendTimes appendTimes;
@@ -63,6 +64,7 @@ public final class ProduceApi {
     this.metadataCache = metadataCache;
     this.redirects = redirects;
     this.traffic = traffic;
+    this.owned = new OwnedIds(mirror);
     this.firstOffsets = new DuplicateSearch(mirror);
     this.appendTimes = new StoredAppendTimes(mirror);
     this.topicRules = new TopicRulesCache(mirror);
@@ -70,7 +72,13 @@ public final class ProduceApi {
 
   /** Checks the batches, and gives the step that writes them. */
   public Runnable prepare(Exchange exchange, ProduceMessage message) {
-    var check = new RequestCheck(exchange, message, wallClockMs, this::isToBeRecompressed);
+    var check =
+        new RequestCheck(
+            exchange,
+            message,
+            owned.ownerOf(exchange.client()),
+            wallClockMs,
+            this::isToBeRecompressed);
     check.tryOnLoop();
     return new Production(exchange, message, check);
   }
@@ -321,7 +329,7 @@ public final class ProduceApi {
 
     private void askLeaderToRefuse(
         PartitionWrite write, PartitionId partition, Errors error, @Nullable String cause) {
-      mirror.call(
+      owned.call(
           partition,
           Request.newBuilder().setFindRetry(Requests.headerOf(write.records())).build(),
           verdict ->
@@ -383,7 +391,7 @@ public final class ProduceApi {
           write.records().hasTransactional()
               ? vouching().vouchFor(write.enrolled ? unvouched : Enrolments.onlyJoining(unvouched))
               : unvouched;
-      mirror.call(
+      owned.call(
           partition,
           write.records().hasProducerId() && exchange.client().profile().isHarmedByUnknownOutcome()
               ? request.toBuilder().setRetryHarms(true).build()
@@ -432,7 +440,7 @@ public final class ProduceApi {
       if (!gaps.failsTransaction(sent)) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
       }
-      mirror.call(
+      owned.call(
           partition,
           Request.newBuilder().setFindRetry(Requests.headerOf(sent)).setForGap(true).build(),
           reply ->

@@ -41,6 +41,7 @@ final class RequestCheck {
   private final LongSupplier wallClockMs;
   private final Predicate<PartitionWrite> isToBeRecompressed;
   private final short version;
+  private final int owner;
   private int splitBytes;
   private long decompressedBytes;
   private boolean isDone;
@@ -48,10 +49,12 @@ final class RequestCheck {
   RequestCheck(
       Exchange exchange,
       ProduceMessage message,
+      int owner,
       LongSupplier wallClockMs,
       Predicate<PartitionWrite> isToBeRecompressed) {
     this.exchange = exchange;
     this.message = message;
+    this.owner = owner;
     this.wallClockMs = wallClockMs;
     this.isToBeRecompressed = isToBeRecompressed;
     // Sarama is offered less than zstd needs.
@@ -107,6 +110,7 @@ final class RequestCheck {
   private void checkAll(long maxWorkBytes) {
     BatchChecker checker =
         BatchChecker.forRequest(version, message.acks, message.transactionalId(), wallClockMs);
+    checker.setOwner(owner);
     checker.limitWork(maxWorkBytes);
     for (int i = 0; i < message.writes.size(); i++) {
       PartitionWrite write = message.writes.get(i);

@@ -39,6 +39,9 @@ public final class Client {
   /** Whom a connection has proved to be. */
   public interface Login {
     String user();
+
+    /** Its user, as {@link dev.baton.core.model.ProducerOwners} knows it. */
+    int owner();
   }
 
   /** How often a busy connection tells its node's roster that it has had a request. */

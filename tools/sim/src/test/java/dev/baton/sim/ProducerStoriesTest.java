@@ -215,7 +215,7 @@ class ProducerStoriesTest extends Stories {
 
   @ParameterizedTest
   @EnumSource
-  void aFullPartitionRefusesNewcomersUntilOthersAreIdleAndThenRefusesThose(Change change) {
+  void aFullPartitionRefusesNewcomersUntilOthersAreIdleAndStillKnowsTheirRetries(Change change) {
     start(Layout.of(3, 3), 1, it -> it.limitProducers(new ProducerLimits(2, 100, KEPT_MS)));
     var first = new ScriptedProducer(scenario, partition);
     var second = new ScriptedProducer(scenario, partition);
@@ -234,8 +234,13 @@ class ProducerStoriesTest extends Stories {
     scenario.runFor(100);
     newcomer.store(0);
 
-    assertThat(statusOf(first, 0)).isEqualTo(Status.PRODUCER_FORGOTTEN);
+    assertThat(statusOf(first, 0)).as("it needs room again").isEqualTo(Status.OVERLOADED);
     assertThat(second.store(0)).isEqualTo(1);
+
+    scenario.runFor(2 * KEPT_MS);
+    statusOf(first, 0);
+    scenario.runFor(100);
+    assertThat(first.store(0)).isZero();
     assertThat(scenario.readAll(partition)).hasSize(4);
   }
 
@@ -250,7 +255,8 @@ class ProducerStoriesTest extends Stories {
     ahead.store(0);
     punctual.store(0);
     changeLeader(change);
-    for (int round = 0; round < 2; round++) {
+    // So many that what is kept of the two is dropped as well.
+    for (int round = 0; round < 10; round++) {
       scenario.runFor(2 * KEPT_MS);
       var newcomer = new ScriptedProducer(scenario, partition);
       statusOf(newcomer, 0);
@@ -262,7 +268,7 @@ class ProducerStoriesTest extends Stories {
     Reply believed = punctual.send(0, leader()).orElseThrow();
 
     assertThat(List.of(doubted, believed))
-        .allMatch(it -> it.getStatus() == Status.PRODUCER_FORGOTTEN);
+        .allMatch(it -> it.getStatus() == Status.PRODUCER_FORGOTTEN && it.getSequencesDropped());
     assertThat(doubted.getNewAfterMs()).isGreaterThan(stampMs);
     assertThat(doubted.getRetainedSinceMs()).isZero();
     assertThat(believed.getNewAfterMs()).isBetween(1L, leader().wallClockMs());
