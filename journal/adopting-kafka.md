@@ -6,7 +6,7 @@ Every real user's first move starts from Apache Kafka, and no application may re
 controller as brokers, and [take each partition by an election](adopting-a-partition.md). Something must speak for those nodes, copy
 Kafka's metadata, and turn `move start --from kafka` into reassignments. That is the **envoy**, in the module `adopt`.
 
-[The runbook](../docs/coming-from-kafka.md) works on Kafka 4.4.0 and 3.9.1.
+[The runbook](../docs/coming-from-kafka.md) works on [Kafka 3.7 to 4.4](adopting-releases.md).
 
 ## Choices
 
@@ -113,6 +113,6 @@ on Kafka alone, before any move, and the host was stealing 63% of the CPU a few 
 
 - Neither the plan nor `retire kafka` can see Kafka's clients.
 - The plan weighs offsets, but not group members or producers' state. Where its time runs out, it only warns.
-- Kafka 4.0 to 4.3 are refused, as nobody has tried them. [Logins](adopting-logins.md) have their own list.
+- [Logins](adopting-logins.md) have their own list.
 - The report compares with one of Kafka's replicas, one partition at a time, through the node that was asked.
 - No test waits the ten minutes after which nodes disconnect from a retired Kafka. One scripted run did, and they stayed disconnected after a restart.

@@ -11,9 +11,13 @@ STEPS_WITH_ELECTIONS = {"move", "back", "upgrade"}
 
 
 def may_be_dropped(record: Record, message: Message) -> bool:
-    """kafkajs's retry can report success for a message that no broker has answered."""
+    """kafkajs's retry can report success for a message that no broker has answered.
+
+    An adoption moves a topic's partitions together, so of elections only Kafka's own excuse it.
+    """
     is_answered = message.acked and message.answers > 0
-    return record.library == "kafkajs" and not is_answered and _may_be_retried(record, message)
+    is_split = _met_outage(record, message) or met_election(record, message, {"upgrade"})
+    return record.library == "kafkajs" and not is_answered and is_split
 
 
 def most_copies(record: Record, message: Message) -> float:
@@ -45,12 +49,12 @@ def holds_dead_connections(record: Record, time: float) -> bool:
     return record.library == "sarama" and any(name in ("upgrade", "retire") for name in latest)
 
 
-def met_election(record: Record, message: Message) -> bool:
+def met_election(record: Record, message: Message, steps: set[str] = STEPS_WITH_ELECTIONS) -> bool:
     """Kafka's elections refuse the writes in flight."""
     return record.adoption and any(
         step.began <= message.settled and message.intended < step.at
         for step in record.steps
-        if step.name in STEPS_WITH_ELECTIONS
+        if step.name in steps
     )
 
 

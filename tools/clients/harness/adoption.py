@@ -89,7 +89,7 @@ class AdoptingRealm(Realm):
     @override
     def switch_off_old(self) -> None:
         """Groups leave Kafka at the release."""
-        self._operate("move", "release", "--accept=clients")  # Which Kafka 3.9 needs.
+        self._operate("move", "release", "--accept=clients")  # Which Kafka 3 needs.
         self._operate("retire", "kafka", "--wait", *self._accept)
         self._kafka("down")
         addresses = (f"--listen={self._brokers}", f"--to={self.bootstrap('new')}")

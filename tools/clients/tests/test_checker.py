@@ -280,6 +280,12 @@ def test_kafkas_elections_excuse_repeats_only_without_idempotence() -> None:
         assert broken(spoiled(*spoils, stricter)) == {"stored_in_sending_order", "stored_once"}
 
 
+def test_kafkajs_may_drop_a_message_at_kafkas_restart_but_not_at_a_cut() -> None:
+    spoils = (add(event("adoption", 0)), *LOSE_C, UNANSWERED, KAFKAJS)
+    assert "acknowledged_is_stored" in broken(spoiled(*spoils))
+    assert "acknowledged_is_stored" not in broken(spoiled(*spoils, UPGRADE))
+
+
 def test_kafka_may_refuse_a_commit_only_while_groups_move() -> None:
     spoils = (add(event("adoption", 0)), dropped_commit(1_000))
     assert broken(spoiled(*spoils)) == {"few_commits_are_dropped"}

@@ -248,7 +248,7 @@ record Comparison(
     }
     boolean isOutdated =
         !Collections.disjoint(kafka.removing(), target) || !target.containsAll(kafka.adding());
-    // Kafka 3.9 leaves the cut's own reassignment open. Cancelling that would be an unclean
+    // Kafka 3 leaves the cut's own reassignment open. Cancelling that would be an unclean
     // election.
     if (isOutdated && !kafka.adding().containsAll(kafka.isr())) {
       return new Step.Cancel("its reassignment is out of date");

@@ -113,9 +113,8 @@ final class IsrRules {
   }
 
   /**
-   * With fewer, Kafka would refuse {@code acks=all} writes once it leads. Kafka 3.9's metadata
-   * lacks a {@code min.insync.replicas} from the brokers' files, so it takes half of the replicas
-   * anyway.
+   * With fewer, Kafka would refuse {@code acks=all} writes once it leads. Kafka 3's metadata lacks
+   * a {@code min.insync.replicas} from the brokers' files, so it takes half of the replicas anyway.
    */
   private long needed(KafkaPartition seen) {
     long brokers = kafkasReplicas(seen).size();

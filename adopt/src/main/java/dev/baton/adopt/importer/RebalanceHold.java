@@ -7,7 +7,7 @@ import java.util.ArrayList;
 
 /**
  * Keeps rebalances from ending just before their groups move. Members then read their offsets, and
- * Kafka 3.9 answers "no offset" to a read that crosses its coordinator's resignation.
+ * Kafka 3 answers "no offset" to a read that crosses its coordinator's resignation.
  *
  * <p>A rebalance ends when its record commits, which waits for every follower in the ISR. So the
  * importer does not fetch past such a record, and that group rebalances again on Baton.

@@ -144,7 +144,7 @@ public final class KafkaCheck {
     checks.add(objections.toReplication(partitions));
 
     if (!configs.isKnown()) {
-      unchecked.add("The release, logins, limits and defaults, which need those configs.");
+      unchecked.add("Logins, limits and defaults, which need those configs.");
       return;
     }
     fitting.forEach(

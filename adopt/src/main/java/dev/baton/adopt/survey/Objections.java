@@ -13,7 +13,6 @@ import dev.baton.kafka.admin.ForeignSettings;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.metadata.BrokerRegistration;
-import org.apache.kafka.server.common.MetadataVersion;
 
 /**
  * What Baton cannot carry safely, as far as Kafka's metadata and configs show. The plan reports it,
@@ -27,9 +26,6 @@ public record Objections(
     OwnListeners listeners,
     Catalog catalog,
     List<Integer> nodes) {
-  /** The cut relies on Kafka's internal protocols, which any release may change. */
-  private static final List<String> TESTED_VERSIONS = List.of("3.9", "4.4");
-
   /**
    * With fewer, Kafka would end the reassignment before the cut, which then cannot be cancelled.
    */
@@ -37,8 +33,15 @@ public record Objections(
 
   /** Each stands against every partition. */
   public List<Check> toCluster() {
+    Check versions =
+        check(
+            "versions",
+            new Releases(view, configs).refusals(),
+            "Baton is tested with this version of Kafka");
     if (!configs.isKnown()) {
+      // Below metadata.version 3.7 controllers do not register, and so cannot be asked.
       return List.of(
+          versions,
           new Check(
               "reachability",
               Result.BLOCKED,
@@ -47,13 +50,13 @@ public record Objections(
     var logins =
         new LoginObjections(view, configs, listeners, catalog.adoptedKafka().getPropertiesMap());
     return List.of(
-        check("versions", untestedVersions(), "Baton is tested with this version of Kafka"),
+        versions,
         Check.of(
             "coordinators",
             Result.WARNING,
             when(
                 view.hasOldCoordinator(),
-                "as at any restart of a broker, Kafka 3.9 can tell a consumer that reads its offsets just as its group moves that it has none; start no consumer with partitions of its own choice during the release"),
+                "as at any restart of a broker, Kafka 3 can tell a consumer that reads its offsets just as its group moves that it has none; start no consumer with partitions of its own choice during the release"),
             "Kafka hands its groups over cleanly"),
         check("nodes", unfitNodes(), "no id is used on both sides"),
         check(
@@ -135,32 +138,6 @@ public record Objections(
 
   private Stream<BrokerRegistration> brokers() {
     return view.image().cluster().brokers().values().stream().filter(it -> !view.isBaton(it.id()));
-  }
-
-  private Stream<String> untestedVersions() {
-    Stream<Short> ofNodes =
-        Stream.concat(
-                brokers().map(it -> it.supportedFeatures()),
-                view.image().cluster().controllers().values().stream()
-                    .map(it -> it.supportedFeatures()))
-            .flatMap(features -> Stream.ofNullable(features.get(MetadataVersion.FEATURE_NAME)))
-            .map(range -> range.max());
-    return Stream.concat(
-            ofNodes, Stream.of(view.image().features().metadataVersionOrThrow().featureLevel()))
-        .map(Objections::releaseOf)
-        .filter(release -> !TESTED_VERSIONS.contains(release))
-        .map(
-            release ->
-                "a node of Kafka or its metadata.version is at %s, and Baton is tested with %s"
-                    .formatted(release, TESTED_VERSIONS));
-  }
-
-  private static String releaseOf(short level) {
-    return Stream.of(MetadataVersion.VERSIONS)
-        .filter(it -> it.featureLevel() == level)
-        .map(MetadataVersion::shortVersion)
-        .findFirst()
-        .orElse("level " + level);
   }
 
   private Stream<String> unfitNodes() {

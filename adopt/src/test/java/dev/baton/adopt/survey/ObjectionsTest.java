@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.metadata.RegisterBrokerRecord;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.server.common.MetadataVersion;
 import org.junit.jupiter.api.Test;
@@ -31,10 +32,44 @@ class ObjectionsTest {
     assertThat(blockers()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "IBP_3_7_IV4, IBP_3_7_IV4, , ",
+    "IBP_4_1_IV1, IBP_3_8_IV0, , ",
+    "IBP_3_9_IV0, IBP_3_6_IV2, , metadata.version is at 3.6",
+    "IBP_3_6_IV2, IBP_3_6_IV2, , broker 1 is at 3.6",
+    "IBP_3_9_IV0, IBP_3_8_IV0, true, ",
+    "IBP_3_8_IV0, IBP_3_8_IV0, true, early preview",
+    "IBP_4_0_IV3, IBP_3_9_IV0, false, ",
+    "IBP_4_0_IV3, IBP_4_0_IV3, false, old group coordinator"
+  })
+  void bothTheJarsAndTheMetadataVersionMustBeTested(
+      MetadataVersion jars, MetadataVersion level, String newCoordinator, String refusal) {
+    var broker = new RegisterBrokerRecord().setBrokerId(1);
+    broker
+        .features()
+        .add(
+            new RegisterBrokerRecord.BrokerFeature()
+                .setName(MetadataVersion.FEATURE_NAME)
+                .setMaxSupportedVersion(jars.featureLevel()));
+    sides.log(broker);
+    sides.setVersion(level);
+    if (newCoordinator != null) {
+      sides.brokerConfigs.put("group.coordinator.new.enable", newCoordinator);
+    }
+
+    if (refusal == null) {
+      assertThat(blockers()).isEmpty();
+    } else {
+      assertThat(blockers()).contains(refusal);
+    }
+  }
+
   @Test
-  void anUntestedVersionIsRefused() {
-    sides.setVersion(MetadataVersion.IBP_4_1_IV1);
-    assertThat(blockers()).contains("is at 4.1");
+  void anOldMetadataVersionIsNamedThoughItHidesTheConfigs() {
+    sides.setVersion(MetadataVersion.IBP_3_5_IV2);
+    sides.brokers.clear();
+    assertThat(blockers()).contains("is at 3.5", "kafka-features.sh upgrade");
   }
 
   @Test

@@ -274,7 +274,7 @@ class AdoptionGatesIT {
                     kafka.controllerPort(broker),
                     firstPort + broker,
                     login));
-    Map<String, String> superUsers = Map.of("super.users", "User:shop");
+    Map<String, String> superUsers = Map.of("super.users", "User:shop;User:ANONYMOUS");
     kafka.adoptBy(realm, 3, superUsers);
     assertThat(realm.refusal("move", "start", "--from", "kafka", "--to", "new"))
         .contains("give every node a listener.outside");

@@ -169,6 +169,15 @@ record KafkaPreflight(
         released + " partitions are released, so Kafka has no copy of them and they stay on Baton");
   }
 
+  private static Stream<String> splitTopics(Map<String, List<Survey.Item>> taken) {
+    return taken.values().stream()
+        .filter(it -> it.size() < it.getFirst().topic().getFirstLegsCount())
+        .map(
+            it ->
+                "it takes only a part of %s, so kafkajs can drop messages to that; choose waves by --topics, not --share"
+                    .formatted(it.getFirst().topic().getName()));
+  }
+
   private MovePlan plan(
       Optional<String> conflict, List<Survey.Item> taken, int alreadyThere, Findings found) {
     var byTopic = new TreeMap<String, List<Survey.Item>>();
@@ -187,6 +196,7 @@ record KafkaPreflight(
             .map(work -> new Check("other work", Result.BLOCKED, work))
             .orElse(new Check("other work", Result.OK, "none is in the way")));
     checks.addAll(weigh(found));
+    checks.add(Check.of("wave", Result.WARNING, splitTopics(byTopic), "it takes whole topics"));
     if (new KafkaMove(move).isToBaton()) {
       checks.add(
           new Check(

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Losses;
+import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.api.MoveStatus;
@@ -346,6 +347,27 @@ class AdoptionStoriesTest extends Stories {
     assertThat(adopter.misfit(topic, route(), 3)).isEmpty();
     assertThat(adopter.misfit(topic, route(), 4).orElseThrow()).contains("--accept replication");
     assertThat(adopter.misfit(raised, route(), 3).orElseThrow()).contains("batches of 50000000");
+    Topic bounded = raised.toBuilder().putConfigs("segment.bytes", "1048576").build();
+    assertThat(adopter.misfit(bounded, route(), 3)).isEmpty();
+  }
+
+  @Test
+  void thePlanWarnsOfSplitTopicsAndOfBatchesThatNoHeapCarries() {
+    assertThat(warnings(100)).doesNotContain("a part of", "refuses");
+    startAt(FeatureLevel.LATEST, Map.of("max.message.bytes", "50000000"));
+    assertThat(warnings(50)).contains("only a part of orders", "refuses those of over 33554432");
+  }
+
+  @Test
+  void theStatusSaysThatGoingBackWouldWaitForStandbys() {
+    startHeldMove(100);
+    adopt();
+    report(leader(), KafkaNotes.newBuilder().setStandbys("orders-0 lags").build());
+    Incarnation via = leader().process();
+
+    Optional<MoveStatus> status = await(via, done -> via.operator().moveStatus(done));
+
+    assertThat(status.orElseThrow().wayBack().obstacle()).isEqualTo("orders-0 lags");
   }
 
   @Test
@@ -508,13 +530,23 @@ class AdoptionStoriesTest extends Stories {
     assertThat(started.getStatus()).as(started.getReason()).isEqualTo(Status.OK);
   }
 
+  private String warnings(int percent) {
+    Incarnation via = leader().process();
+    via.operator().adopter().attach(new ScriptedKafka());
+    MovePlan plan = await(via, done -> via.operator().planMove(heldMove(percent), done, _ -> {}));
+    return plan.checks().stream().filter(it -> it.result() == Result.WARNING).toList().toString();
+  }
+
+  private Operator.MoveRequest heldMove(int percent, Risk... accepted) {
+    String to = route().getLeg().getCluster();
+    return new Operator.MoveRequest(
+        "kafka", to, List.of(), List.of(), 0, 0, percent, false, true, List.of(accepted));
+  }
+
   private Reply startHeldMove(ScriptedKafka kafka, int percent, Risk... accepted) {
     Incarnation via = leader().process();
     via.operator().adopter().attach(kafka);
-    String to = route().getLeg().getCluster();
-    var request =
-        new Operator.MoveRequest(
-            "kafka", to, List.of(), List.of(), 0, 0, percent, false, true, List.of(accepted));
+    Operator.MoveRequest request = heldMove(percent, accepted);
     Reply started = await(via, done -> via.operator().startMove(request, done));
     scenario.runFor(1_000);
     return started;
