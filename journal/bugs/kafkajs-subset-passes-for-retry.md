@@ -7,8 +7,8 @@ committed, for 4 of 10 stock producers in each of 2 runs.
 
 **Cause.** [The count of requests](aborted-offset-joins-next-transaction.md) spared any request whose offsets were all held already.
 
-**Fix.** A retry must have all that the transaction holds for its group. None of 10 then committed the late offset (one run).
+**Fix.** A retry must have all that the transaction holds of one earlier request. None of 10 then committed the late offset (one run).
 
-**Cost.** Just after an abort, the retry of a second `sendOffsets` for other partitions costs one more abort.
+**Tried first.** All that it holds for the group. Just after an abort, the retry of a second `sendOffsets` for other partitions then got `INVALID_TXN_STATE`.
 
-**Test.** `LateTransactionRequestTest.aPartOfItsLateOffsetsIsNoRetryOfThem`.
+**Tests.** In `LateTransactionRequestTest`, `aPartOfItsLateOffsetsIsNoRetryOfThem` and `andRetryASecondRequestThatIsForOtherPartitionsThanItsFirst`.

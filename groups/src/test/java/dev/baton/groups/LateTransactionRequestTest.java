@@ -285,6 +285,22 @@ class LateTransactionRequestTest extends TransactionFixture {
   }
 
   @Test
+  void andRetryASecondRequestThatIsForOtherPartitionsThanItsFirst() {
+    var producer = start(false).on(Connection.ofKafkajs(realm.one));
+    producer.offsetsVersion = 1;
+    abortAndBegin(producer);
+    succeeds(client.await(producer.sendOffsets(Connection.Member.NONE, 50, 2)));
+    succeeds(producer.addOffsets());
+    succeeds(offsetAlone(producer, 60));
+
+    realm.shardOf(Connection.GROUP).handOff(realm.three);
+
+    succeeds(offsetAlone(producer, 60));
+    succeeds(producer.commit());
+    assertThat(client.committed()).isEqualTo(60);
+  }
+
+  @Test
   void itsOffsetsAreNotRefusedByACountThatAnEarlierReleaseLeftShort()
       throws InvalidProtocolBufferException {
     var producer = start(false).on(Connection.ofKafkajs(realm.one));

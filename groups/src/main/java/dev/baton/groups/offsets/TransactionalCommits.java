@@ -234,20 +234,20 @@ public final class TransactionalCommits {
         && !isRetry(job, row.getPending(index));
   }
 
+  /**
+   * Whether it has all that is pending of one earlier request. A part of that may be all that this
+   * transaction has done again of the aborted one's work.
+   */
   private static boolean isRetry(Job job, Pending pending) {
-    var held = new HashMap<Long, Long>();
-    for (Offset offset : pending.getOffsetsList()) {
-      if (offset.getCommit().getGroup().equals(job.request().groupId())) {
-        held.put(offset.getPartition(), offset.getCommit().getOffset());
-      }
-    }
-    // A part of them may be all that this transaction has done again of the aborted one's work.
-    return job.offsets().size() == held.size()
-        && job.offsets().stream()
-            .allMatch(
-                it ->
-                    Objects.equals(
-                        held.get(it.partition().packed()), it.offset().committedOffset()));
+    var asked = new HashMap<Long, Long>();
+    job.offsets().forEach(it -> asked.put(it.partition().packed(), it.offset().committedOffset()));
+    return pending.getOffsetsList().stream()
+        .filter(it -> it.getCommit().getGroup().equals(job.request().groupId()))
+        .collect(
+            Collectors.groupingBy(
+                it -> it.getCommit().getToken(),
+                Collectors.toMap(Offset::getPartition, it -> it.getCommit().getOffset())))
+        .containsValue(asked);
   }
 
   /** Whether the producer has aborted a transaction, and the row has noted no later one. */
