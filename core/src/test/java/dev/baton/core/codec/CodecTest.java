@@ -145,6 +145,7 @@ class CodecTest {
             .addAllScheduled(view.scheduled)
             .setReceivedBy(view.receivedBy)
             .setFingerprint(view.fingerprint)
+            .setOwner(view.owner)
             .setAnyQuorum(view.anyQuorum)
             .setSentAfterIndex(view.sentAfterIndex)
             .setPredecessorValue(view.predecessor);
