@@ -9,6 +9,7 @@ import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.api.Reassignments;
 import dev.baton.core.api.Sender;
+import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
@@ -166,6 +167,11 @@ final class FakeNode implements Broker {
     return staleTerm != null && !staleTerm.closed && staleTerm.index() == shard.index()
         ? staleTerm
         : realm.shard(shard).current();
+  }
+
+  @Override
+  public HistoryHolders holders() {
+    return new HistoryHolders();
   }
 
   @Override

@@ -218,13 +218,15 @@ class AdminTest extends OnFakeRealm {
 
   @Test
   void describesANodesDisk() throws Exception {
-    var held = List.of(new DiskUsage.Partition(TOPIC, 0, 70), new DiskUsage.Partition(TOPIC, 1, 5));
+    var held =
+        List.of(new DiskUsage.Partition(TOPIC, 0, 70, 0), new DiskUsage.Partition(TOPIC, 1, 5, 3));
     realm.old.diskUsage = new DiskUsage(new DiskSpace(400, 1_000), held);
 
     var folder = admin.describeLogDirs(List.of(1)).allDescriptions().get().get(1).get("data.dir");
     assertThat(folder.usableBytes()).hasValue(400);
     assertThat(folder.totalBytes()).hasValue(1_000);
     assertThat(folder.replicaInfos()).hasSize(2);
+    assertThat(folder.replicaInfos().get(new TopicPartition(TOPIC, 1)).offsetLag()).isEqualTo(3);
     assertThat(folder.replicaInfos().get(new TopicPartition(TOPIC, 0)).size()).isEqualTo(70);
 
     var request = new DescribeLogDirsRequestData();

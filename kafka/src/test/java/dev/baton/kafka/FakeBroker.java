@@ -9,6 +9,7 @@ import dev.baton.core.api.Reassignments;
 import dev.baton.core.api.Sender;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
@@ -48,6 +49,10 @@ final class FakeBroker implements Broker, Broker.Topics {
   volatile InetSocketAddress address;
   boolean serving = true;
   boolean shedding;
+
+  /** The protocol loop takes it for a broker, which the mirrors have yet to hear. */
+  boolean hasJustReturned;
+
   boolean stalled;
   boolean vacating;
   boolean cutOff;
@@ -173,7 +178,15 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
+  public HistoryHolders holders() {
+    return realm.holders;
+  }
+
+  @Override
   public NodeInfo broker(int id) {
+    if (id == realm.fresh.self.getId() && realm.fresh.hasJustReturned) {
+      return realm.fresh.self;
+    }
     return brokers().stream().filter(node -> node.getId() == id).findAny().orElse(null);
   }
 

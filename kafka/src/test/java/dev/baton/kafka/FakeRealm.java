@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Stability;
@@ -89,6 +90,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   final Map<PartitionId, Log> logs = new HashMap<>();
   final FakeBroker old = new FakeBroker(this, 1, "old");
   final FakeBroker fresh = new FakeBroker(this, 2, "new");
+  final HistoryHolders holders = new HistoryHolders();
   final AccessTable access = new AccessTable(AccessState.getDefaultInstance());
   final Set<Consumer<PartitionId>> routeWatchers = new LinkedHashSet<>();
   private final Map<String, String> realmConfigs = new HashMap<>();
@@ -135,6 +137,10 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   FakeRealm(boolean protocolLoopServesClients, PortSettings settings, Optional<KafkaSide> adopted) {
     loop = protocolLoopServesClients ? clientLoops.next() : new HaltingLoop();
 
+    for (FakeBroker broker : List.of(old, fresh)) {
+      holders.apply(
+          HistoryHolders.emptyReport(Member.newBuilder().setNode(broker.self().getId()).build()));
+    }
     for (FakeBroker broker : List.of(old, fresh)) {
       var server = new ServerBootstrap().group(clientLoops).channel(EpollServerSocketChannel.class);
       var listener = KafkaListener.start(broker, loop, server, settings, adopted);

@@ -5,8 +5,10 @@ import static dev.baton.kafka.Samples.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.core.proto.HistoryReport;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Seats;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,30 @@ class ReplicationFactorTest extends OnFakeRealm {
     var topic = new ConfigResource(ConfigResource.Type.TOPIC, TOPIC);
     var configs = admin.describeConfigs(List.of(topic)).all().get().get(topic);
     assertThat(configs.get("min.insync.replicas").value()).isEqualTo(minInSync);
+  }
+
+  @Test
+  void aReplicaIsInSyncOnlyWhileItReportsAllTheHistoryThoughItLeads() throws IOException {
+    seat(2, 1, 1, 2);
+    var report = HistoryReport.newBuilder().setNode(Member.newBuilder().setNode(1));
+    long partition = realm.get(() -> realm.log(TOPIC, 0).route.getPartition());
+    assertThat(shown().isrNodes()).containsExactly(1, 2);
+
+    realm.run(() -> realm.holders.apply(report.clone().addLacking(partition).build()));
+    assertThat(shown().isrNodes()).containsExactly(2);
+    assertThat(shown().offlineReplicas()).isEmpty();
+
+    realm.run(() -> realm.holders.apply(report.clone().addWhole(partition).build()));
+    assertThat(shown().isrNodes()).containsExactly(1, 2);
+  }
+
+  @Test
+  void aSingleReplicaThatStillCopiesIsShownWithTheFormerHolder() throws IOException {
+    seat(1, 2, 2);
+    var former = Seats.newBuilder().addNodes(1);
+    realm.reroute(TOPIC, 0, route -> route.setUnreleased(true).addFormer(former));
+
+    assertThat(shown().replicaNodes()).containsExactly(2, 1);
   }
 
   @Test

@@ -252,12 +252,18 @@ final class RunningNode implements AutoCloseable {
             meters,
             security::certificateExpiry,
             node.metricsSource(),
-            () -> whyNotReady(node).isEmpty());
+            () -> whyNotServing(node).isEmpty());
     var monitor = new Monitor(subject, loop, adminLoop);
     var users = new Users(node.broker(), security.kafka().hasAcls());
     var api =
         new AdminApi(
-            loop, node.operator(), node.maintenance(), monitor, users, () -> whyNotReady(node));
+            loop,
+            node.operator(),
+            node.maintenance(),
+            monitor,
+            users,
+            () -> whyNotServing(node),
+            node::whyNotCaughtUp);
     var gate = new AdminGate(security::holderOf, api, loop, node.audit());
     var admin = new AdminListener(adminLoop.next(), security.on(Port.ADMIN), gate, loop::lostMs);
     InetSocketAddress adminAddress = config.admin().listen();
@@ -321,7 +327,7 @@ final class RunningNode implements AutoCloseable {
     }
   }
 
-  private Optional<String> whyNotReady(Node node) {
+  private Optional<String> whyNotServing(Node node) {
     if (stage != Stage.SERVING) {
       return Optional.of("the node is " + NodeLog.label(stage));
     }

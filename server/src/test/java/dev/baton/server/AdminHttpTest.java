@@ -34,6 +34,13 @@ class AdminHttpTest {
         .endsWith("{\"status\":\"NOT_READY\",\"reason\":\"the node is starting\"}\n");
   }
 
+  @Test
+  void aNodeThatServesIsNotReadyUntilItHasCaughtUp() throws IOException {
+    node.whyNotCaughtUp = Optional.of("it copies");
+
+    assertThat(send("GET /readyz", ANONYMOUS, "")).startsWith("HTTP/1.1 503").contains("it copies");
+  }
+
   @ParameterizedTest
   @EnumSource(names = "HEALTH|READY|METRICS|PAGE.*", mode = EnumSource.Mode.MATCH_NONE)
   void allElseNeedsTheSecret(AdminRoute route) throws IOException {

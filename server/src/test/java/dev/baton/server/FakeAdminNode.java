@@ -53,6 +53,7 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   volatile Reply reply = Replies.OK;
   volatile Optional<MoveStatus> move = Optional.empty();
   volatile Optional<String> whyNotReady = Optional.empty();
+  volatile Optional<String> whyNotCaughtUp = Optional.empty();
 
   private final EventLoopGroup loop = Sockets.newLoops("fake-node", 1);
 
@@ -64,7 +65,8 @@ final class FakeAdminNode implements Operator, AutoCloseable {
             maintenance(),
             new FakeMetricsSource().monitor(loop),
             new Users(null, false),
-            () -> whyNotReady);
+            () -> whyNotReady,
+            () -> whyNotCaughtUp);
     var gate = new AdminGate(secret -> Optional.ofNullable(CALLERS.get(secret)), api, loop, audit);
     var listener = new AdminListener(loop.next(), Encryption.NONE, gate, () -> 0);
     port = Loopback.portOf(listener.bind(Loopback.ANY_PORT, Throwable::printStackTrace));

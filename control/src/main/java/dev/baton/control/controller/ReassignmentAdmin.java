@@ -142,17 +142,23 @@ public final class ReassignmentAdmin implements Reassignments {
           Math.min(
               topic.getReplicas() < 1 ? Placer.DEFAULT_REPLICAS : topic.getReplicas(),
               members.size());
-      Assignment earlier = Assignments.of(topic, index);
+      Assignment earlier = Assignments.underWay(topic, index);
       Assignment.Builder next =
-          earlier != null && Assignments.isUnderWay(earlier, topic, item.route())
-              ? earlier.toBuilder().clearNodes()
+          earlier != null
+              ? earlier.toBuilder().clearNodes().clearState()
               : Assignment.newBuilder().addAllFormerNodes(members).setFormerReplicas(factor);
       List<Integer> named = asked.getOrDefault(index, List.of());
-      if (named.isEmpty()) {
+      boolean isCancel = named.isEmpty();
+      if (isCancel) {
         named = afterCancel(next.build(), earlier, Math.max(factor, topic.getReplicas()));
+      }
+      // A tool's rollback file names the former nodes, and is listed as a cancel is.
+      if (isCancel
+          || (earlier != null && Assignments.areSame(named, Assignments.origin(earlier)))) {
         next.setState(Assignment.State.REVERTING);
       }
-      Verdict verdict = verdictOn(item, named);
+      Verdict verdict =
+          isCancel ? wayBack(named, next.getFormerNodesList(), members) : verdictOn(item, named);
       if (verdict.objection() != null) {
         outcomes.put(index, unfit(verdict.objection()));
         return;
@@ -168,11 +174,23 @@ public final class ReassignmentAdmin implements Reassignments {
     private List<Integer> afterCancel(Assignment next, @Nullable Assignment cancelled, int factor) {
       List<Integer> former = next.getFormerNodesList();
       return cancelled == null || cancels == topic.getFirstLegsCount()
-          ? Assignments.named(former, next.getFormerReplicas())
+          ? Assignments.origin(next)
           : Stream.concat(former.stream(), cancelled.getNodesList().stream())
               .distinct()
               .limit(factor)
               .toList();
+    }
+
+    /** No node's state stands against a cancel: the controller does without one that is unfit. */
+    private Verdict wayBack(List<Integer> named, List<Integer> former, List<Integer> members) {
+      List<Integer> nodes =
+          Stream.of(named, former, members)
+              .flatMap(List::stream)
+              .distinct()
+              .limit(Math.max(named.size(), Math.min(Placer.DEFAULT_REPLICAS, members.size())))
+              .toList();
+      String objection = nodes.size() < members.size() ? objectionToSoFew(nodes) : null;
+      return objection == null ? new Verdict(nodes, null) : Verdict.refusal(objection);
     }
 
     private Verdict verdictOn(Survey.Item item, List<Integer> named) {
@@ -198,6 +216,10 @@ public final class ReassignmentAdmin implements Reassignments {
         return "the partition is part of the move from %s to %s, and gets its nodes from that"
             .formatted(move.getFrom(), move.getTo());
       }
+      return objectionToSoFew(nodes);
+    }
+
+    private @Nullable String objectionToSoFew(List<Integer> nodes) {
       int inSync = TopicSetting.minInSyncReplicas(topic);
       return nodes.size() < inSync ? "the topic's min.insync.replicas is " + inSync : null;
     }

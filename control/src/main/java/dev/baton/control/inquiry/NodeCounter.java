@@ -73,17 +73,33 @@ public final class NodeCounter {
           Topic topic = catalog.topic(replica.id().topic());
           if (topic != null && replica.id().isData() && !replica.isDropped()) {
             partitions.add(
-                new DiskUsage.Partition(topic.getName(), replica.id().index(), heldBytes(replica)));
+                new DiskUsage.Partition(
+                    topic.getName(),
+                    replica.id().index(),
+                    heldBytes(replica),
+                    missingOffsets(replica)));
           }
         },
         () -> done.accept(new DiskUsage(disk, partitions)));
   }
 
-  /** A member of a released leg has everything, which saves asking the store about each chunk. */
   long heldBytes(Replica replica) {
-    Route route = replica.route();
-    boolean whole = !route.getUnreleased() && Routes.member(route.getLeg(), host.node()) != null;
-    return bytes(replica) - (whole ? 0 : missingBytes(host, replica));
+    return bytes(replica) - (isWhole(replica) ? 0 : missingBytes(host, replica));
+  }
+
+  private long missingOffsets(Replica replica) {
+    return isWhole(replica)
+        ? 0
+        : replica.state().content().histories().stream()
+            .filter(history -> !history.key().isScheduleLane())
+            .mapToLong(
+                it -> it.chunks().stream().mapToLong(chunk -> missing(host, it, chunk)).sum())
+            .sum();
+  }
+
+  /** This saves asking the store about each chunk. */
+  private boolean isWhole(Replica replica) {
+    return host.routes().holders().has(replica.route(), host.node());
   }
 
   public void onCatalogChanged() {
@@ -236,14 +252,18 @@ public final class NodeCounter {
         : measured;
   }
 
-  /** A chunk is copied from its start, so what follows its first gap counts as missing. */
   private static long missingBytes(Host host, History history) {
     long missing = 0;
     for (Chunk chunk : history.chunks()) {
-      long gap = host.store().firstMissing(history.key(), chunk.getFirstOffset());
       long records = chunk.getEndOffset() - chunk.getFirstOffset();
-      missing += chunk.getBytes() * Math.max(0, chunk.getEndOffset() - gap) / records;
+      missing += chunk.getBytes() * missing(host, history, chunk) / records;
     }
     return missing;
+  }
+
+  /** A chunk is copied from its start, so what follows its first gap counts as missing. */
+  private static long missing(Host host, History history, Chunk chunk) {
+    long gap = host.store().firstMissing(history.key(), chunk.getFirstOffset());
+    return Math.max(0, chunk.getEndOffset() - gap);
   }
 }

@@ -48,6 +48,7 @@ import dev.baton.core.history.BackgroundPacer;
 import dev.baton.core.history.EarlyCopies;
 import dev.baton.core.history.HistoryPeers;
 import dev.baton.core.history.HistoryRepair;
+import dev.baton.core.history.HistoryReports;
 import dev.baton.core.history.Leftovers;
 import dev.baton.core.history.PacedQueue;
 import dev.baton.core.history.ReadLeases;
@@ -158,7 +159,9 @@ public final class Node {
   private final BackgroundPacer pacer;
   private final HistoryPeers historyPeers;
   private final Releases releases;
+  private final HistoryReports historyReports;
   private final HistoryRepair historyRepair;
+  private final CatchUp catchUp;
   private final DataFolder folder;
   private final Scrubber scrubber;
   private final Leftovers leftovers;
@@ -224,12 +227,15 @@ public final class Node {
     pacer = new BackgroundPacer(scheduler);
     historyPeers = new HistoryPeers(host, ports.transfers(), pacer, config.heapBytes());
     releases = new Releases(host, calls);
+    historyReports = new HistoryReports(host);
+    catchUp = new CatchUp(host, historyReports);
     historyRepair =
         new HistoryRepair(
             host,
             replicas,
             historyPeers,
             releases,
+            historyReports,
             ports.folder(),
             pacer,
             this::pacedCopyBytesPerSecond);
@@ -414,6 +420,11 @@ public final class Node {
     return replicas.state(partition);
   }
 
+  /** Why the partitions could not yet spare another node, if that is for this node's restart. */
+  public Optional<String> whyNotCaughtUp() {
+    return catchUp.obstacle();
+  }
+
   public MetricsSource metricsSource() {
     return new NodeMetrics(host, catalog, inquiries, usage);
   }
@@ -471,6 +482,7 @@ public final class Node {
 
   private void onServing() {
     services.onCatalogCurrent();
+    catchUp.start();
   }
 
   private void onAdvanced(Replica replica) {
@@ -559,6 +571,7 @@ public final class Node {
             historyPeers.onRequest(from, partition, message.getHistoryRequest());
         case HISTORY_REPLY -> historyPeers.onReply(from, message.getHistoryReply());
         case HISTORY_HELD -> releases.onHeld(from, partition, message.getLeg());
+        case HISTORY_REPORT -> historyReports.onReport(from, message.getHistoryReport());
         case HISTORY_COPIED ->
             earlyCopies.onCopied(host, from, partition, message.getHistoryCopied());
         case OFFER_REPORT -> compactions.onReport(from, partition, message.getOfferReport());
@@ -580,6 +593,7 @@ public final class Node {
       historyPeers.onReset(node);
       inquiries.onReset(node);
       historyRepair.onReset();
+      historyReports.onReset(node);
       host.routes().onReset(node);
       controller.wake();
     }

@@ -24,6 +24,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.Adoptions;
+import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
@@ -125,6 +126,11 @@ record NodeBroker(
   @Override
   public @Nullable Route route(PartitionId partition) {
     return host.routes().get(partition);
+  }
+
+  @Override
+  public HistoryHolders holders() {
+    return host.routes().holders();
   }
 
   @Override

@@ -7,19 +7,23 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Assignment;
 import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Carries out the assignments that operators have asked for, as handoffs, and then forgets them.
  *
  * <pre>
- * PENDING, REVERTING -> DONE     its nodes have the seats and all the history
+ * PENDING, REVERTING -> DONE     its nodes have the seats and all the history, but for lost ones
  * DONE               -> (none)   a day has passed, in which the balancer has left it alone
  * any                -> (none)   the partition has left the cluster, or one of the nodes is leaving
  * </pre>
@@ -46,6 +50,7 @@ public final class AssignmentKeeper {
   private int notesInFlight;
   private int copies;
   private int leadsLeft;
+  private boolean awaitsHolders;
 
   public AssignmentKeeper(
       Host host,
@@ -58,12 +63,14 @@ public final class AssignmentKeeper {
     this.placementClient = placementClient;
     this.balancer = balancer;
     this.lookAgain = lookAgain;
+    host.routes().holders().onReport(_ -> onHoldersChanged());
   }
 
   /** Begins a round, in which that many partitions are being copied already. */
   public void begin(int copiesUnderWay) {
     copies = copiesUnderWay;
     leadsLeft = LEADS_PER_ROUND;
+    awaitsHolders = false;
   }
 
   /** Returns whether the partition's next seats are settled, so that no repair should pick any. */
@@ -77,18 +84,25 @@ public final class AssignmentKeeper {
       note(item, Assignment.getDefaultInstance());
       return false;
     }
-    if (route.hasPlanned() || Routes.isLent(route)) {
+    if (Routes.isPlannedOn(route, host.cluster()) || Routes.isLent(route)) {
       return false;
     }
     boolean done = asked.getState() == Assignment.State.DONE;
-    if (!Assignments.areSame(asked.getNodesList(), Routes.nodes(route.getLeg()))) {
-      return !done && reseat(item, asked.getNodesList(), placer);
+    List<Integer> lost = done ? List.of() : lostNodes(item, asked, placer);
+    List<Integer> nodes = withSubstitutes(asked, lost, Routes.nodes(route.getLeg()));
+    if (!Assignments.areSame(nodes, Routes.nodes(route.getLeg()))) {
+      return !done && !route.hasPlanned() && reseat(item, nodes, lost, placer);
     }
-    if (!done && Assignments.isMet(asked, item.topic(), route)) {
+    if (!done
+        && (lost.isEmpty()
+            ? Assignments.isMet(asked, item.topic(), route)
+            : isCopied(route, lost))) {
       long nowMs = host.scheduler().wallClockMs();
       note(item, asked.toBuilder().setState(Assignment.State.DONE).setSinceMs(nowMs).build());
     }
     if (route.getLeader() == asked.getNodes(0)
+        || route.hasPlanned()
+        || !lost.isEmpty()
         || leadsLeft == 0
         || !balancer.mayLead(asked.getNodes(0), asked.getNodesList(), placer)) {
       return false;
@@ -126,10 +140,73 @@ public final class AssignmentKeeper {
                 it -> Objects.equals(Assignments.of(now, it), Assignments.of(some.basis, it)));
   }
 
-  private boolean reseat(Survey.Item item, List<Integer> nodes, Placer placer) {
+  /**
+   * Its nodes that it does without. As in Kafka, it waits only for those that it adds. A way back
+   * adds none, and must end even if a former node cannot take its seat again.
+   */
+  private List<Integer> lostNodes(Survey.Item item, Assignment asked, Placer placer) {
+    boolean reverts = asked.getState() == Assignment.State.REVERTING;
+    List<Integer> awaited = reverts ? List.of() : Assignments.adding(asked, item.topic());
+    return asked.getNodesList().stream()
+        .filter(node -> !awaited.contains(node))
+        .filter(
+            node ->
+                Repairer.isGivenUp(host, node)
+                    || (reverts
+                        && Routes.member(item.route().getLeg(), node) == null
+                        && (host.directory().duties().of(node) != Duty.IN_SERVICE
+                            || placer.lacksRoom(node, item))))
+        .toList();
+  }
+
+  /** A lost node that has no seat leaves its place to a member, as a rule the one of its zone. */
+  private List<Integer> withSubstitutes(
+      Assignment asked, List<Integer> lost, List<Integer> members) {
+    var spare = new ArrayList<>(members);
+    spare.removeAll(asked.getNodesList());
+    var nodes = new ArrayList<>(asked.getNodesList());
+    for (int node : lost) {
+      if (!members.contains(node) && !spare.isEmpty()) {
+        spare.sort(
+            Comparator.comparing((Integer it) -> !zoneOf(it).equals(zoneOf(node)))
+                .thenComparing(asked.getFormerNodesList()::contains));
+        nodes.set(nodes.indexOf(node), spare.removeFirst());
+      }
+    }
+    return nodes;
+  }
+
+  private String zoneOf(int node) {
+    NodeInfo info = host.directory().info(node);
+    return info == null ? "" : info.getZone();
+  }
+
+  /** No release comes while a dead member keeps its seat. */
+  private boolean isCopied(Route route, List<Integer> lost) {
+    boolean copied =
+        !route.getUnreleased()
+            || Routes.nodes(route.getLeg()).stream()
+                .allMatch(it -> lost.contains(it) || host.routes().holders().has(route, it));
+    awaitsHolders |= !copied;
+    return copied;
+  }
+
+  private void onHoldersChanged() {
+    if (awaitsHolders) {
+      awaitsHolders = false;
+      lookAgain.run();
+    }
+  }
+
+  private boolean reseat(
+      Survey.Item item, List<Integer> wanted, List<Integer> lost, Placer placer) {
     List<Integer> members = Routes.nodes(item.route().getLeg());
+    List<Integer> nodes = wanted.stream().filter(node -> !lost.contains(node)).toList();
+    List<Integer> absent = wanted.stream().filter(lost::contains).toList();
     boolean possible =
-        balancer.mayLead(nodes.getFirst(), nodes, placer)
+        members.containsAll(absent)
+            && nodes.size() > absent.size()
+            && balancer.mayLead(nodes.getFirst(), nodes, placer)
             && members.stream().noneMatch(host.directory()::isStopping)
             && nodes.stream()
                 .allMatch(
@@ -139,7 +216,7 @@ public final class AssignmentKeeper {
     // One that is still being copied is counted already, and a cancel must not wait for that copy.
     if (possible && (copies < Balancer.MAX_COPIES || item.route().getUnreleased())) {
       copies++;
-      plan(item, nodes, placer);
+      plan(item, Stream.concat(nodes.stream(), absent.stream()).toList(), placer);
       return true;
     }
     // A raised factor looks like a want of copies, but one that is whole can wait for its turn.

@@ -29,14 +29,17 @@ public record AssignmentTrial(NodeDirectory directory, Placer placer) {
     return verdict;
   }
 
-  /** The placer must have counted the partition. It counts it on its new nodes from now on. */
+  /**
+   * The placer must have counted the partition. It counts it on its new nodes from now on. A disk
+   * whose report is late is no objection, as the controller waits for it.
+   */
   public Verdict of(Survey.Item item, List<Integer> named) {
     List<Integer> members = Routes.nodes(item.route().getLeg());
-    Verdict verdict = complete(named, members, node -> placer.hasRoom(node, item));
+    Verdict verdict = complete(named, members, node -> !placer.lacksRoom(node, item));
     for (int node : verdict.nodes) {
-      if (!placer.hasRoom(node, item)) {
+      if (placer.lacksRoom(node, item)) {
         return Verdict.refusal(
-            "the disk of node %d is not known to have room for another %s"
+            "the disk of node %d has no room for another %s"
                 .formatted(node, Sizes.text(placer.bytes(item))));
       }
     }

@@ -263,8 +263,7 @@ public final class Placer {
         || Routes.member(route.getLeg(), node) != null) {
       return true;
     }
-    if (reports.awaitsDiskOf(directory, node)
-        || reports.awaitsSizeOf(directory, item.id(), route.getLeader())) {
+    if (awaitsReportsOn(node, item)) {
       unreported++;
       return false;
     }
@@ -274,6 +273,16 @@ public final class Placer {
             && (isCounted ? disks.holdsAll(node) : disks.fits(node, reports.size(item.id())));
     tooSmall += hasRoom ? 0 : 1;
     return hasRoom;
+  }
+
+  /** Whether the node is known to have no room for the partition. */
+  boolean lacksRoom(int node, Survey.Item item) {
+    return !awaitsReportsOn(node, item) && !hasRoom(node, item);
+  }
+
+  private boolean awaitsReportsOn(int node, Survey.Item item) {
+    return reports.awaitsDiskOf(directory, node)
+        || reports.awaitsSizeOf(directory, item.id(), item.route().getLeader());
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.List;
 public record DiskUsage(DiskSpace space, List<Partition> partitions) {
   /**
    * {@code bytes} counts the batches that the node holds, scheduled ones too, as they were sent.
+   * {@code missingOffsets} counts those of the history that it has yet to copy.
    */
-  public record Partition(String topic, int index, long bytes) {}
+  public record Partition(String topic, int index, long bytes, long missingOffsets) {}
 }

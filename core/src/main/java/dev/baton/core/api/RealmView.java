@@ -1,5 +1,6 @@
 package dev.baton.core.api;
 
+import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeInfo;
@@ -46,6 +47,8 @@ public interface RealmView {
 
   /** Never null for a partition that the catalog shows. */
   @Nullable Route route(PartitionId partition);
+
+  HistoryHolders holders();
 
   /**
    * Partitions whose routes name this node, though it has ceased to lead them and has not heard who

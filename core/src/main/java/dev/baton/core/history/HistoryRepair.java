@@ -80,6 +80,9 @@ public final class HistoryRepair {
 
     boolean unflushed;
 
+    /** From the start of a copy until the flush after it has ended. */
+    boolean atRiskInACrash;
+
     /** The state against which the records that are set aside have been tried. */
     @Nullable PartitionState reclaimedFor;
 
@@ -93,6 +96,7 @@ public final class HistoryRepair {
   private final StandIns standIns;
   private final Reclaimer reclaimer;
   private final Releases releases;
+  private final HistoryReports reports;
   private final Map<PartitionId, Progress> progress = new HashMap<>();
 
   public HistoryRepair(
@@ -100,12 +104,14 @@ public final class HistoryRepair {
       Replicas replicas,
       HistoryPeers peers,
       Releases releases,
+      HistoryReports reports,
       DataFolder folder,
       BackgroundPacer pacer,
       LongSupplier moveBytesPerSecond) {
     this.host = host;
     this.replicas = replicas;
     this.releases = releases;
+    this.reports = reports;
     this.verifier = new Verifier(host, peers, pacer);
     this.copier = new Copier(host, peers, verifier, pacer, moveBytesPerSecond, this::onNoRoom);
     this.standIns = new StandIns(host, peers);
@@ -129,11 +135,18 @@ public final class HistoryRepair {
 
   public void onDropped(PartitionId partition) {
     progress.remove(partition);
+    reports.onDropped(partition);
   }
 
   /** Takes the next step, if any. Calling it too often does no harm. */
   public void reconsider(Replica replica) {
     reclaimIfDue(replica);
+    if (replica.isDropped()) {
+      return;
+    }
+    boolean holed = verifier.firstHole(replica, Map.of()) != null;
+    Progress known = progress.get(replica.id());
+    reports.update(replica, !holed && (known == null || !known.atRiskInACrash));
     if (!keepsHistory(host, replica)) {
       return;
     }
@@ -143,7 +156,6 @@ public final class HistoryRepair {
       return;
     }
     Progress state = progressOf(replica);
-    boolean holed = verifier.firstHole(replica, Map.of()) != null;
     long leg = replica.route().getLeg().getNumber();
     replica.setHistoryWhole(
         !holed || state.copiedInLeg == leg || host.directory().nodeState().getDiskLow());
@@ -180,8 +192,7 @@ public final class HistoryRepair {
       }
     } else if (state.unflushed && !(state.unchecked.isEmpty() && isDueForRelease(replica))) {
       // No journal has what was copied, so a crash would undo the repair until it is flushed.
-      state.unflushed = false;
-      host.store().flush(keys(replica), occupy(replica, state));
+      flush(replica, state, occupy(replica, state));
     } else if (!state.unchecked.isEmpty()) {
       checkCopy(replica, state, occupy(replica, state));
     } else if (!replica.mayTakePart()) {
@@ -268,8 +279,23 @@ public final class HistoryRepair {
     }
   }
 
+  private void flush(Replica replica, Progress state, Runnable done) {
+    state.unflushed = false;
+    host.store()
+        .flush(
+            keys(replica),
+            () -> {
+              if (state.atRiskInACrash) {
+                state.atRiskInACrash = false;
+                reconsider(replica);
+              }
+              done.run();
+            });
+  }
+
   private void noteHoles(Replica replica, Progress state) {
     state.unflushed = true;
+    state.atRiskInACrash = true;
     // An open chunk is another piece with each batch that joins it.
     state.unchecked.removeIf(piece -> !verifier.isHeld(piece));
     pieces(replica)
@@ -321,7 +347,6 @@ public final class HistoryRepair {
   /** A report lets others delete their copies, so it speaks only of what a crash would keep. */
   private void confirm(Replica replica, Progress state, Runnable done) {
     long leg = replica.route().getLeg().getNumber();
-    state.unflushed = false;
     List<Piece> due = pieces(replica).filter(piece -> isCheckedForRelease(replica, piece)).toList();
     state.verified.retainAll(pieces(replica).collect(Collectors.toSet()));
     Runnable held =
@@ -330,13 +355,14 @@ public final class HistoryRepair {
           host.journal().whenDurable(done);
         };
     if (pieces(replica).findAny().isEmpty()) {
+      state.unflushed = false;
+      state.atRiskInACrash = false;
       held.run();
       return;
     }
     List<Piece> unverified = due.stream().filter(piece -> !state.verified.contains(piece)).toList();
     Runnable passed = unverified.isEmpty() ? held : () -> host.store().checkLayout(held);
-    host.store()
-        .flush(keys(replica), () -> verify(replica, state, unverified.iterator(), passed, done));
+    flush(replica, state, () -> verify(replica, state, unverified.iterator(), passed, done));
   }
 
   private void verify(

@@ -34,6 +34,8 @@ final class Follower {
   @Hot private final Relay relay;
   private long settledIndex;
   private boolean leaderHasHistory;
+  private boolean caughtUp;
+  private int feeder;
   private long foldDueMs;
   private long foldedInRound;
 
@@ -59,6 +61,18 @@ final class Follower {
     return leaderHasHistory;
   }
 
+  /** Whether it has had all that had committed since it last lost the node that feeds it. */
+  boolean hasCaughtUp() {
+    return caughtUp;
+  }
+
+  void setCaughtUp(boolean latest) {
+    if (caughtUp != latest) {
+      caughtUp = latest;
+      replica.noteChange();
+    }
+  }
+
   /** The shadows to relay to. */
   List<Integer> shadows() {
     return relay.shadows();
@@ -70,6 +84,9 @@ final class Follower {
 
   void onReset(int node) {
     relay.onReset(node);
+    if (node == feeder && replica.leadership() == null) {
+      setCaughtUp(false);
+    }
   }
 
   /** Tells those who count on this relay which shadows they must feed themselves. */
@@ -151,6 +168,13 @@ final class Follower {
     long damagedIndex = firstDamaged(append);
     boolean continues = damagedIndex == 0 && !declines(append) && takeFacts(append);
     settledIndex = Math.max(settledIndex, append.settledIndex);
+    // Facts that were asked for have no round, and may come from a node that is behind too.
+    if (append.round != 0) {
+      feeder = from.getNode();
+      if (!caughtUp && continues && persistent.commitIndex() >= append.commitIndex) {
+        setCaughtUp(true);
+      }
+    }
     relay.onAppend(from, append);
     if (damagedIndex != 0 && append.quiet) {
       // Facts that were asked for are not sent again, and may be damaged at their sender.

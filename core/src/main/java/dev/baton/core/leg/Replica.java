@@ -128,6 +128,11 @@ public final class Replica {
     return follower.leaderHasHistory();
   }
 
+  /** Whether its state lacks no more than the commits that are on their way to it. */
+  public boolean hasCaughtUp() {
+    return follower.hasCaughtUp();
+  }
+
   /** Whether the store may yet get some of the history from what is set aside on this disk. */
   public boolean isReclaiming() {
     return reclaiming;
@@ -310,6 +315,7 @@ public final class Replica {
   void lead() {
     var term = new Leadership(this);
     leadership = term;
+    follower.setCaughtUp(true);
     host.observer().leading(id, persistent.legNumber(), term.term());
     feeds.setTerm(term.term());
     retarget();
@@ -320,6 +326,7 @@ public final class Replica {
   void stepDown() {
     if (leadership != null) {
       report(Observer.Event.STEPPED_DOWN);
+      follower.setCaughtUp(false);
       sendToMembers(resignation(leadership.term()));
       election.loseLeader(Peers.HEARTBEAT_MS);
       endTerm();

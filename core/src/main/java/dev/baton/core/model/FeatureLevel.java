@@ -81,6 +81,9 @@ public final class FeatureLevel {
   /** In a partition, a producer id belongs to the user that first writes with it. */
   public static final int OWNED_PRODUCERS = 11;
 
+  /** A build that supports it says which of its replicas are whole, at any level of the realm. */
+  public static final int HISTORY_REPORTS = 11;
+
   public static final int LATEST = 11;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

@@ -1,5 +1,6 @@
 package dev.baton.core.route;
 
+import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Routes;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,8 @@ public final class RouteTable {
   private final Announcements moveAnnouncements = new Announcements();
   private final EmptiedHolders emptied = new EmptiedHolders();
   private final Set<Integer> uninformed = new HashSet<>();
+  private final HistoryHolders holders = new HistoryHolders();
+  private IntConsumer informedListener = _ -> {};
   private IntPredicate purgedTopics = _ -> false;
   private BiConsumer<Route, Route> replacementListener = (_, _) -> {};
 
@@ -71,6 +75,10 @@ public final class RouteTable {
 
   public Collection<Route> all() {
     return routes.values();
+  }
+
+  public HistoryHolders holders() {
+    return holders;
   }
 
   /** Whether the partition's next leg has yet to open, and was named less than that long ago. */
@@ -99,6 +107,11 @@ public final class RouteTable {
   /** The one listener gets the route that was known, and the one that replaces it. */
   public void onReplaced(BiConsumer<Route, Route> listener) {
     replacementListener = listener;
+  }
+
+  /** The one listener hears of each node that has been sent this node's routes after a reset. */
+  public void onInformed(IntConsumer listener) {
+    informedListener = listener;
   }
 
   /** Keeps the route if it is the latest. */
@@ -164,8 +177,13 @@ public final class RouteTable {
     }
     List<PeerMessage> news = List.of(message(route));
     concerned(before, route).forEach(node -> peers.tell(node, news, opened));
+    moveAnnouncements.add(route, opened, batchDelayMs());
+  }
+
+  /** How long news for all nodes is collected, if no write waits for it. */
+  public long batchDelayMs() {
     long delayMs = (long) MOVE_DELAY_MS_PER_NODE * directory.nodes().size();
-    moveAnnouncements.add(route, opened, Math.clamp(delayMs, ANNOUNCE_DELAY_MS, MAX_MOVE_DELAY_MS));
+    return Math.clamp(delayMs, ANNOUNCE_DELAY_MS, MAX_MOVE_DELAY_MS);
   }
 
   public void onReset(int node) {
@@ -238,6 +256,7 @@ public final class RouteTable {
   private void inform(int node) {
     uninformed.remove(node);
     peers.tell(node, messages(spokenFor.values()), true);
+    informedListener.accept(node);
   }
 
   private static List<PeerMessage> messages(Collection<Route> batch) {

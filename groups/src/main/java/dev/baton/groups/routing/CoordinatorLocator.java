@@ -4,6 +4,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.RealmView;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
@@ -140,6 +141,22 @@ public final class CoordinatorLocator {
     return SHARDS.stream()
         .filter(shard -> lists(shard, newBrokers, overlapMs) || hasUnnamedMember(shard, newBrokers))
         .toList();
+  }
+
+  /**
+   * Whether a node that is no broker must name itself all the same, since {@link #shardsToAsk}
+   * counts on it: it leaves out a shard's leader, or a member that it does not hear and that may
+   * lead.
+   */
+  public static boolean isNeededInListings(RealmView realm) {
+    return SHARDS.stream()
+        .map(realm::route)
+        .filter(Objects::nonNull)
+        .anyMatch(
+            route ->
+                realm.broker(route.getLeader()) == null
+                    || Routes.nodes(route.getLeg()).stream()
+                        .anyMatch(it -> realm.broker(it) == null && !realm.holders().hears(it)));
   }
 
   /**

@@ -9,7 +9,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
-import dev.baton.kafka.routing.ReplicationFactor;
+import dev.baton.kafka.routing.ShownReplicas;
 import dev.baton.kafka.wire.Exchange;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,14 +54,6 @@ public final class ElectionsApi {
       request.topicPartitions().forEach(asked -> elections.add(asked.topic(), asked.partitions()));
     }
     elections.hold();
-  }
-
-  private List<Integer> shownReplicas(Topic topic, Route route) {
-    return ReplicationFactor.shownReplicas(
-        topic.getReplicas(),
-        Assignments.ordered(topic, Routes.partition(route).index(), route.getLeg()),
-        route.getLeader(),
-        node -> mirror.broker(node) != null);
   }
 
   /** Those of one request. */
@@ -113,12 +105,15 @@ public final class ElectionsApi {
       if (request.electionType() != ElectionType.PREFERRED.value) {
         return Errors.INVALID_REQUEST;
       }
-      List<Integer> replicas = shownReplicas(topic, route);
-      if (mirror.broker(replicas.getFirst()) == null) {
-        return Errors.PREFERRED_LEADER_NOT_AVAILABLE;
-      }
-      if (replicas.getFirst() == route.getLeader()) {
+      var shown = ShownReplicas.of(mirror, topic, route);
+      int preferred = shown.replicas().getFirst();
+      if (preferred == route.getLeader() && isLed) {
         return Errors.ELECTION_NOT_NEEDED;
+      }
+      if (mirror.broker(preferred) == null
+          || !shown.isInSync(preferred)
+          || Routes.member(route.getLeg(), preferred) == null) {
+        return Errors.PREFERRED_LEADER_NOT_AVAILABLE;
       }
       if (mirror.catalog().featureLevel() < FeatureLevel.TOPIC_CONFIGS) {
         result.setErrorMessage(TopicConfigs.needsLevel("An election"));
@@ -127,7 +122,7 @@ public final class ElectionsApi {
       Assignment asked = Assignments.of(topic, index);
       // A reassignment that is under way must not be replaced, and chooses a leader itself.
       if (asked == null || asked.getState() == Assignment.State.DONE) {
-        wishes.add(topic, index, replicas, error -> result.setErrorMessage(error.message()));
+        wishes.add(topic, index, shown.members(), error -> result.setErrorMessage(error.message()));
       }
       awaited.add(new Awaited(partition, result));
       return Errors.PREFERRED_LEADER_NOT_AVAILABLE;
@@ -148,7 +143,7 @@ public final class ElectionsApi {
       // A move may have given the partition other replicas meanwhile.
       if (route != null
           && topic != null
-          && shownReplicas(topic, route).getFirst() == route.getLeader()) {
+          && ShownReplicas.of(mirror, topic, route).replicas().getFirst() == route.getLeader()) {
         one.result.setErrorCode(Errors.NONE.code()).setErrorMessage(null);
         return true;
       }

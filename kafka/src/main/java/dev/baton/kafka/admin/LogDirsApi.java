@@ -112,7 +112,8 @@ public final class LogDirsApi {
   private static DescribeLogDirsPartition describe(DiskUsage.Partition partition) {
     return new DescribeLogDirsPartition()
         .setPartitionIndex(partition.index())
-        .setPartitionSize(partition.bytes());
+        .setPartitionSize(partition.bytes())
+        .setOffsetLag(partition.missingOffsets());
   }
 
   private static Predicate<DiskUsage.Partition> askedFor(DescribeLogDirsRequestData request) {

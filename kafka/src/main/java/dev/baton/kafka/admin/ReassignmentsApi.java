@@ -8,11 +8,11 @@ import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.ReplicationFactor;
+import dev.baton.kafka.routing.ShownReplicas;
 import dev.baton.kafka.wire.Exchange;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
@@ -26,7 +26,6 @@ import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData.On
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData.OngoingTopicReassignment;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
-import org.jspecify.annotations.Nullable;
 
 /**
  * AlterPartitionReassignments and ListPartitionReassignments. Only those that a client has asked
@@ -107,7 +106,7 @@ public final class ReassignmentsApi {
   private List<Integer> checked(
       NamedReplicas wishes, Topic topic, ReassignablePartition asked, boolean mayChangeFactor) {
     if (asked.replicas() == null) {
-      if (underWay(topic, asked.partitionIndex()) == null) {
+      if (Assignments.underWay(topic, asked.partitionIndex()) == null) {
         throw Errors.NO_REASSIGNMENT_IN_PROGRESS.exception();
       }
       return List.of();
@@ -120,32 +119,21 @@ public final class ReassignmentsApi {
     return asked.replicas();
   }
 
-  private @Nullable Assignment underWay(Topic topic, int index) {
-    Assignment asked = Assignments.of(topic, index);
-    Route route = asked == null ? null : mirror.route(new PartitionId(topic.getNumber(), index));
-    return asked != null && route != null && Assignments.isUnderWay(asked, topic, route)
-        ? asked
-        : null;
-  }
-
   private void add(
       ListPartitionReassignmentsResponseData response, Topic topic, Collection<Integer> indexes) {
     var ofTopic = new OngoingTopicReassignment().setName(topic.getName());
     for (int index : new TreeSet<>(indexes)) {
-      Assignment asked = underWay(topic, index);
-      if (asked != null) {
-        List<Integer> to = Assignments.named(asked.getNodesList(), topic.getReplicas());
-        List<Integer> from =
-            Assignments.named(asked.getFormerNodesList(), asked.getFormerReplicas());
-        List<Integer> removing = from.stream().filter(node -> !to.contains(node)).toList();
+      Assignment asked = Assignments.underWay(topic, index);
+      Route route = asked == null ? null : mirror.route(new PartitionId(topic.getNumber(), index));
+      if (asked != null && route != null) {
         ofTopic
             .partitions()
             .add(
                 new OngoingPartitionReassignment()
                     .setPartitionIndex(index)
-                    .setReplicas(Stream.concat(to.stream(), removing.stream()).toList())
-                    .setAddingReplicas(to.stream().filter(node -> !from.contains(node)).toList())
-                    .setRemovingReplicas(removing));
+                    .setReplicas(ShownReplicas.of(mirror, topic, route).replicas())
+                    .setAddingReplicas(Assignments.adding(asked, topic))
+                    .setRemovingReplicas(Assignments.removing(asked, topic, route)));
       }
     }
     if (!ofTopic.partitions().isEmpty()) {

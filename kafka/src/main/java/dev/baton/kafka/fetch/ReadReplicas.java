@@ -1,6 +1,5 @@
 package dev.baton.kafka.fetch;
 
-import dev.baton.core.model.Assignments;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.NodeInfo;
@@ -11,11 +10,10 @@ import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
-import dev.baton.kafka.routing.ReplicationFactor;
+import dev.baton.kafka.routing.ShownReplicas;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SequencedMap;
 
 /**
@@ -127,11 +125,8 @@ final class ReadReplicas {
     if (topic == null) {
       return NONE;
     }
-    List<Integer> members = Assignments.ordered(topic, partition.index(), route.getLeg());
-    for (int node :
-        ReplicationFactor.shownReplicas(
-            topic.getReplicas(), members, route.getLeader(), id -> mirror.broker(id) != null)) {
-      if (isBrokerIn(zone, node)) {
+    for (int node : ShownReplicas.of(mirror, topic, route).replicas()) {
+      if (isBrokerIn(zone, node) && Routes.member(route.getLeg(), node) != null) {
         return node;
       }
     }

@@ -334,7 +334,7 @@ public final class GroupHandler {
   /** Those that a client which asks every broker may miss, so that others must answer for them. */
   private Set<Integer> unaskedBrokers(Client client, ApiMessage listing) {
     long overlapMs = CoordinatorLocator.overlapMs(client.groupClient(), listing);
-    var unasked = new HashSet<>(mirror.newBrokers(overlapMs));
+    var unasked = new HashSet<>(mirror.latelyUnnamed(overlapMs));
     unasked.addAll(detours.hiddenFrom(client));
     return unasked;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.ListenerInfo;
 import dev.baton.core.proto.Topic;
+import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.memory.AnswerTurns;
@@ -216,6 +217,10 @@ public final class MetadataApi {
       if (mayBeHarmedByUnlisting(exchange.client())) {
         mirror.stalledBrokers().forEach(node -> alsoListed.add(endpoints.of(node)));
       }
+    }
+    if (!serving.containsKey(mirror.self().getId())
+        && CoordinatorLocator.isNeededInListings(mirror)) {
+      alsoListed.add(endpoints.of(mirror.self()));
     }
     if (wantsAll) {
       mirror

@@ -1,9 +1,7 @@
 package dev.baton.kafka.metadata;
 
-import dev.baton.core.model.Assignments;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
@@ -11,7 +9,7 @@ import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.PositionChecks;
-import dev.baton.kafka.routing.ReplicationFactor;
+import dev.baton.kafka.routing.ShownReplicas;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,8 +20,8 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Each topic's partitions as Metadata shows them, kept until it, a route or the brokers change. So
- * an answer costs a step for each topic, not for each partition.
+ * Each topic's partitions as Metadata shows them, kept until it, a route, its holders or the
+ * brokers change. So an answer costs a step for each topic, not for each partition.
  */
 final class TopicViews {
   /**
@@ -33,7 +31,7 @@ final class TopicViews {
    */
   record View(
       Topic topic,
-      long routesVersion,
+      long version,
       List<MetadataResponsePartition> partitions,
       Set<Integer> absentLeaders) {}
 
@@ -61,10 +59,10 @@ final class TopicViews {
   /** {@code serving} is what the directory last gave. */
   View of(Topic topic, Map<Integer, Endpoint> serving) {
     dropOutdated();
-    long routesVersion = leaders.routesVersion(topic);
+    long version = leaders.routesVersion(topic) + mirror.holders().version(topic.getNumber());
     View view = views.get(topic.getNumber());
-    if (view == null || view.routesVersion() != routesVersion) {
-      view = new View(topic, routesVersion, new ArrayList<>(), new HashSet<>());
+    if (view == null || view.version() != version) {
+      view = new View(topic, version, new ArrayList<>(), new HashSet<>());
       boolean lasting = true;
       for (int index = 0; index < topic.getFirstLegsCount(); index++) {
         lasting &= add(view, topic, index, serving);
@@ -125,8 +123,11 @@ final class TopicViews {
         || route.getUpstream().hasKafkaLeader()
         || mirror.node(route.getLeader()) == null) {
       partition.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()).setLeaderId(-1);
-      Leg leg = route == null ? topic.getFirstLegs(index) : route.getLeg();
-      addReplicas(partition, topic, leg, serving);
+      addReplicas(
+          partition,
+          topic,
+          route == null ? Routes.first(id, topic.getFirstLegs(index)) : route,
+          serving);
       return false;
     }
     // Clients give up sooner on "no leader" than on a dead one, so the last known one is named.
@@ -136,20 +137,23 @@ final class TopicViews {
     if (!serving.containsKey(leader)) {
       view.absentLeaders().add(leader);
     }
-    addReplicas(partition, topic, route.getLeg(), serving);
+    addReplicas(partition, topic, route, serving);
     return !lost;
   }
 
-  private static void addReplicas(
-      MetadataResponsePartition partition, Topic topic, Leg leg, Map<Integer, Endpoint> serving) {
-    int leader = partition.leaderId();
-    List<Integer> members = Assignments.ordered(topic, partition.partitionIndex(), leg);
-    for (Integer node :
-        ReplicationFactor.shownReplicas(
-            topic.getReplicas(), members, leader, serving::containsKey)) {
-      boolean up = node == leader || serving.containsKey(node);
+  private void addReplicas(
+      MetadataResponsePartition partition,
+      Topic topic,
+      Route route,
+      Map<Integer, Endpoint> serving) {
+    var shown = new ShownReplicas(mirror, topic, route, partition.leaderId(), serving::containsKey);
+    for (Integer node : shown.replicas()) {
       partition.replicaNodes().add(node);
-      (up ? partition.isrNodes() : partition.offlineReplicas()).add(node);
+      if (shown.isInSync(node)) {
+        partition.isrNodes().add(node);
+      } else if (!shown.isOnline(node)) {
+        partition.offlineReplicas().add(node);
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import dev.baton.core.api.Broker.Reading;
 import dev.baton.core.api.Broker.Watch;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.RealmView;
+import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Routes;
@@ -48,6 +49,7 @@ public final class Mirror implements RealmView {
   private final ReadRoom readRoom;
   private final Publisher.Subscriber subscriber;
   private final PartitionMap<Route> routes = new PartitionMap<>();
+  private final HistoryHolders holders = new HistoryHolders();
   private final Int2ObjectHashMap<NodeInfo> nodesById = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<NodeInfo> brokersById = new Int2ObjectHashMap<>();
   private final Map<Integer, Long> suspectedAtMs = new HashMap<>();
@@ -75,6 +77,7 @@ public final class Mirror implements RealmView {
     this.nodes = first.nodes();
     indexNodes();
     first.routes().forEach(route -> routes.put(Routes.partition(route), route));
+    first.reports().forEach(holders::apply);
     this.subscriber = subscribe.apply(this::catchUp);
   }
 
@@ -196,15 +199,21 @@ public final class Mirror implements RealmView {
     cutOffListener = listener;
   }
 
-  /** The nodes that have become brokers within that time, which is at most that of a listing. */
-  public Set<Integer> newBrokers(long withinMs) {
+  /**
+   * The nodes that Metadata may have left out within that time, which is at most that of a listing.
+   * The protocol loop may already take one for a broker that this copy does not.
+   */
+  public Set<Integer> latelyUnnamed(long withinMs) {
     long nowMs = scheduler().nowMs();
     brokersSinceMs
         .values()
         .removeIf(sinceMs -> nowMs - sinceMs >= CoordinatorLocator.LONGEST_LISTING_MS);
-    return brokersSinceMs.entrySet().stream()
-        .filter(since -> nowMs - since.getValue() < withinMs)
-        .map(Map.Entry::getKey)
+    return nodes.nodes().stream()
+        .map(NodeInfo::getId)
+        .filter(
+            node ->
+                broker(node) == null
+                    || nowMs - withinMs < brokersSinceMs.getOrDefault(node, Long.MIN_VALUE))
         .collect(Collectors.toUnmodifiableSet());
   }
 
@@ -289,6 +298,11 @@ public final class Mirror implements RealmView {
   @Override
   public @Nullable Route route(PartitionId partition) {
     return routes.get(partition);
+  }
+
+  @Override
+  public HistoryHolders holders() {
+    return holders;
   }
 
   @Override
@@ -383,6 +397,9 @@ public final class Mirror implements RealmView {
       noteNewBrokers(update.nodes());
       nodes = update.nodes();
       indexNodes();
+    }
+    if (!update.reports().isEmpty()) {
+      update.reports().forEach(holders::apply);
     }
     if (!update.routes().isEmpty()) {
       reroute(update.routes());

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.HistoryReport;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -105,8 +107,9 @@ public final class Publisher implements AutoCloseable {
       look();
     }
 
-    private void queue(long number, List<Route> changedRoutes) {
-      updates.add(new Update(number, catalog, nodes, changedRoutes, events, postedBatchBytes));
+    private void queue(long number, List<Route> changedRoutes, List<HistoryReport> newReports) {
+      updates.add(
+          new Update(number, catalog, nodes, changedRoutes, newReports, events, postedBatchBytes));
       events = new ArrayList<>(events.size() + events.size() / 2);
     }
   }
@@ -122,6 +125,8 @@ public final class Publisher implements AutoCloseable {
   private CatalogSnapshot catalog;
   private NodesSnapshot nodes;
   private final List<Route> routes = new ArrayList<>();
+  private final List<HistoryReport> reports = new ArrayList<>();
+  private final Consumer<HistoryReport> onReport = this::onReport;
   private Scheduler.Timer nextLook = () -> {};
   private Runnable starvationListener = () -> {};
   private boolean changedForAll;
@@ -137,6 +142,7 @@ public final class Publisher implements AutoCloseable {
     this.catalog = CatalogSnapshot.of(broker.catalog());
     this.nodes = NodesSnapshot.of(broker, Set.of());
     this.routeWatch = broker.watchRoutes(this::onRouteChanged);
+    broker.holders().onReport(onReport);
     broker.onUrgentChange(this::onUrgentChange);
     keepLooking();
   }
@@ -153,7 +159,14 @@ public final class Publisher implements AutoCloseable {
         scheduler,
         toProtocol,
         readRoom,
-        new Update(published, catalog, nodes, List.copyOf(broker.routes()), List.of(), 0),
+        new Update(
+            published,
+            catalog,
+            nodes,
+            List.copyOf(broker.routes()),
+            broker.holders().completeReports(),
+            List.of(),
+            0),
         catchUp -> subscribe(() -> TaskQueue.offer(loop, catchUp)));
   }
 
@@ -165,6 +178,7 @@ public final class Publisher implements AutoCloseable {
   @Override
   public void close() {
     routeWatch.cancel();
+    broker.holders().stopTelling(onReport);
     nextLook.cancel();
     broker.onUrgentChange(() -> {});
   }
@@ -176,6 +190,12 @@ public final class Publisher implements AutoCloseable {
 
   private void onRouteChanged(PartitionId partition) {
     routes.add(requireNonNull(broker.route(partition)));
+    changedForAll = true;
+    publishSoon();
+  }
+
+  private void onReport(HistoryReport report) {
+    reports.add(report);
     changedForAll = true;
     publishSoon();
   }
@@ -228,10 +248,12 @@ public final class Publisher implements AutoCloseable {
     catalog = latest;
     List<Route> changedRoutes = List.copyOf(routes);
     routes.clear();
+    List<HistoryReport> newReports = List.copyOf(reports);
+    reports.clear();
     long number = published + 1;
     for (Subscriber subscriber : subscribers) {
       if (changedForAll || !subscriber.events.isEmpty()) {
-        subscriber.queue(number, changedRoutes);
+        subscriber.queue(number, changedRoutes, newReports);
         toWake.add(subscriber);
       }
     }

@@ -1,13 +1,9 @@
 package dev.baton.kafka.routing;
 
-import static java.util.Comparator.comparing;
-
 import dev.baton.core.api.RealmView;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
-import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * What clients are shown of a partition's members: as many as its topic asked for.
@@ -39,21 +35,5 @@ public final class ReplicationFactor {
   /** How many copies there are, without stand-ins. */
   public static int kept(int asked, int nodes) {
     return Math.min(Math.max(asked, DEFAULT), nodes);
-  }
-
-  /** In the members' order. The leader is the last to be left out, after the members that serve. */
-  public static List<Integer> shownReplicas(
-      int asked, List<Integer> members, int leader, IntPredicate serves) {
-    int count = shown(asked, members.size());
-    if (count == members.size()) {
-      return members;
-    }
-    List<Integer> chosen =
-        members.stream()
-            .sorted(
-                comparing((Integer node) -> node != leader).thenComparing(it -> !serves.test(it)))
-            .limit(count)
-            .toList();
-    return members.stream().filter(chosen::contains).toList();
   }
 }

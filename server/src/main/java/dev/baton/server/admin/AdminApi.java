@@ -48,22 +48,25 @@ public final class AdminApi {
   private final Maintenance maintenance;
   private final Monitor monitor;
   private final Users users;
-  private final Supplier<Optional<String>> whyNotReady;
+  private final Supplier<Optional<String>> whyNotServing;
+  private final Supplier<Optional<String>> whyNotCaughtUp;
 
-  /** {@code whyNotReady} gives nothing while the node serves clients. It runs on the loop too. */
+  /** The node is ready while both suppliers give nothing. They run on the loop too. */
   public AdminApi(
       Executor protocolLoop,
       Operator operator,
       Maintenance maintenance,
       Monitor monitor,
       Users users,
-      Supplier<Optional<String>> whyNotReady) {
+      Supplier<Optional<String>> whyNotServing,
+      Supplier<Optional<String>> whyNotCaughtUp) {
     this.monitor = monitor;
     this.users = users;
     this.protocolLoop = protocolLoop;
     this.operator = operator;
     this.maintenance = maintenance;
-    this.whyNotReady = whyNotReady;
+    this.whyNotServing = whyNotServing;
+    this.whyNotCaughtUp = whyNotCaughtUp;
   }
 
   /** A malformed body is refused here, with an {@link IllegalArgumentException}. */
@@ -112,7 +115,9 @@ public final class AdminApi {
         bound ? this.maintenance.onBehalfOf(asked.sender()) : this.maintenance;
     return switch (route) {
       case HEALTH -> done -> done.accept(Answer.of(Replies.OK));
-      case READY -> done -> done.accept(ifReady(Answer.of(Replies.OK)));
+      case READY ->
+          done ->
+              done.accept(unless(whyNotServing.get().or(whyNotCaughtUp), Answer.of(Replies.OK)));
       case STATUS -> done -> operator.status(status -> done.accept(new Answer(OK, status)));
       case PARTITIONS -> done -> operator.partitions(all -> done.accept(new Answer(OK, all)));
       case MOVE_STATUS -> done -> operator.moveStatus(move -> done.accept(report(move)));
@@ -231,12 +236,13 @@ public final class AdminApi {
 
   /** A node that does not serve may not have heard of a move, so it cannot say there is none. */
   private Answer report(Optional<MoveStatus> move) {
-    return move.isPresent() ? new Answer(OK, move.get()) : ifReady(new Answer(NO_CONTENT, null));
+    return move.isPresent()
+        ? new Answer(OK, move.get())
+        : unless(whyNotServing.get(), new Answer(NO_CONTENT, null));
   }
 
-  private Answer ifReady(Answer answer) {
-    return whyNotReady
-        .get()
+  private static Answer unless(Optional<String> obstacle, Answer answer) {
+    return obstacle
         .map(reason -> new Answer(SERVICE_UNAVAILABLE, new Bodies.Outcome("NOT_READY", reason)))
         .orElse(answer);
   }

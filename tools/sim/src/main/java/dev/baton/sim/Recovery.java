@@ -55,6 +55,7 @@ final class Recovery {
     clients.partitions().forEach(partition -> scenario.write(partition, 1));
     demandThatTheMoveEnds();
     demand("status is clean", this::problem);
+    demand("all are in sync and ready", () -> InSyncSets.flaw(realm, clients.partitions()));
     demandDeliveries();
     clients.partitions().forEach(this::readBackFromEveryMember);
     demandThatAllVerifies();

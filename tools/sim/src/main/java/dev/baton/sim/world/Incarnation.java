@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -230,6 +231,10 @@ public final class Incarnation {
     diskSpaceIsFaked = true;
     realm.witnesses().forEach(Witness::diskLimited);
     run(() -> node.setDiskSpace(new DiskSpace(freeBytes, totalBytes)));
+  }
+
+  public Optional<String> whyNotCaughtUp() {
+    return node.whyNotCaughtUp();
   }
 
   public MetricsSource metricsSource() {

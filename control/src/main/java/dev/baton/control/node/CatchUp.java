@@ -1,0 +1,112 @@
+package dev.baton.control.node;
+
+import dev.baton.core.history.HistoryReports;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.HistoryHolders;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.port.Slices;
+import dev.baton.core.proto.Route;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Finds out when the partitions have made up for this node's restart, so that a rollout may stop
+ * the next node. That is final for the process: later copies are no reason to take its clients.
+ *
+ * <p>It waits only for what the nodes that are up can finish. Waiting for a node that is down, or
+ * for records that nobody has, would hold up the rollout that is to bring them back.
+ */
+final class CatchUp {
+  private static final long LOOK_MS = 250;
+
+  private final Host host;
+  private final NodeDirectory directory;
+  private final HistoryHolders holders;
+  private final HistoryReports reports;
+  private Optional<String> obstacle = Optional.of("the node has yet to hear from its peers");
+  private boolean started;
+
+  CatchUp(Host host, HistoryReports reports) {
+    this.host = host;
+    this.directory = host.directory();
+    this.holders = host.routes().holders();
+    this.reports = reports;
+  }
+
+  void start() {
+    if (!started) {
+      started = true;
+      look();
+    }
+  }
+
+  Optional<String> obstacle() {
+    return obstacle;
+  }
+
+  /** A peer's report follows its routes. */
+  private void look() {
+    if (directory.nodes().stream()
+        .anyMatch(node -> directory.isUp(node.getId()) && !holders.hears(node.getId()))) {
+      host.scheduler().after(LOOK_MS, this::look);
+      return;
+    }
+    var tally = new Tally();
+    Slices.run(
+        host.scheduler(), List.copyOf(host.routes().all()).iterator(), tally::add, tally::end);
+  }
+
+  /** Whether the partition is short of this node's copy, and a member that is up has to fill in. */
+  private boolean missesThisNode(Route route) {
+    int self = host.node();
+    if (!Routes.keepsHistory(route, self)
+        || Routes.isStandby(route, self)
+        || Routes.isStandIn(route, self)
+        || holders.has(route, self)) {
+      return false;
+    }
+    List<Integer> members = Routes.nodes(route.getLeg());
+    return keepers(route).filter(node -> holders.has(route, node)).count() < members.size()
+        && members.stream().anyMatch(node -> directory.isUp(node) && !holders.has(route, node));
+  }
+
+  private boolean canProceed(Route route) {
+    boolean awaitsRenewal =
+        Routes.member(route.getLeg(), host.node()) != null && !holders.isSeated(route, host.node());
+    return Quorum.isReached(route.getLeg(), directory::incarnation)
+        && (awaitsRenewal || keepers(route).anyMatch(node -> mayHaveAll(route, node)));
+  }
+
+  private boolean mayHaveAll(Route route, int node) {
+    return holders.has(route, node) || (directory.isUp(node) && !reports.makesReports(node));
+  }
+
+  private static Stream<Integer> keepers(Route route) {
+    return Stream.concat(Routes.nodes(route.getLeg()).stream(), Routes.formerNodes(route).stream());
+  }
+
+  private final class Tally {
+    private int missing;
+    private int awaited;
+
+    void add(Route route) {
+      if (missesThisNode(route)) {
+        missing++;
+        awaited += canProceed(route) ? 1 : 0;
+      }
+    }
+
+    void end() {
+      obstacle =
+          Optional.of(
+                  awaited + " of its partitions are being copied or catching up after its start")
+              .filter(_ -> awaited > 0);
+      if (missing > 0) {
+        host.scheduler().after(LOOK_MS, CatchUp.this::look);
+      }
+    }
+  }
+}
