@@ -19,6 +19,11 @@ Kafka has a factor for each partition, and Baton one for a topic, on which repai
 
 A move chooses its own nodes. Another order of the same replicas is taken in mid-move, as it copies nothing. Other nodes are refused.
 
+## When it ends
+
+At first any node judged that from its own route, and a cancel was never listed. But only the controller knows whether a plan is still on its way, so a wish is listed until the
+controller notes its end. It [does without a replica that dies](bugs/dead-replica-traps-reassignment.md), unless it adds that one.
+
 ## Answers that had to be true
 
 Only the catalog's leader knows how far its members are, so DescribeQuorum asks it with a barrier. Giving -1 for them would have made Kafka's tool print
