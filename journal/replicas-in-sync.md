@@ -17,8 +17,7 @@ Each node and each client loop keeps a table with an entry for every replica in 
 
 An earlier release makes no reports. Its node counts as in sync in a released leg that names its incarnation, and in a seat that a loan has left it. So it is shown out of sync while a member is down or copying, though it may be whole.
 
-A wrong guess: that a node which wakes from a pause would know of it before it reported. In the simulator it told one peer that it was whole, before its leader's link had reset.
-So a second report to the same incarnation waits 1 s.
+A node that wakes from a pause can reach one peer before it hears from its leader, and would then report itself whole. So a second report to the same incarnation waits 1 s.
 
 ## Which replicas are listed
 
