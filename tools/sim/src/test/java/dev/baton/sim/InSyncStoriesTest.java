@@ -57,11 +57,11 @@ class InSyncStoriesTest extends Stories {
     begin(3, 0);
     Machine paused = follower(0);
     paused.pause();
+    Wires.Mend lateLink = wires.cut(List.of(paused), List.of(leader()));
     scenario.runFor(2_000);
     scenario.clients().padBatches(1_000_000);
     write(40);
     Wires.Mend copying = drop(PeerMessage::hasHistoryRequest);
-    Wires.Mend lateLink = wires.cut(List.of(paused), List.of(leader()));
     paused.resume();
     // Its own answers are old until it has noticed the pause.
     watchFor(500, realm.allBut(List.of(paused)));
