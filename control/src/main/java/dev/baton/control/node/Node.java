@@ -522,6 +522,11 @@ public final class Node {
     }
 
     @Override
+    public void onCaughtUpChanged(Replica replica) {
+      historyRepair.reportState(replica);
+    }
+
+    @Override
     public void onLeading(Replica replica, Leadership leadership) {
       releases.onLeading(replica, leadership);
       earlyCopies.onLeading(replica, leadership);

@@ -145,8 +145,7 @@ public final class HistoryRepair {
       return;
     }
     boolean holed = verifier.firstHole(replica, Map.of()) != null;
-    Progress known = progress.get(replica.id());
-    reports.update(replica, !holed && (known == null || !known.atRiskInACrash));
+    reportState(replica, holed);
     if (!keepsHistory(host, replica)) {
       return;
     }
@@ -207,6 +206,18 @@ public final class HistoryRepair {
         confirm(replica, state, occupy(replica, state));
       }
     }
+  }
+
+  /** Tells all nodes if the replica has become whole, or has ceased to be. */
+  public void reportState(Replica replica) {
+    if (!replica.isDropped()) {
+      reportState(replica, verifier.firstHole(replica, Map.of()) != null);
+    }
+  }
+
+  private void reportState(Replica replica, boolean holed) {
+    Progress known = progress.get(replica.id());
+    reports.update(replica, !holed && (known == null || !known.atRiskInACrash));
   }
 
   /** Checks one chunk, unless it may be being filled. */
@@ -287,7 +298,7 @@ public final class HistoryRepair {
             () -> {
               if (state.atRiskInACrash) {
                 state.atRiskInACrash = false;
-                reconsider(replica);
+                reportState(replica);
               }
               done.run();
             });

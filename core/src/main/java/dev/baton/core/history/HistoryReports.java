@@ -161,11 +161,11 @@ public final class HistoryReports {
     if (host.directory().isUp(node)) {
       withdrawDoubted(0);
       send();
-      tell(node, holders.completeReport(host.node()), true);
+      tell(node, holders.completeReport(host.node()), false);
     }
   }
 
-  /** Only bad news wakes a resting link. */
+  /** Only bad news gets an envelope of its own. */
   private void send() {
     if (unsent.isEmpty()) {
       return;
@@ -188,6 +188,10 @@ public final class HistoryReports {
 
   private void tell(int node, HistoryReport report, boolean urgent) {
     var message = PeerMessage.newBuilder().setHistoryReport(report).build();
-    host.peers().tell(node, List.of(message), urgent);
+    if (urgent) {
+      host.peers().tell(node, List.of(message), true);
+    } else {
+      host.peers().tellWithNext(node, message);
+    }
   }
 }

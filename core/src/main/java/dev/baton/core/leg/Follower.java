@@ -69,7 +69,7 @@ final class Follower {
   void setCaughtUp(boolean latest) {
     if (caughtUp != latest) {
       caughtUp = latest;
-      replica.noteChange();
+      replica.announceCaughtUp();
     }
   }
 

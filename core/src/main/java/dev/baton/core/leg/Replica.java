@@ -203,6 +203,11 @@ public final class Replica {
     replicas.listener().onAdvanced(this);
   }
 
+  /** Unlike a change, it prompts no message of the partition. */
+  void announceCaughtUp() {
+    host.stripes().onLoop(() -> replicas.listener().onCaughtUpChanged(this));
+  }
+
   void drop() {
     dropped = true;
     Prefetcher.forget(this);

@@ -13,5 +13,8 @@ public interface ReplicaListener {
 
   default void onLeading(Replica replica, Leadership leadership) {}
 
+  /** See {@link Replica#hasCaughtUp}. */
+  default void onCaughtUpChanged(Replica replica) {}
+
   default void onDropped(PartitionId partition) {}
 }

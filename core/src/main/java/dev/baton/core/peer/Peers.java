@@ -201,6 +201,14 @@ public final class Peers {
     }
   }
 
+  /** Adds news to the next envelope or heartbeat, so that it costs no packet. */
+  public void tellWithNext(int node, PeerMessage news) {
+    Link link = directory.link(node);
+    if (link != null && link.up) {
+      link.outbox.add(news);
+    }
+  }
+
   /** Tells the peers of a change in this node's state without waiting for a heartbeat. */
   public void announceNodeState() {
     directory.links().stream().filter(Link::isHeard).forEach(this::flushSoon);
