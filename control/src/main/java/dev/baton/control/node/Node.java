@@ -161,7 +161,7 @@ public final class Node {
   private final Releases releases;
   private final HistoryReports historyReports;
   private final HistoryRepair historyRepair;
-  private final CatchUp catchUp;
+  private final RestartWatch restartWatch;
   private final DataFolder folder;
   private final Scrubber scrubber;
   private final Leftovers leftovers;
@@ -228,7 +228,7 @@ public final class Node {
     historyPeers = new HistoryPeers(host, ports.transfers(), pacer, config.heapBytes());
     releases = new Releases(host, calls);
     historyReports = new HistoryReports(host);
-    catchUp = new CatchUp(host, historyReports);
+    restartWatch = new RestartWatch(host, historyReports);
     historyRepair =
         new HistoryRepair(
             host,
@@ -353,7 +353,12 @@ public final class Node {
       services.start();
       var writeWaits = new WriteWaits(host, calls::takeLongestWriteMs, pacer);
       writeWaits.start();
-      probes.onInterval(writeWaits::pace);
+      probes.onInterval(
+          () -> {
+            writeWaits.pace();
+            historyReports.tick();
+            restartWatch.tick();
+          });
       host.peers().start();
     }
   }
@@ -422,7 +427,7 @@ public final class Node {
 
   /** Why the partitions could not yet spare another node, if that is for this node's restart. */
   public Optional<String> whyNotCaughtUp() {
-    return catchUp.obstacle();
+    return restartWatch.obstacle();
   }
 
   public MetricsSource metricsSource() {
@@ -482,7 +487,6 @@ public final class Node {
 
   private void onServing() {
     services.onCatalogCurrent();
-    catchUp.start();
   }
 
   private void onAdvanced(Replica replica) {

@@ -11,12 +11,10 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 
 /**
  * Tells every node which of this node's replicas are whole, and keeps {@link HistoryHolders} up to
@@ -50,15 +48,27 @@ public final class HistoryReports {
   private final SequencedMap<PartitionId, Long> inDoubtSinceMs = new LinkedHashMap<>();
 
   private final Map<Integer, Member> toldIncarnations = new HashMap<>();
-  private final Set<Integer> settling = new HashSet<>();
+  private final Map<Integer, Long> retellAtMs = new LinkedHashMap<>();
   private boolean withdraws;
-  private boolean reviewDue;
 
   public HistoryReports(Host host) {
     this.host = host;
     this.holders = host.routes().holders();
     holders.apply(HistoryHolders.emptyReport(host.self()));
     host.routes().onInformed(this::onInformed);
+  }
+
+  /** To be called several times a second. */
+  public void tick() {
+    long nowMs = host.scheduler().nowMs();
+    withdrawDoubted(MAX_DOUBT_MS);
+    send();
+    for (int node : List.copyOf(retellAtMs.keySet())) {
+      if (retellAtMs.getOrDefault(node, nowMs) <= nowMs) {
+        retellAtMs.remove(node);
+        tellAll(node);
+      }
+    }
   }
 
   public void onReport(Member from, HistoryReport report) {
@@ -95,7 +105,6 @@ public final class HistoryReports {
       set(replica.id(), State.WHOLE);
     } else if (states.get(replica.id()) != State.LACKING) {
       inDoubtSinceMs.putIfAbsent(replica.id(), host.scheduler().nowMs());
-      reviewLater();
     }
   }
 
@@ -107,26 +116,8 @@ public final class HistoryReports {
     inDoubtSinceMs.remove(partition);
     State before = state == State.DROPPED ? states.remove(partition) : states.put(partition, state);
     if (before != state) {
-      if (unsent.isEmpty()) {
-        host.scheduler().after(host.routes().batchDelayMs(), this::send);
-      }
       unsent.put(partition, state);
       withdraws |= before == State.WHOLE && state == State.LACKING;
-    }
-  }
-
-  private void reviewLater() {
-    if (!reviewDue && !inDoubtSinceMs.isEmpty()) {
-      reviewDue = true;
-      long waitedMs = host.scheduler().nowMs() - inDoubtSinceMs.firstEntry().getValue();
-      host.scheduler()
-          .after(
-              Math.max(1, MAX_DOUBT_MS - waitedMs),
-              () -> {
-                reviewDue = false;
-                withdrawDoubted(MAX_DOUBT_MS);
-                reviewLater();
-              });
     }
   }
 
@@ -145,14 +136,8 @@ public final class HistoryReports {
     }
     if (!present.equals(toldIncarnations.put(node, present))) {
       tellAll(node);
-    } else if (settling.add(node)) {
-      host.scheduler()
-          .after(
-              SETTLING_MS,
-              () -> {
-                settling.remove(node);
-                tellAll(node);
-              });
+    } else {
+      retellAtMs.putIfAbsent(node, host.scheduler().nowMs() + SETTLING_MS);
     }
   }
 

@@ -177,13 +177,8 @@ public final class RouteTable {
     }
     List<PeerMessage> news = List.of(message(route));
     concerned(before, route).forEach(node -> peers.tell(node, news, opened));
-    moveAnnouncements.add(route, opened, batchDelayMs());
-  }
-
-  /** How long news for all nodes is collected, if no write waits for it. */
-  public long batchDelayMs() {
     long delayMs = (long) MOVE_DELAY_MS_PER_NODE * directory.nodes().size();
-    return Math.clamp(delayMs, ANNOUNCE_DELAY_MS, MAX_MOVE_DELAY_MS);
+    moveAnnouncements.add(route, opened, Math.clamp(delayMs, ANNOUNCE_DELAY_MS, MAX_MOVE_DELAY_MS));
   }
 
   public void onReset(int node) {

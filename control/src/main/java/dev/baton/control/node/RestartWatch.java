@@ -7,6 +7,7 @@ import dev.baton.core.model.HistoryHolders;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Slices;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import java.util.List;
 import java.util.Optional;
@@ -19,41 +20,37 @@ import java.util.stream.Stream;
  * <p>It waits only for what the nodes that are up can finish. Waiting for a node that is down, or
  * for records that nobody has, would hold up the rollout that is to bring them back.
  */
-final class CatchUp {
-  private static final long LOOK_MS = 250;
+final class RestartWatch {
+  /** A look at 24,000 routes is repeated after about a second. */
+  private static final int ROUTES_PER_MS_OF_REST = 25;
 
   private final Host host;
   private final NodeDirectory directory;
   private final HistoryHolders holders;
   private final HistoryReports reports;
   private Optional<String> obstacle = Optional.of("the node has yet to hear from its peers");
-  private boolean started;
+  private long nextLookMs = Long.MIN_VALUE;
 
-  CatchUp(Host host, HistoryReports reports) {
+  RestartWatch(Host host, HistoryReports reports) {
     this.host = host;
     this.directory = host.directory();
     this.holders = host.routes().holders();
     this.reports = reports;
   }
 
-  void start() {
-    if (!started) {
-      started = true;
-      look();
-    }
-  }
-
   Optional<String> obstacle() {
     return obstacle;
   }
 
-  /** A peer's report follows its routes. */
-  private void look() {
-    if (directory.nodes().stream()
-        .anyMatch(node -> directory.isUp(node.getId()) && !holders.hears(node.getId()))) {
-      host.scheduler().after(LOOK_MS, this::look);
+  /** To be called several times a second. A peer's report follows its routes. */
+  void tick() {
+    if (host.scheduler().nowMs() < nextLookMs
+        || directory.nodeState().getStage() != NodeState.Stage.SERVING
+        || directory.nodes().stream()
+            .anyMatch(node -> directory.isUp(node.getId()) && !holders.hears(node.getId()))) {
       return;
     }
+    nextLookMs = Long.MAX_VALUE;
     var tally = new Tally();
     Slices.run(
         host.scheduler(), List.copyOf(host.routes().all()).iterator(), tally::add, tally::end);
@@ -105,7 +102,7 @@ final class CatchUp {
                   awaited + " of its partitions are being copied or catching up after its start")
               .filter(_ -> awaited > 0);
       if (missing > 0) {
-        host.scheduler().after(LOOK_MS, CatchUp.this::look);
+        nextLookMs = host.scheduler().nowMs() + host.routes().all().size() / ROUTES_PER_MS_OF_REST;
       }
     }
   }
