@@ -37,4 +37,4 @@ so a former holder replaces the member of its own zone. Between clusters whose z
 ## What remains
 
 A follower on a slow link counts as in sync until it is so far behind that it gets a snapshot, which is 32 MiB at most. A survivor of a partition with no leader leaves the set after 5 s.
-Changes are collected for 100 ms, and good news then waits for the link's next envelope, so it costs no packet.
+Changes are collected for 100 ms, and good news then waits until the link next carries something.

@@ -117,7 +117,7 @@ public final class HistoryReports {
     State before = state == State.DROPPED ? states.remove(partition) : states.put(partition, state);
     if (before != state) {
       unsent.put(partition, state);
-      withdraws |= before == State.WHOLE && state == State.LACKING;
+      withdraws |= partition.isData() && before == State.WHOLE && state == State.LACKING;
     }
   }
 
@@ -150,7 +150,7 @@ public final class HistoryReports {
     }
   }
 
-  /** Only bad news gets an envelope of its own. */
+  /** Only bad news for clients gets an envelope of its own. */
   private void send() {
     if (unsent.isEmpty()) {
       return;

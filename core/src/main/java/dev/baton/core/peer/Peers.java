@@ -201,7 +201,7 @@ public final class Peers {
     }
   }
 
-  /** Adds news to the next envelope or heartbeat, so that it costs no packet. */
+  /** Leaves news to wait until the link next carries something, either way. */
   public void tellWithNext(int node, PeerMessage news) {
     Link link = directory.link(node);
     if (link != null && link.up) {
