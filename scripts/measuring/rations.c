@@ -1,15 +1,21 @@
 /* Preloaded into nodes, to give each a smaller machine with no need for root. While a node's folder
  * has a file named ration-cpu or ration-disk, the node may use that many nanoseconds of CPU, or
  * write that many bytes, in a second. A thread that goes beyond sleeps until its use is paid for.
- * The disk has no cache: a write waits, and a sync costs nothing more. */
+ * The disk has no cache: a write waits, and a sync costs nothing more.
+ *
+ * If DISK_ACCOUNT names a file, the disk's account is kept in it. Its first eight bytes then count
+ * what was written, and nodes that name the same file share one disk. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdatomic.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/time.h>
 #include <sys/uio.h>
@@ -25,12 +31,18 @@ enum {
   SLICE_BYTES = 65536, /* A large write takes turns with the others. */
 };
 
-struct ration {
-  atomic_long per_second; /* 0 for no limit. */
+struct account {
+  atomic_long used;
   atomic_long paid_until_ns;
 };
 
-static struct ration cpu, disk;
+struct ration {
+  atomic_long per_second; /* 0 for no limit. */
+  struct account *account;
+};
+
+static struct account own_cpu, own_disk;
+static struct ration cpu = {.account = &own_cpu}, disk = {.account = &own_disk};
 static atomic_long charged_cpu_ns;
 
 static long read_clock(clockid_t clock) {
@@ -40,15 +52,17 @@ static long read_clock(clockid_t clock) {
 }
 
 static void pay(struct ration *ration, long amount) {
+  struct account *account = ration->account;
   long rate = ration->per_second;
+  account->used += amount;
   if (rate == 0) {
     return;
   }
   long earliest = read_clock(CLOCK_MONOTONIC) - SAVED_NS;
-  long before = ration->paid_until_ns, until;
+  long before = account->paid_until_ns, until;
   do {
     until = (before > earliest ? before : earliest) + (long)((double)amount * SECOND_NS / rate);
-  } while (!atomic_compare_exchange_weak(&ration->paid_until_ns, &before, until));
+  } while (!atomic_compare_exchange_weak(&account->paid_until_ns, &before, until));
   if (until > earliest + SAVED_NS) {
     struct timespec end = {until / SECOND_NS, until % SECOND_NS};
     while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &end, NULL) == EINTR) {
@@ -67,7 +81,8 @@ static void pay_for_cpu(int signal) {
 
 static void pay_for_write(int fd, long bytes) {
   struct stat file;
-  if (disk.per_second && fd > STDERR_FILENO && fstat(fd, &file) == 0 && S_ISREG(file.st_mode)) {
+  int counts = disk.per_second || disk.account != &own_disk;
+  if (counts && fd > STDERR_FILENO && fstat(fd, &file) == 0 && S_ISREG(file.st_mode)) {
     for (long left = (bytes + PAGE_BYTES - 1) / PAGE_BYTES * PAGE_BYTES; left > 0; left -= SLICE_BYTES) {
       pay(&disk, left < SLICE_BYTES ? left : SLICE_BYTES);
     }
@@ -116,10 +131,27 @@ static void *follow_rations(void *unused) {
   return unused;
 }
 
+static struct account *open_account(const char *path) {
+  int fd = open(path, O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  void *account = fd < 0 || ftruncate(fd, sizeof(struct account))
+                      ? MAP_FAILED
+                      : mmap(NULL, sizeof(struct account), PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+  if (account == MAP_FAILED) {
+    perror(path);
+    exit(1);
+  }
+  close(fd);
+  return account;
+}
+
 /* The commands that start a node inherit the library too. */
 __attribute__((constructor)) static void start_in_node(void) {
   pthread_t follower;
   if (strcmp(program_invocation_short_name, "java") == 0 && access("node.properties", F_OK) == 0) {
+    const char *account = getenv("DISK_ACCOUNT");
+    if (account) {
+      disk.account = open_account(account);
+    }
     unlink("ration-cpu"); /* A restart ends it, or the JVM would take minutes to start. */
     sigaction(SIGPROF, &(struct sigaction){.sa_handler = pay_for_cpu, .sa_flags = SA_RESTART}, NULL);
     pthread_create(&follower, NULL, follow_rations, NULL);

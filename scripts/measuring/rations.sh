@@ -28,9 +28,14 @@ meter() {
 # use_per_second RESOURCE: of the average old node, since `meter`.
 use_per_second() { calc "($(used "$1") - $metered) / ($EPOCHREALTIME - $metered_at) / $OLD_NODES | ceil"; }
 
-# By all the old nodes: nanoseconds, bytes or packets.
+# By all the old nodes: nanoseconds, bytes or packets. Linux counts no write to memory.
 used() {
   local node
+  if [[ $1 == disk && ${DISK_ACCOUNT:-} ]]; then
+    for node in $(nodes_of old); do (cd "$work/realm/$node" && realpath "$DISK_ACCOUNT"); done |
+      sort -u | xargs -d '\n' -n 1 od -An -N8 -td8 | jq -s add
+    return
+  fi
   for node in $(nodes_of old); do
     case $1 in
       cpu) cut -d')' -f2 "/proc/$(pid_of "$node")/stat" | awk -v hz="$(getconf CLK_TCK)" '{printf "%.0f\n", ($12 + $13) * 1e9 / hz}' ;;
@@ -72,7 +77,7 @@ queue_packets() {
   tc qdisc show dev lo | grep -q htb && return
   tc qdisc add dev lo root handle 1: htb
   for node in $(nodes_of old) $(nodes_of new 2>/dev/null); do
-    address=$(sed -n 's/^kafka.listen=\(.*\):.*/\1/p' "$work/realm/$node/node.properties")
+    address=$(sed -n 's/^kafka.listen=\([0-9.]*\).*/\1/p' "$work/realm/$node/node.properties")
     shape add "$node" "$no_limit"
     tc qdisc add dev lo parent "1:${node#*/}" pfifo limit 1000
     tc filter add dev lo parent 1: protocol ip prio 1 u32 match ip dst "$address" flowid "1:${node#*/}"

@@ -90,6 +90,34 @@ job_upgrade() {
   check_move load
 }
 
+job_outage() {
+  servers_up
+  watched leave_and_return --load counts --commit mixed "$@"
+  check_move load
+}
+
+# The realm is as before when no partition is ailing or moving, and none has been handed over for 5 s.
+leave_and_return() {
+  local before now last=-1 settled
+  before=$(handoffs_of_others)
+  kill_node 1002
+  sleep 8
+  local returned=$EPOCHREALTIME
+  restart_node 1002
+  while now=$(handoffs_of_others) && ((now != last)); do
+    await_status '.moving + .degraded == 0'
+    last=$now settled=$(seconds_since "$returned")
+    sleep 5
+  done
+  echo "As before $settled s after its start, with $((now - before)) handoffs by the other nodes"
+}
+
+handoffs_of_others() {
+  local config
+  for config in "$work"/realm/old/*/node.properties; do [[ $config == */1002/* ]] || admin /metrics "$config"; done |
+    awk '/^baton_events_total{event="sealed"}/ {sum += $NF} END {printf "%d\n", sum}'
+}
+
 job_pending() {
   servers_up spare
   echo "Empty: $(memory_of "$(pid_of old/1001)")"

@@ -28,6 +28,7 @@ import dev.baton.server.admin.Users;
 import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +121,11 @@ public final class AdminClient {
 
   public RealmStatus status() throws AdminException {
     return ask(AdminRoute.STATUS, NO_BODY, RealmStatus.class);
+  }
+
+  /** One node's metrics, in Prometheus's text format. */
+  public String metrics() throws AdminException {
+    return new String(call(AdminRoute.METRICS, NO_BODY).body(), StandardCharsets.UTF_8);
   }
 
   public List<PartitionStatus> partitions() throws AdminException {

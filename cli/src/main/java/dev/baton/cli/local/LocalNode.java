@@ -85,6 +85,11 @@ public record LocalNode(
     }
   }
 
+  /** The admin address that the node's certificate names. */
+  public String advertisedAdmin() throws IOException {
+    return load(folder).getProperty("admin.advertise", admin).strip();
+  }
+
   public Path data() {
     return folder.resolve(DATA);
   }

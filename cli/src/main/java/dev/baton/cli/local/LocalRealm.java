@@ -187,7 +187,7 @@ public final class LocalRealm implements AutoCloseable {
   }
 
   /** The launcher of the build that is running now. */
-  static Path batonCommand() {
+  public static Path batonCommand() {
     String home = System.getProperty("baton.home");
     if (home == null) {
       throw new Failure("baton.home is not set; run Baton through its launcher");

@@ -56,7 +56,7 @@ class FleetIT {
       Program.signal(doomed.process().pid(), "KILL");
       Files.createFile(folder.resolve("stop"));
       sound.awaitSuccess();
-      Files.writeString(folder.resolve("usage"), usage.out() + "host 17");
+      Files.writeString(folder.resolve("usage"), usage.out() + "17 old");
     }
 
     assertThat(

@@ -34,6 +34,7 @@ final class PartitionSummarizer {
 
   private final Host host;
   private final MoveScope scope;
+  private final boolean upgrading;
   private final StatusReport report;
   private final List<Section> sections = new ArrayList<>();
   private final Map<Integer, Integer> placeOfNode = new HashMap<>();
@@ -46,6 +47,7 @@ final class PartitionSummarizer {
   PartitionSummarizer(Host host, CatalogCopy catalog) {
     this.host = host;
     this.scope = new MoveScope(catalog.content().move());
+    this.upgrading = catalog.content().maintenance().isUpgrading();
     this.report = new StatusReport(host, catalog);
     for (Topic topic : catalog.topics()) {
       add(topic.getName(), topic, new PartitionId(topic.getNumber(), 0), topic.getFirstLegsCount());
@@ -122,7 +124,7 @@ final class PartitionSummarizer {
       phases.put(PHASES[i].name().toLowerCase(Locale.ROOT), phaseCounts[i]);
     }
     List<PartitionSummary.Run> runs = sections.stream().map(Section::run).toList();
-    return new PartitionSummary(status, scope.move(), phases, runs, cells.array());
+    return new PartitionSummary(status, scope.move(), upgrading, phases, runs, cells.array());
   }
 
   private static List<Integer> nodeIds(List<RealmStatus.ClusterStatus> clusters) {

@@ -8,13 +8,19 @@ import java.util.Map;
  * Every partition's phase and health, in a form that stays small.
  *
  * @param move the latest move, whose id is zero if there has been none
+ * @param upgrading whether a rolling upgrade runs or has halted
  * @param phases how many partitions of that move are in each phase, in the order of the phases
  * @param topics the users' topics and then the internal partitions, in the order of the cells
  * @param cells two bytes for each partition, high byte first: see {@link #cell}
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record PartitionSummary(
-    RealmStatus status, Move move, Map<String, Integer> phases, List<Run> topics, byte[] cells) {
+    RealmStatus status,
+    Move move,
+    boolean upgrading,
+    Map<String, Integer> phases,
+    List<Run> topics,
+    byte[] cells) {
 
   /** The cells of one topic, by rising index. */
   public record Run(String name, int partitions, boolean internal) {}

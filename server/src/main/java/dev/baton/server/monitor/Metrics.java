@@ -209,6 +209,15 @@ final class Metrics {
         "realm.nodes.slow",
         "Nodes that lead nothing because their peers find them slow",
         status -> nodes(status).stream().filter(node -> !node.slow().isEmpty()).count());
+    status(
+        "realm.clusters",
+        "Clusters that are not retired",
+        status -> status.clusters().stream().filter(cluster -> !cluster.retired()).count());
+    gauge(
+        "upgrade.unfinished",
+        "Whether a rolling upgrade runs or has halted",
+        now -> now.summary().upgrading() ? 1 : 0);
+    gauge("move.id", "The latest move's number, or 0", now -> now.summary().move().getId());
     for (String phase : PHASES) {
       ToDoubleFunction<Reading> count = now -> now.summary().phases().getOrDefault(phase, 0);
       gauge("move.partitions", "Partitions of the latest move", count, "phase", phase);

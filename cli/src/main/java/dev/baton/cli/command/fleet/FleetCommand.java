@@ -43,6 +43,7 @@ import picocli.CommandLine.Parameters;
       FleetCommand.Addresses.class,
       FleetLoadCommands.Load.class,
       FleetLoadCommands.Usage.class,
+      FleetRunCommand.class,
       FleetLoadCommands.Summary.class
     })
 public final class FleetCommand {

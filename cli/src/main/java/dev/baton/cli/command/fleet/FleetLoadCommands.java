@@ -4,20 +4,20 @@ import dev.baton.bench.AdminPorts;
 import dev.baton.bench.BenchCommand;
 import dev.baton.bench.MergeCommand;
 import dev.baton.bench.load.Share;
-import dev.baton.bench.report.HostCounters;
 import dev.baton.bench.report.Report;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.fleet.FleetAdminPorts;
 import dev.baton.cli.fleet.FleetPlan;
-import dev.baton.cli.fleet.HostSample;
-import dev.baton.cli.fleet.NodeUsage;
-import dev.baton.cli.fleet.Sample;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.RealmFolder;
+import dev.baton.cli.timetable.StepRecord;
+import dev.baton.cli.timetable.StepReport;
+import dev.baton.cli.usage.NodeUsage;
+import dev.baton.cli.usage.Recorder;
+import dev.baton.cli.usage.UsageTables;
 import dev.baton.server.AdminAccess;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,19 +98,29 @@ final class FleetLoadCommands {
     @Parameters(index = "0", paramLabel = "DIR", description = "The nodes' folder.")
     Path dir = Path.of("");
 
-    @Option(names = "--every", paramLabel = "TIME", description = "Default: 5s.")
-    Duration interval = Duration.ofSeconds(5);
+    @Option(names = "--every", paramLabel = "TIME", description = "Default: 1s.")
+    Duration interval = Duration.ofSeconds(1);
+
+    @Option(
+        names = "--ca-file",
+        paramLabel = "FILE",
+        description = "Use TLS to the admin ports, and trust these PEM certificates.")
+    @Nullable Path caFile;
 
     @Spec @Nullable CommandSpec command;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      Failure.require(interval.toMillis() > 0, "--every must be at least 1ms");
       PrintWriter out = Objects.requireNonNull(command).commandLine().getOut();
-      List<LocalNode> nodes = RealmFolder.existing(dir).nodes();
-      while (nodes.stream().anyMatch(node -> node.process().isRunning())) {
-        nodes.forEach(node -> Sample.of(node).ifPresent(out::println));
-        HostSample.take(nodes.getFirst().id()).ifPresent(out::println);
-        Thread.sleep(interval);
+      RealmFolder folder = RealmFolder.existing(dir);
+      List<LocalNode> nodes = folder.nodes();
+      AdminAccess access =
+          caFile == null ? folder.access() : AdminAccess.read(folder.secretFile(), caFile);
+      try (var _ = new Recorder(nodes, access, interval, out::println)) {
+        while (nodes.stream().anyMatch(node -> node.process().isRunning())) {
+          Thread.sleep(interval);
+        }
       }
       return ExitCode.OK;
     }
@@ -125,32 +135,38 @@ final class FleetLoadCommands {
         names = "--usage",
         arity = "1..*",
         paramLabel = "FILE",
-        description = "What 'baton fleet usage' printed on each host.")
+        description = "What 'baton fleet usage' or 'baton fleet run' recorded on each host.")
     List<Path> usage = new ArrayList<>();
+
+    @Option(
+        names = "--steps",
+        paramLabel = "FILE",
+        description = "The steps of 'baton fleet run', to report on each by itself.")
+    @Nullable Path stepsFile;
+
+    private List<StepRecord> steps = List.of();
+
+    @Override
+    public Integer call() throws IOException {
+      steps = stepsFile == null ? List.of() : StepRecord.read(stepsFile);
+      int exitCode = super.call();
+      for (StepRecord step : steps) {
+        Failure.require(step.succeeded(), "the step '" + step.name() + "' failed");
+      }
+      return exitCode;
+    }
 
     @Override
     protected String appendix(Report report) throws IOException {
-      List<Sample> samples = new ArrayList<>();
-      List<HostSample> hosts = new ArrayList<>();
-      for (Path file : usage) {
-        String text = Files.readString(file); // A host that died may have left half a line.
-        for (String line : text.substring(0, text.lastIndexOf('\n') + 1).lines().toList()) {
-          if (line.startsWith(HostSample.PREFIX)) {
-            hosts.add(HostSample.parse(line));
-          } else {
-            samples.add(Sample.parse(line));
-          }
-        }
-      }
+      List<NodeUsage> nodes = NodeUsage.read(usage);
       long fromEpochMs = report.timedFromEpochMs();
       long toEpochMs = fromEpochMs + Math.round(report.timedSeconds() * 1e3);
-      List<NodeUsage> nodes = NodeUsage.between(fromEpochMs, toEpochMs, samples);
-      return HostCounters.table(
-              "Hosts of the nodes", HostSample.between(fromEpochMs, toEpochMs, hosts))
-          + "\n"
-          + NodeUsage.table(nodes, report.acknowledgedByNode(), report.timedSeconds())
+      List<NodeUsage> timed = NodeUsage.between(fromEpochMs, toEpochMs, nodes);
+      return UsageTables.byNode(timed, report.acknowledgedByNode(), report.timedSeconds())
           + "\n\n"
-          + NodeUsage.table(nodes);
+          + (steps.isEmpty()
+              ? UsageTables.byCluster(timed)
+              : new StepReport(fromEpochMs, report.timeline(), steps, nodes));
     }
   }
 }

@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /**
  * What a Linux host has counted that makes clients wait and is no broker's doing: since it started,
@@ -16,6 +15,7 @@ import java.util.stream.Collectors;
  *
  * @param millis the time that the counts cover
  * @param ticks of all its cores' time
+ * @param idleTicks those with nothing to run
  * @param stolenTicks those that a virtual machine's host gave to others
  * @param listenOverflows connections that were dropped because an accept queue was full
  */
@@ -23,6 +23,7 @@ public record HostCounters(
     String host,
     long millis,
     long ticks,
+    long idleTicks,
     long stolenTicks,
     long synRetransmits,
     long listenOverflows,
@@ -30,12 +31,15 @@ public record HostCounters(
     long packetsIn,
     long packetsOut) {
   static final Comparator<HostCounters> MOST_STOLEN_FIRST =
-      Comparator.comparingDouble(HostCounters::stolenPercent).reversed();
+      Comparator.comparingDouble(HostCounters::stolenShare).reversed();
+
+  private static final int IDLE_COLUMN = 4;
+  private static final int IO_WAIT_COLUMN = 5;
 
   /** Of the first line of /proc/stat. Guests' time comes after it, and is counted twice. */
   private static final int STEAL_COLUMN = 8;
 
-  private static final String CELLS = "%-26s %7s %12s %13s %11s %15s %16s";
+  private static final String CELLS = "%-26s %7s %7s %12s %13s %11s %15s %16s";
 
   /**
    * Empty where there is no /proc.
@@ -59,6 +63,7 @@ public record HostCounters(
                       * Double.parseDouble(
                           Files.readString(proc.resolve("uptime")).split(" ", -1)[0])),
               Arrays.stream(cpu, 1, STEAL_COLUMN + 1).mapToLong(Long::parseLong).sum(),
+              Long.parseLong(cpu[IDLE_COLUMN]) + Long.parseLong(cpu[IO_WAIT_COLUMN]),
               Long.parseLong(cpu[STEAL_COLUMN]),
               counter(extended, "TCPSynRetrans"),
               counter(extended, "ListenOverflows"),
@@ -70,19 +75,10 @@ public record HostCounters(
     }
   }
 
-  /** One row for each, from the host that lost most of its cores. */
-  public static String table(String heading, List<HostCounters> hosts) {
-    return headings(heading)
-        + "\n"
-        + hosts.stream()
-            .sorted(MOST_STOLEN_FIRST)
-            .map(each -> each.cells() + "\n")
-            .collect(Collectors.joining());
-  }
-
   static String headings(String first) {
     return CELLS.formatted(
         first,
+        "idle",
         "stolen",
         "packets in/s",
         "packets out/s",
@@ -96,6 +92,7 @@ public record HostCounters(
         host,
         millis - earlier.millis,
         ticks - earlier.ticks,
+        idleTicks - earlier.idleTicks,
         stolenTicks - earlier.stolenTicks,
         synRetransmits - earlier.synRetransmits,
         listenOverflows - earlier.listenOverflows,
@@ -104,20 +101,24 @@ public record HostCounters(
         packetsOut - earlier.packetsOut);
   }
 
-  private double stolenPercent() {
-    return 100.0 * stolenTicks / Math.max(1, ticks);
+  private double stolenShare() {
+    return (double) stolenTicks / Math.max(1, ticks);
   }
 
   String cells() {
-    String stolen = String.format(Locale.ROOT, "%.1f%%", stolenPercent());
     return CELLS.formatted(
         "  " + host,
-        stolen,
+        percent(idleTicks),
+        percent(stolenTicks),
         perSecond(packetsIn),
         perSecond(packetsOut),
         retransmits,
         synRetransmits,
         listenOverflows);
+  }
+
+  private String percent(long someTicks) {
+    return String.format(Locale.ROOT, "%.1f%%", 100.0 * someTicks / Math.max(1, ticks));
   }
 
   private long perSecond(long count) {

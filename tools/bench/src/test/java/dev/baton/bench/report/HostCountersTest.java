@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,8 +25,8 @@ class HostCountersTest {
 
     HostCounters counters = HostCounters.read(proc, "1001").orElseThrow();
 
-    assertThat(counters).isEqualTo(new HostCounters("a1/1001", 2_500, 100, 25, 4, 3, 9, 500, 750));
-    assertThat(HostCounters.table("Hosts", List.of(counters)))
-        .containsPattern("a1/1001 +25.0% +200 +300 +9 +4 +3");
+    assertThat(counters)
+        .isEqualTo(new HostCounters("a1/1001", 2_500, 100, 40, 25, 4, 3, 9, 500, 750));
+    assertThat(counters.cells()).containsPattern("a1/1001 +40.0% +25.0% +200 +300 +9 +4 +3");
   }
 }
