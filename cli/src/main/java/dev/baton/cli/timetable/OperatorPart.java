@@ -104,7 +104,7 @@ final class OperatorPart implements Part {
   /** The move is slowed so that every fault meets it. */
   private void moveThroughFaults() throws IOException, InterruptedException, AdminException {
     Duration faults = timetable.faultGap().multipliedBy(Fault.GAPS);
-    long pace = Math.max(1, admin.obtain(AdminClient::status).partitions() / faults.toSeconds());
+    long pace = Math.ceilDiv(admin.obtain(AdminClient::status).partitions(), faults.toSeconds());
     Instant faultsEnd = Instant.now().plus(faults);
     move(List.of("--hold", "--handoffs-per-second", Long.toString(pace)));
     Part.sleepUntil(faultsEnd);
