@@ -39,11 +39,10 @@ final class LoadPart implements Part {
   public void play() throws IOException, InterruptedException, AdminException {
     awaitAllNodes();
     Process load = run.baton(loadCommand()).redirectOutput(run.file("log").toFile()).start();
+    boolean wasWarm;
     try {
       Part.sleepUntil(timetable.begin());
-      Failure.require(
-          Files.exists(run.file("ready")),
-          "the load was not warm at the time of --begin: see " + run.file("log"));
+      wasWarm = Files.exists(run.file("ready"));
       Files.createFile(run.file("start"));
       followCues(load);
     } finally {
@@ -52,6 +51,9 @@ final class LoadPart implements Part {
       load.waitFor();
     }
     Failure.require(load.exitValue() == 0, "the load failed: see " + run.file("log"));
+    // Told only now, as the other hosts go on, and this one's load still counts from when it is
+    // warm.
+    Failure.require(wasWarm, "the load was not warm at the time of --begin");
   }
 
   private void awaitAllNodes() throws AdminException, InterruptedException {

@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ public final class Monitor {
       BooleanSupplier ready) {}
 
   private static final long FRESH_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A summary costs the protocol loop about 1.4 µs a partition, so summaries take 1.4% of it. */
+  private static final long FRESH_NANOS_PER_PARTITION = 100_000;
+
   private static final long SCRAPE_PATIENCE_MS = 2_000;
 
   private final Subject node;
@@ -52,7 +57,10 @@ public final class Monitor {
     this.node = node;
     this.protocolLoop = protocolLoop;
     this.adminLoop = adminLoop;
-    summary = new Shared<>(node.metricsSource()::partitions);
+    summary =
+        new Shared<>(
+            node.metricsSource()::partitions,
+            last -> last.status().partitions() * FRESH_NANOS_PER_PARTITION);
     usage = new Shared<>(node.metricsSource()::usage);
     ownStats = new Shared<>(node.metricsSource()::ownStats);
     allStats = new Shared<>(node.metricsSource()::allStats);
@@ -92,21 +100,31 @@ public final class Monitor {
   /** A question to the protocol loop, whose answer is shared for as long as it is fresh. */
   private final class Shared<T> {
     private final Consumer<Consumer<T>> question;
+    private final ToLongFunction<T> freshNanos;
     private @Nullable CompletableFuture<T> answer;
     private long askedAtNanos;
 
     Shared(Consumer<Consumer<T>> question) {
+      this(question, _ -> FRESH_NANOS);
+    }
+
+    Shared(Consumer<Consumer<T>> question, ToLongFunction<T> freshNanos) {
       this.question = question;
+      this.freshNanos = freshNanos;
     }
 
     CompletableFuture<T> get() {
-      if (answer == null || (answer.isDone() && System.nanoTime() - askedAtNanos > FRESH_NANOS)) {
+      if (answer == null || (answer.isDone() && isStale(answer.join()))) {
         var next = new CompletableFuture<T>();
         protocolLoop.execute(() -> question.accept(next::complete));
         askedAtNanos = System.nanoTime();
         answer = next;
       }
       return answer;
+    }
+
+    private boolean isStale(T last) {
+      return System.nanoTime() - askedAtNanos > Math.max(FRESH_NANOS, freshNanos.applyAsLong(last));
     }
   }
 }
