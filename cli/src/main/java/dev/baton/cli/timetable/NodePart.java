@@ -1,5 +1,6 @@
 package dev.baton.cli.timetable;
 
+import dev.baton.cli.console.Deadline;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.RealmFolder;
@@ -75,7 +76,20 @@ final class NodePart implements Part {
       if (awaitStep(Step.UPGRADE)) {
         restartWhenDue();
       }
+      awaitNoClients();
     }
+  }
+
+  /** The load drains and is checked after the last step, so the caller must not stop nodes yet. */
+  private void awaitNoClients() throws InterruptedException {
+    Deadline limit = Deadline.after(run.timetable().stepLimit());
+    while (nodes.stream().anyMatch(this::mayHaveClients) && !limit.hasPassed()) {
+      Thread.sleep(SAMPLE_INTERVAL);
+    }
+  }
+
+  private boolean mayHaveClients(LocalNode node) {
+    return node.process().isRunning() && !isZero(node, "connections");
   }
 
   private void keep(Sample sample, PrintWriter usage) {
@@ -156,7 +170,7 @@ final class NodePart implements Part {
     while (!isOver()) {
       List<LocalNode> drained =
           own(fleet.target()).stream()
-              .filter(node -> !restarted.contains(node.id()) && leadsNothing(node))
+              .filter(node -> !restarted.contains(node.id()) && isZero(node, "led"))
               .toList();
       try {
         List<UpgradeStatus.Restart> named =
@@ -175,9 +189,9 @@ final class NodePart implements Part {
     }
   }
 
-  private boolean leadsNothing(LocalNode node) {
+  private boolean isZero(LocalNode node, String gauge) {
     Sample sample = latest.get(node.id());
-    return sample != null && sample.values().getOrDefault("led", -1L) == 0;
+    return sample != null && sample.values().getOrDefault(gauge, -1L) == 0;
   }
 
   private Admin ownAdmin() throws IOException {
