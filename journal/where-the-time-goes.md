@@ -24,7 +24,7 @@ Each node was sampled each second: its threads' times from `/proc/PID/task/*/sch
 | Half, 90% and all of the sources led nothing | Never | 246, 249 and 249 s |
 | Half, 90% and all of the targets had their leads | Never | 240, 246 and 261 s |
 | Half, 90% and all of the targets had all history | Never | 247, 248 and over 270 s |
-| A write's p50, p99 and longest | 0.36, 33 and 56 s. Before the disks filled, the longest was 18 s | 0.056, 1.4 and 31 s |
+| A write's p50, p99 and longest | 0.36, 33 and 56 s. Before the disks filled, the longest was 20 s | 0.056, 1.4 and 31 s |
 | Its limit: the linger, two round trips and a sync | About 0.012 s | The same |
 | Mean wait from a write's arrival at the protocol loop | 226 ms | 25 ms |
 | Elections with no fault, in the control and in the move | 807 and 2,854 | 0 and about 800 |
@@ -54,7 +54,7 @@ No source finished early, since handoffs are dealt evenly. So machines have almo
 |---|--:|---|
 | 0 to 20 | 25, rising | The pace starts gently, and `move start` itself took 6 s |
 | 20 to 60 | 210 to 320 | Its best. The full pace would be 720 |
-| 60 to 80 | 0 for about 10 s | The gate took clients for stranded. All of them could reach the target |
+| 60 to 80 | 0 for about 10 s | The gate took clients for stranded. Nothing kept them from the target |
 | 80 to 170 | 200, falling to 34 | Not traced. The pace falls while any node is congested or its writes wait |
 | 170 to 200 | 0 | Stranded clients again |
 | 200 to 250 | 25 to 44 | It starts gently again after each stop, and never sped up |
@@ -70,7 +70,7 @@ Elections came in three bursts, at about 25, 95 and 165 s, each with verdicts th
   A tenth showed the same: 27% waiting, 3% asleep. Even a target with 36% of its cores idle waits 24%. Running the loop at a higher priority than the rest could give it up to 40% more time. That has not been tried.
 - The tunnel takes more CPU than the node does, so each packet saved is worth more here than any code on the loop.
 - The store's threads take 0.35 to 0.5 of a core, and a source reads 16 to 23 MB/s from its disk though its memory is free. Neither was traced.
-- **The gate that protects live writes keeps the move from relieving them.** Ninety targets stood 87% idle. Meanwhile elections piled leaders up, from 405 on a node to 868 before the end.
+- **The gate that protects live writes keeps the move from relieving them.** Ninety targets stood 87% idle. Meanwhile elections piled leaders up, from 405 on a node to 580 before the disks filled.
 
 ## A tenth
 
