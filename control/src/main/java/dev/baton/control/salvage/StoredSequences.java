@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.SequencedMap;
@@ -88,20 +89,21 @@ final class StoredSequences {
    * or forgotten. One that says so was lent another by a node, which leaves its bytes as they were.
    */
   void applyTo(DataContent data) {
+    Map<Long, Records> beyond = byOffset.tailMap(data.records().nextOffset());
+    // An idle producer's epoch may be a lent one too.
+    beyond.values().forEach(sent -> data.producers().recall(sent.getProducerId()));
     var epochs = new HashMap<Long, Integer>();
     data.producers().positions().forEach(it -> epochs.put(it.id(), it.epoch()));
-    byOffset
-        .tailMap(data.records().nextOffset())
-        .forEach(
-            (offset, sent) -> {
-              int epoch = sent.getProducerEpoch();
-              if (epoch == 0) {
-                epoch =
-                    epochs.computeIfAbsent(
-                        sent.getProducerId(), _ -> epochOfUnknown(sent, data.producers()));
-              }
-              data.noteStored(sent.toBuilder().setProducerEpoch(epoch).build(), offset);
-            });
+    beyond.forEach(
+        (offset, sent) -> {
+          int epoch = sent.getProducerEpoch();
+          if (epoch == 0) {
+            epoch =
+                epochs.computeIfAbsent(
+                    sent.getProducerId(), _ -> epochOfUnknown(sent, data.producers()));
+          }
+          data.noteStored(sent.toBuilder().setProducerEpoch(epoch).build(), offset);
+        });
   }
 
   /** The first that the log has not forgotten. No epoch is lent in a transaction, or to a rest. */

@@ -289,7 +289,7 @@ public final class ProducerTable {
   }
 
   /** Gives an idle producer its row back. Whatever may make a row calls this first. */
-  void recall(long id) {
+  public void recall(long id) {
     if (idle.isEmpty() || rows.containsKey(id)) {
       return;
     }
@@ -500,7 +500,7 @@ public final class ProducerTable {
 
   Reply forget(ForgetProducers order) {
     leaveLegacyRules();
-    keepsIdle |= order.getKeepsIdle();
+    keepsIdle = order.getKeepsIdle();
     long nowMs = advance(order.getElapsedMs(), 0);
     if (Math.abs(nowMs - weekStartMs) >= WEEK_MS) {
       startWeek(nowMs);
