@@ -1481,7 +1481,8 @@ class RecoveryStoriesTest extends Stories {
     Machine survivor = leader();
     List<Machine> others = scenario.followers(partition);
     depose(overItsOwnTail ? this::cutOffWithATail : this::isolate);
-    write(6);
+    // The survivor would hold a write that was sent to it, and pass it on after the recovery.
+    writeThrough(others.getFirst(), 6);
     List<Batch> all = clients.readFrom(partition, 0);
     // One is left out, as when a snapshot is all that a follower gets of some entries.
     var kept = new ArrayList<>(all);
@@ -1631,6 +1632,16 @@ class RecoveryStoriesTest extends Stories {
   private void write(int batches) {
     for (int i = 0; i < batches; i++) {
       clients.insistOnWrite(partition, check::acknowledged);
+    }
+  }
+
+  private void writeThrough(Machine machine, int batches) {
+    Incarnation via = machine.process();
+    for (int i = 0; i < batches; i++) {
+      var replies = new ArrayList<Reply>();
+      via.run(() -> clients.write(via, partition, check::acknowledged, replies::add));
+      scenario.runUntil("the write is answered", () -> !replies.isEmpty());
+      assertThat(replies.getFirst().getStatus()).isEqualTo(Status.OK);
     }
   }
 
