@@ -190,12 +190,13 @@ class AdoptionRemediesIT {
   }
 
   @Test
-  void aLateTransactionalProducerAndAnOversizedBatchHoldOnlyTheirOwnCuts() throws Exception {
+  void aLateTransactionalProducerAndAnOversizedBatchHoldOnlyTheirOwnTopics() throws Exception {
     kafka.up(
         4,
         "producer.id.expiration.check.interval.ms=500",
         "transaction.state.log.num.partitions=1");
     create(new NewTopic("orders", Map.of(0, List.of(0, 1, PLAIN_BROKER), 1, TestKafka.BROKERS)));
+    create(new NewTopic("plain", Map.of(0, TestKafka.BROKERS)));
     create(new NewTopic("other", 1, (short) 3).configs(Map.of("max.message.bytes", "30000000")));
     try (var producer = producer(Map.of("max.request.size", "30000000"))) {
       producer.send(new ProducerRecord<>("other", "x".repeat(20_000_000))).get();
@@ -222,7 +223,9 @@ class AdoptionRemediesIT {
       awaitStatus("transactional producer 'payments'");
       awaitStatus("batch at offset 0 has 20000");
       Program.await("one is cut", () -> both.ledByBaton() > 0);
-      assertThat(kafka.partition(0, FIRST).leaderId()).isIn(TestKafka.BROKERS);
+      assertThat(kafka.partition(0, new TopicPartition("plain", 0)).leaderId())
+          .isNotIn(TestKafka.BROKERS);
+      assertThat(both.ledByBaton()).isOne();
     }
 
     configure(
