@@ -48,7 +48,7 @@ Acknowledgements took up to 3.4 s, and 4.6 s in kafka-go and 6.6 s in librdkafka
 | Client | What it met |
 |---|---|
 | Producers without idempotence | Up to 14 repeats and 22 reorderings in about 3,400 messages. Kafka refuses a write that it has stored, if the election comes before the acknowledgement |
-| kafkajs with idempotence | One of two reported success for 4 messages that were not stored, which is [its known flaw in retries](../docs/clients.md#what-to-know-of-each-client) |
+| kafkajs with idempotence | One of two reported success for 4 messages that were not stored, which [has been fixed since](bugs/kafkajs-drops-at-a-cut.md) |
 | Sarama 1.45 with idempotence | One send failed on its own assertion. The test now leaves it out |
 | Groups of Java, librdkafka and kafka-python | No rebalance, with either protocol |
 | Groups of kafkajs, Sarama and kafka-go | They rejoined, and kafkajs's waited up to 10 s |

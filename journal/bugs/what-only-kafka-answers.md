@@ -1,8 +1,8 @@
 # What an adoption cannot prevent, as only Kafka answers
 
-**Open. Found by** `scripts/clients adoption`, and a model's reading of the design.
+**Partly open. Found by** `scripts/clients adoption`, and a model's reading of the design.
 
-## A cut drops, repeats and reorders
+## A cut repeats and reorders
 
 A cut is an election, and Kafka's old leader refuses the next write of every producer. The control restarted Kafka 4.4's three brokers twice, on starved cores, and moved nothing:
 
@@ -18,7 +18,6 @@ Its table does not count reorderings.
 
 | Harm | Why no node can prevent it |
 |---|---|
-| kafkajs drops a message | Its retry partitions the messages again, and skips the brokers that have answered. If one of Kafka's refuses and another accepts, the message is dropped before any node has seen it |
 | A batch is stored twice | The old leader's tail has acknowledged `acks=1` batches, and refused ones that will come again. The log does not say which. Dropping the tail loses the first kind, and dropping equal batches loses true repeats |
 | Batches change places | Kafka refuses one, and the producer sends its next to Baton first. Nothing in that batch shows a predecessor |
 
@@ -34,8 +33,7 @@ kafkajs sent four messages in each call, one of them without a key. librdkafka w
 | The same, while a follower holds back every acknowledgement | 3,708 | 0 | 320 | 138 | 12 |
 | All in one request, just as the only kafkajs producer has had its answer | 560 | 0 | 26 | 210 | 18 |
 
-So no timing prevents repeats and reorderings. **But cutting a topic's partitions together may prevent most drops**, as the retry then finds only brokers that have not answered.
-That is left to build. It would not cover a send to several topics, a `--share`, or a cut that outlasts the 0.5 s for which Baton holds a write, and [100 cuts at once](../adopting-kafka.md#the-pace-of-cuts) have stalled writes for 7 s.
+So no timing prevents repeats and reorderings. But one request for a whole topic prevented the drops, and [that is how cuts now go](kafkajs-drops-at-a-cut.md).
 
 ## A retired broker takes a change
 

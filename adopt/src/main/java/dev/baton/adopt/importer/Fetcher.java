@@ -3,6 +3,7 @@ package dev.baton.adopt.importer;
 import dev.baton.adopt.importer.KafkaSource.Batches;
 import dev.baton.adopt.importer.KafkaSource.Fetched;
 import dev.baton.adopt.importer.KafkaSource.Role;
+import dev.baton.adopt.importer.KafkaSource.Wanted;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -79,20 +80,29 @@ final class Fetcher {
     boolean gotAny = false;
     boolean hasMore = false;
     for (int i = 0; i < reads.size(); i++) {
-      if (answers.get(i) instanceof Batches got && !got.batches().isEmpty()) {
-        partitions.addLast(asking.get(i));
-        gotAny = true;
-        hasMore |=
-            got.batches().getLast().getBaseOffset() + got.batches().getLast().getCount()
-                < got.highWatermark();
+      if (answers.get(i) instanceof Batches got) {
+        if (!got.batches().isEmpty()) {
+          partitions.addLast(asking.get(i));
+          gotAny = true;
+        }
+        hasMore |= leavesSome(reads.get(i).wanted(), got);
       }
       reads.get(i).done().accept(answers.get(i));
     }
-    if (hasMore || (gotAny && source.role() == Role.FOLLOWER)) {
+    if (gotAny && (hasMore || source.role() == Role.FOLLOWER)) {
       fetch();
     } else {
       context.scheduler.after(
           source.role() == Role.FOLLOWER ? REFUSED_PAUSE_MS : CONSUMER_PAUSE_MS, this::fetch);
     }
+  }
+
+  /** Once an answer has reached the broker's {@code fetch.max.bytes}, partitions get nothing. */
+  static boolean leavesSome(Wanted wanted, Batches got) {
+    long reached =
+        got.batches().isEmpty()
+            ? wanted.offset()
+            : got.batches().getLast().getBaseOffset() + got.batches().getLast().getCount();
+    return reached < got.highWatermark();
   }
 }
