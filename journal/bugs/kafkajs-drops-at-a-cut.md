@@ -21,7 +21,7 @@ Twelve producers of kafkajs 2.2 sent four messages in each call to four topics, 
 **Wrong guesses.** That cutting together would be enough. And that hundreds of partitions at once would stall writes, as [an earlier trial](../adopting-kafka.md#the-pace-of-cuts) had. A producer now meets one stall, and not one for each partition.
 
 **Cost.** One stuck partition holds back its topic. A large topic exceeds the move's rate for a moment. While Baton moved leaders within a topic of 600, its other partitions waited 10 s as followers, and began again.
-A keyless, idempotent send that used to be dropped now fails. Repeats remain: 80 to 196 in these runs, against 250 and 429 before.
+A keyless, idempotent send that used to be dropped now fails. Repeats remain: 80 to 211 in these runs, against 250 and 429 before.
 
 **What remains,** by reading. A topic is still split by `--share`, of which the plan warns; beyond 1,000 partitions; when a fault or a pause cancels a part of its cut; and when one partition's replicas on Kafka are 1.5 s late on the way back.
 A `sendBatch` to several topics, or a keyless send that is refused twice on one side, can also be dropped. Kafka's own restarts do the same.

@@ -56,21 +56,21 @@ active_controller() { jq .leaderId "$work/kafka/0/data/__cluster_metadata-0/quor
 
 # It stays away until Kafka has fenced it, which takes 9 s.
 kafka_process_dies() {
-  await_mid_move
-  kill -KILL "$(<"$work/kafka/$1/pid")"
+  await_mid_move || return
+  kill -KILL "$(<"$work/kafka/$1/pid")" || return
   sleep 12
   taskset -c "$SERVER_CORES" scripts/kafka-local up "$work/kafka" --heap "$HEAP" >/dev/null
 }
 
 # Baton's file names only the one that goes, so nodes must then find a new leader by themselves.
 controller_is_replaced() {
-  taskset -c "$SERVER_CORES" scripts/kafka-local replace "$work/kafka" --heap "$HEAP" >/dev/null
+  taskset -c "$SERVER_CORES" scripts/kafka-local replace "$work/kafka" --heap "$HEAP" >/dev/null || return
   kill -KILL "$(<"$work/kafka/$(active_controller)/pid")"
 }
 
 node_dies() {
-  await_mid_move
-  kill_node 1002
+  await_mid_move || return
+  kill_node 1002 || return
   sleep 3
   restart_node 1002
 }
@@ -78,7 +78,7 @@ node_dies() {
 await_mid_move() {
   local deadline=$((SECONDS + 60))
   until [[ $(admin /v1/move | jq '.held + .released > 0') == true ]]; do
-    ((SECONDS < deadline)) || fail "no partition has moved: $(admin /v1/move | jq -c .stuck)"
+    ((SECONDS < deadline)) || { echo "no partition has moved: $(admin /v1/move | jq -c '[.stuck[].cause]')" && return 1; }
     sleep 0.1
   done
 }
