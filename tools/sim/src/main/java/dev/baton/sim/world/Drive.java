@@ -3,7 +3,9 @@ package dev.baton.sim.world;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.simulated.MemoryDisk;
+import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +16,13 @@ public final class Drive {
   private final Trace trace;
   private final String name;
   private final int leastMicros;
+  private final Queue<Runnable> queue = new ArrayDeque<>();
   private MemoryDisk contents;
   private int maxStallMs;
   private int delayMs;
   private int backgroundDelayMs;
   private int readDelayMs;
   private long microsPerTask;
-  private long busyUntilMicros;
   private boolean failing;
   private boolean corrupt;
   private boolean exhausted;
@@ -62,12 +64,17 @@ public final class Drive {
     readDelayMs = delayMs;
   }
 
-  long readMicros() {
-    return workMicros() + 1_000L * readDelayMs;
+  /** Runs {@code done} once the disk has done a piece of the journal's work. */
+  void work(Runnable done) {
+    submit(0, done);
   }
 
-  long backgroundMicros() {
-    return workMicros() + 1_000L * backgroundDelayMs;
+  void read(Runnable done) {
+    submit(readDelayMs, done);
+  }
+
+  void workInBackground(Runnable done) {
+    submit(backgroundDelayMs, done);
   }
 
   /** The journal's and the store's pieces of work queue for a disk that does only so many. */
@@ -215,11 +222,31 @@ public final class Drive {
     return failing;
   }
 
-  long workMicros() {
+  private void submit(int extraMs, Runnable done) {
     long stallMicros = maxStallMs == 0 ? 0 : dice.spread(100, maxStallMs * 1000);
-    long nowMicros = realm.timeline().nowMicros();
-    busyUntilMicros = Math.max(busyUntilMicros, nowMicros) + microsPerTask;
-    long queueMicros = busyUntilMicros - nowMicros;
-    return dice.between(leastMicros, 2 * leastMicros) + stallMicros + delayMs * 1000L + queueMicros;
+    long micros =
+        dice.between(leastMicros, 2 * leastMicros) + stallMicros + (delayMs + extraMs) * 1000L;
+    if (microsPerTask == 0 && queue.isEmpty()) {
+      realm.timeline().afterMicros(micros, done);
+    } else {
+      queue.add(() -> realm.timeline().afterMicros(micros, done));
+      if (queue.size() == 1) {
+        serveNext();
+      }
+    }
+  }
+
+  /** A task takes its turn at the rate of that moment, so a disk that is healed has no backlog. */
+  private void serveNext() {
+    realm
+        .timeline()
+        .afterMicros(
+            microsPerTask,
+            () -> {
+              queue.remove().run();
+              if (!queue.isEmpty()) {
+                serveNext();
+              }
+            });
   }
 }

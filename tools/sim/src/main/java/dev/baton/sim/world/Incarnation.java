@@ -105,11 +105,10 @@ public final class Incarnation {
 
   private Cleaner newCleaner() {
     Drive drive = machine.drive();
-    Executor worker =
-        task -> realm.timeline().afterMicros(drive.backgroundMicros(), () -> loop.run(task));
+    Executor worker = task -> drive.workInBackground(() -> loop.run(task));
     return realm.speaksKafka()
         ? new CleanerWorker(worker, loop::soon)
-        : machine.cleaner().on(realm.timeline(), drive, loop);
+        : machine.cleaner().on(drive, loop);
   }
 
   /** Opens the machine's disk and replays its journal, in the same steps as the server. */
@@ -123,14 +122,13 @@ public final class Incarnation {
     }
     Hardware.Share share = loop.share();
     Drive drive = machine.drive();
-    Executor diskWork =
-        task -> realm.timeline().afterMicros(drive.workMicros(), () -> loop.run(task));
+    Executor diskWork = task -> drive.work(() -> loop.run(task));
     var host =
         new StorageHost(
             loop::soon,
             diskWork,
-            task -> realm.timeline().afterMicros(drive.backgroundMicros(), () -> loop.run(task)),
-            task -> realm.timeline().afterMicros(drive.readMicros(), () -> loop.run(task)),
+            task -> drive.workInBackground(() -> loop.run(task)),
+            task -> drive.read(() -> loop.run(task)),
             loop::after,
             _ -> {},
             dice.fork(),

@@ -42,8 +42,8 @@ public final class SimulatedCleaner {
   }
 
   /** For one process. A call takes as long as the drive's background work. */
-  Cleaner on(Timeline timeline, Drive drive, Loop loop) {
-    return new Port(task -> timeline.afterMicros(drive.backgroundMicros(), () -> loop.run(task)));
+  Cleaner on(Drive drive, Loop loop) {
+    return new Port(task -> drive.workInBackground(() -> loop.run(task)));
   }
 
   private final class Port implements Cleaner {
