@@ -21,3 +21,4 @@ meanwhile, so it holds one retention of writes, as before. Each node writes a sm
 **What is left.** Scheduled messages are due by the wall clocks, so most clocks that are set forward deliver them early. A disk that only an earlier release has used knows no last time.
 
 **Tests.** `ClockStoriesTest.recordsAgeByTheTrueLengthOfAnOutageInWhichTheClocksAreSetForward`, `recordsAgeByRunningTimeOnceEveryMachineHasBeenOff` and the three after it.
+`CompactionStoriesTest.oneStaysIfTheClocksAreSetForwardWhileEveryMachineIsOff`.

@@ -19,6 +19,8 @@ validates.
 Sarama and kafka-go never commit a record's epoch, and an admin client reads no records. So theirs is dropped whenever the offset lies past it (`soIsThatOfAMemberWhoseLibraryReadsNoEpochs`),
 and always in Sarama's transactions. That costs an optional field between nodes.
 
+**On real nodes,** Java's admin client set groups to 900 with epoch 0, just before and just after all nodes were killed. With 0.8.0 both began at 10, and now at 900. One run each.
+
 **What remains.** A copy that is made within that day keeps its epoch until the group's next commit, if its sender looks like a consumer, as Java's admin client does under a client id of its user's.
 It is byte for byte a position in lost records, which would skip without its epoch. `soIsOneThatIsCopiedJustAfterARestart` is expected to fail. Copies that an earlier release stored keep theirs too.
 Dropping every default epoch of 0 was built and taken back: `KafkaComparisonIT` showed that Kafka gives it back.

@@ -1,6 +1,7 @@
 package dev.baton.sim;
 
 import static dev.baton.core.model.CleanupPolicy.CLEANUP_POLICY;
+import static dev.baton.core.model.CleanupPolicy.DELETE_RETENTION_MS;
 import static dev.baton.core.model.CleanupPolicy.MAX_COMPACTION_LAG_MS;
 import static dev.baton.core.model.CleanupPolicy.MIN_CLEANABLE_DIRTY_RATIO;
 import static dev.baton.core.model.CleanupPolicy.MIN_COMPACTION_LAG_MS;
@@ -118,6 +119,22 @@ class CompactionStoriesTest extends CompactionStories {
     realm.machines().forEach(it -> it.skewWallClock(0));
 
     awaitRecords("b@2");
+  }
+
+  @Test
+  void oneStaysIfTheClocksAreSetForwardWhileEveryMachineIsOff() {
+    begin(3, 0);
+    write("a", "-a", "b");
+    compact(DELETE_RETENTION_MS, 86_400_000);
+    scenario.runUntil("a mark", () -> steps.values().stream().anyMatch(Compact::hasMark));
+    List<String> before = records();
+
+    realm.machines().forEach(Machine::powerOff);
+    realm.machines().forEach(it -> it.skewWallClock(8 * 86_400_000));
+    realm.machines().forEach(Machine::start);
+    scenario.runFor(60_000);
+
+    assertThat(records()).hasSize(2).isEqualTo(before);
   }
 
   @Test
