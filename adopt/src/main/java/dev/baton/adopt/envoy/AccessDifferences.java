@@ -99,8 +99,8 @@ record AccessDifferences(
       ForeignSettings.ofAcl(acl.toBinding(), matchesRanges).ifPresent(wanted::add);
     }
     boolean allowsAll =
-        areConfigsKnown()
-            ? haveLogins && !configs.hasAuthorizer()
+        configs.isKnown() || configs.hasAuthorizer()
+            ? haveLogins && configs.allowsAll()
             : present.equals(Set.copyOf(ALLOW_ALL)) && Collections.disjoint(wanted, ALLOW_ALL);
     return allowsAll ? new LinkedHashSet<>(ALLOW_ALL) : wanted;
   }

@@ -119,7 +119,7 @@ public record KafkaSettings(Map<String, String> properties) {
     for (String address : properties.getOrDefault(key, "").split(",", -1)) {
       String host = Utils.getHost(address.strip());
       if (host == null || host.isEmpty() || !address.strip().matches(".*:[0-9]{1,5}")) {
-        throw new ConfigException(key + " must be a list of HOST:PORT");
+        throw new ConfigException(key + " must be a list of HOST:PORT, without quotes");
       }
       nodes.add(new Node(-1 - nodes.size(), host, Utils.getPort(address.strip())));
     }

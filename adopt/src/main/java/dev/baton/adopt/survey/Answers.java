@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -32,7 +33,7 @@ record Answers<T>(SortedMap<Integer, T> given, SortedMap<Integer, String> missin
                     if (failure == null) {
                       answers.given.put(node.id(), answer);
                     } else {
-                      answers.missing.put(node.id(), why(failure));
+                      answers.missing.put(node.id(), why(failure) + "; " + remedy(failure));
                     }
                   }));
     }
@@ -44,12 +45,15 @@ record Answers<T>(SortedMap<Integer, T> given, SortedMap<Integer, String> missin
     return String.valueOf(Errors.maybeUnwrapException(failure).getMessage());
   }
 
+  private static String remedy(Throwable failure) {
+    return Errors.maybeUnwrapException(failure) instanceof UnsupportedVersionException
+        ? "upgrade it"
+        : "Baton must reach every broker that is up, as a super user";
+  }
+
   Optional<String> firstMissing() {
     return missing.entrySet().stream()
         .findFirst()
-        .map(
-            it ->
-                "Kafka's node %d gave no answer: %s; Baton must reach every broker that is up, as a super user"
-                    .formatted(it.getKey(), it.getValue()));
+        .map(it -> "Kafka's node %d gave no answer: %s".formatted(it.getKey(), it.getValue()));
   }
 }

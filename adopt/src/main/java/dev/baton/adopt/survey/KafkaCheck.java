@@ -37,9 +37,11 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaCheck {
   private static final int PATIENCE_MS = 15_000;
 
-  /** The checks of which only the metadata log, or the controllers, know enough. */
-  private static final Set<String> OF_CONTROLLERS =
-      Set.of("versions", "coordinators", "nodes", "elections", "group configs", "quotas");
+  /** The checks that need the metadata log, and those that need the controllers' configs. */
+  private static final Set<String> OF_LOG =
+      Set.of("versions", "coordinators", "nodes", "group configs", "quotas");
+
+  private static final Set<String> OF_CONTROLLERS = Set.of("elections", "zookeeper");
 
   /** One of the nodes that are to adopt Kafka. The others are taken to have the same listeners. */
   public record OwnNode(int id, OwnListeners listeners) {}
@@ -86,20 +88,28 @@ public final class KafkaCheck {
       hasLog = false;
     }
     KafkaView seen = view;
+    boolean lacksControllers;
     try (var toBrokers = new KafkaLink("check", contact.settings().forBrokers());
         var survey = new KafkaSurvey(() -> seen, contact.settings(), toBrokers)) {
       ServerConfigs configs = survey.configs().join();
       List<KafkaPartition> partitions = partitionsOf(view);
-      if (!hasLog) {
+      lacksControllers = configs.controllers().isEmpty();
+      if (lacksControllers) {
         configs = new ServerConfigs(configs.brokers(), Map.of(-1, Map.of()));
       }
       addObjections(view, configs, partitions);
       addOutcome(examine(survey, partitions));
     }
     if (!hasLog) {
-      checks.removeIf(it -> OF_CONTROLLERS.contains(it.name()));
+      checks.removeIf(it -> OF_LOG.contains(it.name()) || OF_CONTROLLERS.contains(it.name()));
       unchecked.add(
           "Kafka's release, the controllers' ids and configs, groups' configs, quotas and delegation tokens, which need its metadata log.");
+    } else if (lacksControllers) {
+      checks.removeIf(it -> OF_CONTROLLERS.contains(it.name()));
+      refuse(
+          "controllers",
+          "none has given its configs; Baton must reach their registered addresses as a super user, and they register only from metadata.version 3.7");
+      unchecked.add("Unclean elections and a migration from ZooKeeper, which need those configs.");
     }
   }
 

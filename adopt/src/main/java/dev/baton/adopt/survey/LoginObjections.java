@@ -129,12 +129,16 @@ public record LoginObjections(
             !view.image().delegationTokens().isEmpty(),
             "Kafka has delegation tokens, which Baton does not accept; give their holders SCRAM passwords, and expire the tokens");
     if (!configs.hasAuthorizer()) {
-      return ofTokens;
+      return Stream.concat(
+          ofTokens,
+          when(
+              own.haveLogins() && !configs.allowsAll(),
+              "only Kafka's controllers have an authorizer, and Baton enforces ACLs on all requests or none; add ACLs for the clients, and give the brokers the same authorizer.class.name"));
     }
     String everyone = supplied.get(ALLOW_EVERYONE);
     return Stream.of(
             ofTokens,
-            configs.valuesOf("authorizer.class.name").stream()
+            configs.valuesOf(ServerConfigs.AUTHORIZER).stream()
                 .filter(it -> !it.isBlank() && !AUTHORIZERS.contains(it))
                 .map(
                     it ->

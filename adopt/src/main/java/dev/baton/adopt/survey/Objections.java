@@ -11,6 +11,7 @@ import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.admin.ForeignSettings;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.metadata.BrokerRegistration;
 
@@ -30,6 +31,8 @@ public record Objections(
    * With fewer, Kafka would end the reassignment before the cut, which then cannot be cancelled.
    */
   private static final int MIN_NODES = 3;
+
+  private static final String MIGRATION = "zookeeper.metadata.migration.enable";
 
   /** Each stands against every partition. */
   public List<Check> toCluster() {
@@ -58,6 +61,7 @@ public record Objections(
                 view.hasOldCoordinator(),
                 "as at any restart of a broker, Kafka 3 can tell a consumer that reads its offsets just as its group moves that it has none; start no consumer with partitions of its own choice during the release"),
             "Kafka hands its groups over cleanly"),
+        check("zookeeper", unfinishedMigration(), "no migration from ZooKeeper is under way"),
         check("nodes", unfitNodes(), "no id is used on both sides"),
         check(
             "elections",
@@ -162,11 +166,24 @@ public record Objections(
         .flatMap(it -> it);
   }
 
-  private Stream<String> uncleanControllers() {
+  /** Until its last step, Kafka can go back to ZooKeeper, which knows nothing of Baton's nodes. */
+  private Stream<String> unfinishedMigration() {
+    return controllersWith(MIGRATION)
+        .map(
+            id ->
+                "Kafka's controller %d still writes to ZooKeeper; restart it without %s"
+                    .formatted(id, MIGRATION));
+  }
+
+  private Stream<Integer> controllersWith(String flag) {
     return configs.controllers().entrySet().stream()
-        .filter(
-            it -> Boolean.parseBoolean(it.getValue().get(UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG)))
-        .map(it -> unclean("Kafka's controller " + it.getKey()));
+        .filter(it -> Boolean.parseBoolean(it.getValue().get(flag)))
+        .map(Map.Entry::getKey);
+  }
+
+  private Stream<String> uncleanControllers() {
+    return controllersWith(UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG)
+        .map(id -> unclean("Kafka's controller " + id));
   }
 
   private static String unclean(String subject) {

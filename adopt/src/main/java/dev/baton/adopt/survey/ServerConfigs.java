@@ -9,6 +9,7 @@ import dev.baton.kafka.admin.ForeignSettings;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -22,12 +23,21 @@ public record ServerConfigs(
     Map<Integer, Map<String, String>> brokers, Map<Integer, Map<String, String>> controllers) {
   public static final ServerConfigs UNKNOWN = new ServerConfigs(Map.of(), Map.of());
 
+  static final String AUTHORIZER = "authorizer.class.name";
+
   public boolean isKnown() {
     return !brokers.isEmpty() && !controllers.isEmpty();
   }
 
   public boolean hasAuthorizer() {
-    return valuesOf("authorizer.class.name").stream().anyMatch(it -> !it.isBlank());
+    return valuesOf(AUTHORIZER).stream().anyMatch(it -> !it.isBlank());
+  }
+
+  /** Whether Kafka says that it has none. Controllers check the changes that brokers forward. */
+  public boolean allowsAll() {
+    return isKnown()
+        && valuesOf(AUTHORIZER).equals(Set.of(""))
+        && controllers.values().stream().allMatch(it -> it.getOrDefault(AUTHORIZER, "").isBlank());
   }
 
   /** Whether it is a default for topics that can be changed without a restart. */

@@ -235,6 +235,11 @@ class CatalogDifferencesTest {
   void everyoneMayDoAllUntilKafkaHasAnAuthorizer() {
     haveLogins = true;
     offer("PLAIN");
+    sides.brokerConfigs.put("authorizer.class.name", "");
+    sides.controllerConfigs.put("authorizer.class.name", "any");
+    assertThat(next()).isEmpty();
+
+    sides.controllerConfigs.clear();
     assertThat(whileUnknown()).isEmpty();
     changeAccess();
     assertThat(sides.access.acls()).hasSize(4).allMatch(it -> it.getPrincipal().equals("User:*"));

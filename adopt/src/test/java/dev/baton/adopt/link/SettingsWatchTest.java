@@ -11,6 +11,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.security.auth.callback.Callback;
+import javax.security.auth.callback.UnsupportedCallbackException;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
+import org.apache.kafka.common.security.oauthbearer.internals.unsecured.OAuthBearerUnsecuredLoginCallbackHandler;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +103,38 @@ class SettingsWatchTest {
 
     assertThat(watch.poll(publicPart()).orElseThrow().forBrokers())
         .isEqualTo(Map.of("client.id", "ours", "bootstrap.servers", "127.0.0.1:1"));
+  }
+
+  /** Stands for an issuer. Kafka's client makes it, and so needs it public. */
+  public static final class CountedTokens extends OAuthBearerUnsecuredLoginCallbackHandler {
+    static final AtomicInteger FETCHED = new AtomicInteger();
+
+    @Override
+    public void handle(Callback[] callbacks) throws IOException, UnsupportedCallbackException {
+      FETCHED.incrementAndGet();
+      super.handle(callbacks);
+    }
+  }
+
+  /** Links are made on the protocol loop. */
+  @Test
+  void aLinkFetchesNoTokenOfItsOwn() throws IOException {
+    Files.writeString(
+        file(),
+        """
+        bootstrap.servers=127.0.0.1:1
+        security.protocol=SASL_PLAINTEXT
+        sasl.mechanism=OAUTHBEARER
+        sasl.login.callback.handler.class=%s
+        sasl.jaas.config=%s required unsecuredLoginStringClaim_sub=baton;
+        """
+            .formatted(CountedTokens.class.getName(), OAuthBearerLoginModule.class.getName()));
+    KafkaSettings settings = watch.poll(publicPart()).orElseThrow();
+    int fetched = CountedTokens.FETCHED.get();
+
+    new KafkaLink("test", settings.forBrokers()).close();
+
+    assertThat(CountedTokens.FETCHED.get()).isPositive().isEqualTo(fetched);
   }
 
   @Test

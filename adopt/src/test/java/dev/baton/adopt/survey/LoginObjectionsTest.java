@@ -123,6 +123,16 @@ class LoginObjectionsTest {
   }
 
   @Test
+  void loginsNeedNoAuthorizerUnlessTheControllersHaveOne() {
+    configs.put("authorizer.class.name", "");
+    fitTo(SecurityProtocol.SASL_SSL);
+    assertThat(refusals()).isEmpty();
+
+    sides.controllerConfigs.put("authorizer.class.name", "any");
+    assertThat(refusals()).singleElement().asString().contains("only Kafka's controllers");
+  }
+
+  @Test
   void aclsNeedANodeWithLogins() {
     own = Map.of("default", Map.of("protocol", "PLAINTEXT"));
 

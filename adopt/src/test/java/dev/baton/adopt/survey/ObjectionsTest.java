@@ -96,6 +96,12 @@ class ObjectionsTest {
   }
 
   @Test
+  void aMigrationFromZooKeeperMustBeFinished() {
+    sides.controllerConfigs.put("zookeeper.metadata.migration.enable", "true");
+    assertThat(blockers()).contains("controller 0 still writes to ZooKeeper");
+  }
+
+  @Test
   void uncleanElectionsInAControllersFileAreRefused() {
     sides.controllerConfigs.put("unclean.leader.election.enable", "true");
     assertThat(blockers()).contains("controller 0 has unclean.leader.election.enable on");

@@ -19,9 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
-import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -33,6 +31,8 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialUpsertion;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -131,12 +131,18 @@ class AdoptedLoginsIT {
     try (var writer = new CountingWriter(kafka.bootstrap(), PARTITIONS)) {
       both.move("start", "--from", "kafka", "--to", "new", "--hold");
 
-      var scram = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4_096);
-      kafka
-          .admin()
-          .alterUserScramCredentials(List.of(new UserScramCredentialUpsertion("ann", scram, "pw")))
-          .all()
-          .get();
+      var ann =
+          new ScramCredentialUpsertion()
+              .setName("ann")
+              .setMechanism(ScramMechanism.SCRAM_SHA_256.type())
+              .setIterations(4_096)
+              .setSalt(new byte[16])
+              .setSaltedPassword(new byte[32]);
+      // An admin client might ask one of Baton's nodes, which would refuse.
+      try (var broker = new RawClient(kafka.address(0))) {
+        var change = new AlterUserScramCredentialsRequestData().setUpsertions(List.of(ann));
+        assertThat(broker.call(RawClient.Request.of(change, 0)).toString()).contains("errorCode=0");
+      }
       both.move("release", "--accept", "clients");
       realm.baton("retire", "kafka", "--wait");
 
