@@ -99,7 +99,7 @@ record AccessDifferences(
       ForeignSettings.ofAcl(acl.toBinding(), matchesRanges).ifPresent(wanted::add);
     }
     boolean allowsAll =
-        configs.isKnown() || configs.hasAuthorizer()
+        (configs.isKnown() || configs.hasAuthorizer())
             ? haveLogins && configs.allowsAll()
             : present.equals(Set.copyOf(ALLOW_ALL)) && Collections.disjoint(wanted, ALLOW_ALL);
     return allowsAll ? new LinkedHashSet<>(ALLOW_ALL) : wanted;

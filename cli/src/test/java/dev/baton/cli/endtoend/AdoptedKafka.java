@@ -49,6 +49,18 @@ record AdoptedKafka(TestKafka kafka, TestRealm realm) {
     return seen;
   }
 
+  void awaitLeaders(List<String> topics, boolean areBatons) throws Exception {
+    Program.await(
+        "Kafka names the leaders",
+        () ->
+            kafka.admin().describeTopics(topics).allTopicNames().get().values().stream()
+                .flatMap(it -> it.partitions().stream())
+                .allMatch(
+                    it ->
+                        it.leader() != null
+                            && TestKafka.BROKERS.contains(it.leader().id()) != areBatons));
+  }
+
   long ledByBaton() throws IOException {
     return kafka.metadata(0).topics().stream()
         .flatMap(topic -> topic.partitions().stream())

@@ -268,21 +268,7 @@ class AdoptedLoginsIT {
   }
 
   private void awaitLeaders(CountingWriter writer, boolean areBatons) throws Exception {
-    Program.await(
-        "Kafka names the leaders",
-        () ->
-            kafka
-                .admin()
-                .describeTopics(List.of("shop.orders", "shop.open", "shop.secret"))
-                .allTopicNames()
-                .get()
-                .values()
-                .stream()
-                .flatMap(it -> it.partitions().stream())
-                .allMatch(
-                    it ->
-                        it.leader() != null
-                            && TestKafka.BROKERS.contains(it.leader().id()) != areBatons));
+    both.awaitLeaders(List.of("shop.orders", "shop.open", "shop.secret"), areBatons);
     writer.awaitProgress();
   }
 

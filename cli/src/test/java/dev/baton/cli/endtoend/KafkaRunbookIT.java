@@ -101,21 +101,7 @@ class KafkaRunbookIT {
   }
 
   private void assertLedByBaton(CountingWriter writer, boolean isBaton) throws Exception {
-    Program.await(
-        "Kafka names the leaders",
-        () ->
-            kafka
-                .admin()
-                .describeTopics(List.of("shop.orders", "shop.single"))
-                .allTopicNames()
-                .get()
-                .values()
-                .stream()
-                .flatMap(it -> it.partitions().stream())
-                .allMatch(
-                    it ->
-                        it.leader() != null
-                            && TestKafka.BROKERS.contains(it.leader().id()) != isBaton));
+    both.awaitLeaders(List.of("shop.orders", "shop.single"), isBaton);
     writer.awaitProgress();
     System.out.printf("Worst wait: %d ms%n", writer.takeWorstWait().toMillis());
   }
