@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.baton.core.port.Scale;
 import dev.baton.storage.host.StorageHost;
 import dev.baton.storage.host.StorageSettings;
 import java.io.Closeable;
@@ -77,7 +78,8 @@ final class LocalResources implements Closeable {
         delay,
         ms -> LockSupport.parkNanos(MILLISECONDS.toNanos(ms)),
         new SecureRandom(),
-        fatal);
+        fatal,
+        Scale.FULL);
   }
 
   void onJournalSync(LongConsumer nanos) {

@@ -33,6 +33,11 @@ public record Scale(int traffic, int partitions) {
 
   /** For a limit on the traffic of one partition. */
   public int ofOnePartition(int limit) {
-    return Math.ceilDiv(limit, traffic / partitions);
+    return Math.ceilDiv(limit, crowding());
+  }
+
+  /** How many times as many partitions a consumer's connection has, to carry its real rate. */
+  public int crowding() {
+    return traffic / partitions;
   }
 }

@@ -59,7 +59,7 @@ final class WaitingPolls {
 
   void gained(int topic) {
     if (gainedAtMsByTopic.isEmpty()) {
-      scheduler.after(SAME_TOPIC_WAIT_MS, this::hurry);
+      scheduler.after(SAME_TOPIC_WAIT_MS * scheduler.scale().crowding(), this::hurry);
     }
     gainedAtMsByTopic.put(topic, scheduler.nowMs());
   }
@@ -89,7 +89,9 @@ final class WaitingPolls {
     long nowMs = scheduler.nowMs();
     List<LongPoll> polls = byConnection.keySet().stream().flatMap(List::stream).toList();
     long waitMs =
-        Math.max(OTHER_TOPIC_WAIT_MS, 1000L * polls.size() / OTHER_TOPIC_POLLS_PER_SECOND);
+        Math.max(
+            OTHER_TOPIC_WAIT_MS,
+            1000L * polls.size() / scheduler.scale().ofTraffic(OTHER_TOPIC_POLLS_PER_SECOND));
     for (LongPoll poll : polls) {
       if (nowMs - poll.startedAtMs() >= waitMs || readsGainedTopic(poll)) {
         poll.end();
@@ -97,7 +99,7 @@ final class WaitingPolls {
     }
     gainedAtMsByTopic.values().removeIf(gainedAtMs -> nowMs - gainedAtMs >= ARRIVAL_MS);
     if (!gainedAtMsByTopic.isEmpty()) {
-      scheduler.after(SAME_TOPIC_WAIT_MS, this::hurry);
+      scheduler.after(SAME_TOPIC_WAIT_MS * scheduler.scale().crowding(), this::hurry);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.baton.storage.host;
 
+import dev.baton.core.port.Scale;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -32,7 +33,8 @@ public record StorageHost(
     Delay delay,
     LongConsumer sleep,
     RandomGenerator random,
-    Consumer<Throwable> fatal) {
+    Consumer<Throwable> fatal,
+    Scale scale) {
   /** A host whose journal writer never waits. */
   public StorageHost(
       Executor protocolLoop,
@@ -53,7 +55,8 @@ public record StorageHost(
         delay,
         sleep,
         random,
-        fatal);
+        fatal,
+        Scale.FULL);
   }
 
   /** Runs an action later, on any thread. */

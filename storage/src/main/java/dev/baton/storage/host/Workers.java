@@ -2,6 +2,7 @@ package dev.baton.storage.host;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.baton.core.port.Scale;
 import java.io.IOException;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -47,6 +48,10 @@ public final class Workers {
 
   public boolean isJournalStrained() {
     return host.isJournalStrained().getAsBoolean();
+  }
+
+  public Scale scale() {
+    return host.scale();
   }
 
   public void inBackground(Task task) {

@@ -38,12 +38,12 @@ final class MergePace {
 
   /** Rests if it is time to, and returns whether to go on. */
   boolean after(int bytes) throws IOException {
-    bytesInStep += bytes;
+    bytesInStep += (long) bytes * rest.scale().traffic();
     if (bytesInStep < STEP_BYTES) {
       return rest.take(0);
     }
     if (steps++ % STEPS_AT_ONE_RATE == 0) {
-      bytesPerSecond = rate.bytesPerSecond();
+      bytesPerSecond = rate.bytesPerSecond() * rest.scale().partitions();
     }
     bytesInStep -= STEP_BYTES;
     double extra = rest.isJournalStrained() ? STRAINED_BYTES_PER_SECOND : SPARE_BYTES_PER_SECOND;

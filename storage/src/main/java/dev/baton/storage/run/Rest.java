@@ -1,5 +1,6 @@
 package dev.baton.storage.run;
 
+import dev.baton.core.port.Scale;
 import dev.baton.storage.host.Workers;
 
 /** What long work in the background does between its steps, to leave the disk to the journal. */
@@ -12,6 +13,10 @@ public interface Rest {
     return false;
   }
 
+  default Scale scale() {
+    return Scale.FULL;
+  }
+
   static Rest among(Workers workers) {
     return new Rest() {
       @Override
@@ -22,6 +27,11 @@ public interface Rest {
       @Override
       public boolean isJournalStrained() {
         return workers.isJournalStrained();
+      }
+
+      @Override
+      public Scale scale() {
+        return workers.scale();
       }
     };
   }

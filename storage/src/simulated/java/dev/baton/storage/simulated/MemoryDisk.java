@@ -52,6 +52,7 @@ public final class MemoryDisk implements Disk {
     long totalBytes = Long.MAX_VALUE;
     boolean failNextSync;
     boolean hasDirectIo = true;
+    boolean keepsDurableImages = true;
     Births births = Births.NONE;
     long changes;
     long syncedFiles;
@@ -162,6 +163,11 @@ public final class MemoryDisk implements Disk {
     device.hasDirectIo = false;
   }
 
+  /** Files made from now on take half the memory, as each write is durable at once. */
+  public void neverLosePower() {
+    device.keepsDurableImages = false;
+  }
+
   public void keepBirths(Births births) {
     device.births = births;
   }
@@ -226,7 +232,7 @@ public final class MemoryDisk implements Disk {
   @Override
   public DiskFile openOrCreate(String name) throws IOException {
     if (!files.containsKey(name)) {
-      var file = new MemoryFile();
+      var file = device.keepsDurableImages ? new MemoryFile() : MemoryFile.alwaysDurable();
       file.created = device.changes;
       changeNames(names -> names.put(name, file));
     }

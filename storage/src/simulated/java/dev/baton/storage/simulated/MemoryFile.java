@@ -24,6 +24,12 @@ final class MemoryFile {
 
   long written;
 
+  static MemoryFile alwaysDurable() {
+    var file = new MemoryFile();
+    file.durable = file.visible;
+    return file;
+  }
+
   int size() {
     return visible.size;
   }
@@ -106,7 +112,9 @@ final class MemoryFile {
 
   private void change(Change change) {
     visible.apply(change);
-    unsynced.add(change);
+    if (!durable.equals(visible)) {
+      unsynced.add(change);
+    }
   }
 
   private static final class Image {

@@ -32,6 +32,7 @@ public final class Crowd {
   private static final long MAX_BACKOFF_MS = 1_000;
   private static final double JITTER = 0.2;
   private static final int BOOTSTRAP_NODES = 6;
+  private static final int MESSAGES_IN_A_LARGE_BATCH = 16;
   private static final long SWEEP_MS = 1_000;
 
   /** As in the bench, producers join a storm within this time. */
@@ -109,6 +110,15 @@ public final class Crowd {
   public void setRate(double perSecond) {
     messagesPerSecond = perSecond;
     awaitArrival(++rates);
+  }
+
+  /** Writes about so many bytes in that time, in large batches, which are quick to simulate. */
+  public void writeHistory(long bytes, long inMs) {
+    long batches = bytes / SteadyProducer.MEAN_VALUE_BYTES / MESSAGES_IN_A_LARGE_BATCH;
+    for (long i = 0; i < batches; i++) {
+      SteadyProducer producer = producers.get((int) (i % producers.size()));
+      timeline.afterMs(i * inMs / batches, () -> producer.sendBatch(MESSAGES_IN_A_LARGE_BATCH));
+    }
   }
 
   public void storm() {

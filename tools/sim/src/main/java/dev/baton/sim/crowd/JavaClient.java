@@ -55,6 +55,7 @@ final class JavaClient {
   private long refreshAllowedAtMs;
   private int fruitlessRefreshes;
   private long routesVersion;
+  private @Nullable Runnable onStarted;
 
   /** {@code resume} runs whenever something that had to wait may have become possible. */
   JavaClient(Crowd crowd, String name, List<Integer> partitions, int maxInFlight, Runnable resume) {
@@ -80,6 +81,12 @@ final class JavaClient {
           case OFFSET_COMMIT -> 9;
           default -> throw new IllegalArgumentException("no client of a crowd sends " + api);
         };
+  }
+
+  /** Runs the action once the client knows the nodes. */
+  void start(Runnable action) {
+    onStarted = action;
+    refreshMetadata();
   }
 
   Collection<Route> routes() {
@@ -178,6 +185,7 @@ final class JavaClient {
       rebootstrap();
     } else if (answer != null && !answer.brokers().isEmpty()) {
       news = learn(answer);
+      leaveBootstrap();
       refreshWanted = routes.values().stream().anyMatch(it -> !isListed(it.leader));
     }
     fruitlessRefreshes = news ? 0 : fruitlessRefreshes + 1;
@@ -187,6 +195,16 @@ final class JavaClient {
     refreshing = false;
     if (refreshWanted) {
       refreshMetadata();
+    }
+  }
+
+  /** As the bench's clients do. The few bootstrap nodes would otherwise hold all connections. */
+  private void leaveBootstrap() {
+    Runnable started = onStarted;
+    if (started != null) {
+      onStarted = null;
+      List.copyOf(links.values()).forEach(NodeLink::close);
+      started.run();
     }
   }
 

@@ -94,16 +94,20 @@ final class NodeLink {
 
   /** Loses the connection, and with it every request in flight. */
   void drop() {
-    Socket lost = socket;
-    if (lost != null) {
-      socket = null;
+    if (socket != null) {
       long backoffMs = crowd.backoffMs(FIRST_BACKOFF_MS, failures++);
       redialAtMs = timeline.nowMs() + backoffMs;
       timeline.afterMs(backoffMs, client::changed);
-      if (lost.connection != null) {
-        lost.connection.close();
-      }
+      close();
       client.refreshMetadata();
+    }
+  }
+
+  void close() {
+    KafkaConnection open = socket == null ? null : socket.connection;
+    socket = null;
+    if (open != null) {
+      open.close();
     }
   }
 

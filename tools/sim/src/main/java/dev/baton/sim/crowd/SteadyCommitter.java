@@ -31,7 +31,7 @@ final class SteadyCommitter {
   }
 
   void start() {
-    crowd.timeline.afterMs(crowd.dice.nextLong(PERIOD_MS), this::tick);
+    client.start(() -> crowd.timeline.afterMs(crowd.dice.nextLong(PERIOD_MS), this::tick));
   }
 
   private void tick() {

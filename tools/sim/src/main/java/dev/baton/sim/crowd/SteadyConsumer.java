@@ -65,7 +65,7 @@ final class SteadyConsumer {
   }
 
   void start() {
-    client.refreshMetadata();
+    client.start(this::fetchAll);
   }
 
   private void fetchAll() {

@@ -33,6 +33,7 @@ final class SteadyProducer {
   private static final int TIMEOUT_MS = 30_000;
   private static final int MIN_VALUE_BYTES = 200;
   private static final int MAX_VALUE_BYTES = 1_000;
+  static final int MEAN_VALUE_BYTES = (MIN_VALUE_BYTES + MAX_VALUE_BYTES) / 2;
   private static final long NO_ID = -1;
 
   /** As in the bench's storms. */
@@ -55,8 +56,7 @@ final class SteadyProducer {
   }
 
   void start() {
-    client.refreshMetadata();
-    askForId();
+    client.start(this::askForId);
   }
 
   boolean hasId() {
@@ -68,6 +68,15 @@ final class SteadyProducer {
     if (batch.records.size() == 1) {
       crowd.timeline.afterMs(LINGER_MS, this::sendWhatIsDue);
     }
+  }
+
+  void sendBatch(int messages) {
+    Lane lane = crowd.dice.pick(lanes);
+    for (int i = 1; i < messages; i++) {
+      append(lane);
+    }
+    append(lane).isFull = true;
+    sendWhatIsDue();
   }
 
   /** Fills a window, reads no answers, and then loses all of its connections. */

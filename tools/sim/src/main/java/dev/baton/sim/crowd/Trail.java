@@ -15,7 +15,8 @@ public final class Trail {
     WINDOW("window full"),
     CONNECT("connecting"),
     METADATA("no leader known"),
-    BACKOFF("backing off"),
+    /** Backing off, or behind an earlier retry, as those go one at a time. */
+    BACKOFF("waiting to retry"),
     NETWORK("network"),
     /** In the socket, in the port's queues, or waiting for the protocol loop. */
     PORT("not admitted"),

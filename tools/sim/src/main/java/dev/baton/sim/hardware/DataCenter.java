@@ -156,6 +156,10 @@ public final class DataCenter implements Hardware {
     return limited;
   }
 
+  double journalWeight() {
+    return specs.journalWeight();
+  }
+
   void countWrite(long bytes) {
     writtenBytes += bytes;
   }

@@ -166,11 +166,15 @@ final class NodeProcess implements Hardware.Share {
     host.cores.use(micros.total(), micros, done);
   }
 
-  void write(long bytes, Amounts purposes, Runnable done) {
+  void write(long bytes, boolean isJournal, Amounts purposes, Runnable done) {
     if (center.isLimited()) {
       center.countWrite(bytes);
       host.cores.use(
-          Costs.WRITE.of(bytes), purposes, () -> host.disk.use((double) bytes, purposes, done));
+          Costs.WRITE.of(bytes),
+          purposes,
+          () ->
+              host.disk.use(
+                  (double) bytes, isJournal ? center.journalWeight() : 1, purposes, done));
     } else {
       done.run();
     }

@@ -7,6 +7,7 @@ import dev.baton.core.port.Scale;
  *
  * @param cores of a host, beside those that its network takes
  * @param oneDisk whether all nodes share one disk of that rate
+ * @param journalWeight a journal's share of a busy disk, against that of each other thread
  * @param packets of a host, each way. Clients' hosts have as many
  * @param sharedHosts whether each target shares the host of a source, as far as there are any
  * @param linkMegabytes between the clusters, each way. Clients are beside the source
@@ -17,6 +18,7 @@ public record Specs(
     int clientLoops,
     double diskMegabytes,
     boolean oneDisk,
+    double journalWeight,
     double packets,
     boolean sharedHosts,
     int clientHosts,

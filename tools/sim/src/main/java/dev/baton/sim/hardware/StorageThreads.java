@@ -55,6 +55,7 @@ final class StorageThreads {
     this.process = process;
     this.drive = drive;
     this.intake = intake;
+    drive.contents().neverLosePower();
     strain = new JournalStrain(nanos());
   }
 
@@ -71,7 +72,8 @@ final class StorageThreads {
         untimed.delay(),
         ms -> addStep(next -> timeline.afterMs(ms, next)),
         untimed.random(),
-        untimed.fatal());
+        untimed.fatal(),
+        process.scale());
   }
 
   private Executor inTurn(Executor executor) {
@@ -106,10 +108,11 @@ final class StorageThreads {
     frameBytesLeft -= frameBytes;
     long realBytes =
         (bytes - frameBytes) * process.scale().traffic() + (frameBytes > 0 ? REAL_FRAME_BYTES : 0);
+    boolean isJournal = inJournal;
     Amounts purposes = inJournal ? intake.ofJournal() : intake.ofStore();
     for (long left = realBytes; left > 0; left -= SLICE_BYTES) {
       long slice = Math.min(left, SLICE_BYTES);
-      own.add(next -> process.write(slice, purposes, next));
+      own.add(next -> process.write(slice, isJournal, purposes, next));
     }
     if (inJournal) {
       own.add(next -> timeline.afterMicros(SYNC_MICROS, next));

@@ -2,18 +2,22 @@ package dev.baton.sim.hardware;
 
 import dev.baton.sim.world.Timeline;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
-/** Cores or a disk, which the threads that have work for them share equally. */
+/** Cores or a disk, which the threads that have work for them share by weight. */
 final class TimeShared {
   private static final class Job {
     final double work;
+    final double weight;
     final Amounts purposes;
     final Runnable done;
     double left;
 
-    Job(double work, Amounts purposes, Runnable done) {
+    Job(double work, double weight, Amounts purposes, Runnable done) {
       this.work = work;
+      this.weight = weight;
       this.purposes = purposes;
       this.done = done;
       left = work;
@@ -24,9 +28,11 @@ final class TimeShared {
   private final Timeline timeline;
   private final double mostForOne;
   private final List<Job> jobs = new ArrayList<>();
+  private final Comparator<Job> byMicrosLeft = Comparator.comparingDouble(this::microsLeft);
   private double capacity = Double.POSITIVE_INFINITY;
   private long advancedToMicros;
   private long forecasts;
+  private double weights;
 
   /**
    * @param mostForOne the work that one thread can do in a microsecond
@@ -45,46 +51,49 @@ final class TimeShared {
   }
 
   void use(double work, Amounts purposes, Runnable done) {
+    use(work, 1, purposes, done);
+  }
+
+  void use(double work, double weight, Amounts purposes, Runnable done) {
     advance();
-    jobs.add(new Job(work, purposes, done));
+    weights += weight;
+    jobs.add(new Job(work, weight, purposes, done));
     forecast();
   }
 
-  private double speed() {
-    return Math.min(mostForOne, capacity / jobs.size());
+  private double speed(Job job) {
+    return Math.min(mostForOne, capacity * job.weight / weights);
   }
 
   private void advance() {
-    double done = (timeline.nowMicros() - advancedToMicros) * speed();
+    long micros = timeline.nowMicros() - advancedToMicros;
     advancedToMicros = timeline.nowMicros();
     for (Job job : jobs) {
-      job.left -= done;
+      job.left -= micros * speed(job);
     }
   }
 
   private void forecast() {
     long number = ++forecasts;
-    double least = Double.POSITIVE_INFINITY;
-    for (Job job : jobs) {
-      least = Math.min(least, job.left);
-    }
     if (!jobs.isEmpty()) {
-      timeline.afterMicros((long) Math.ceil(Math.max(least, 0) / speed()), () -> finish(number));
+      Job first = Collections.min(jobs, byMicrosLeft);
+      timeline.afterMicros(
+          (long) Math.ceil(Math.max(0, microsLeft(first))), () -> finish(first, number));
     }
   }
 
-  private void finish(long forecast) {
-    if (forecast != forecasts) {
-      return;
+  private double microsLeft(Job job) {
+    return job.left / speed(job);
+  }
+
+  private void finish(Job job, long forecast) {
+    if (forecast == forecasts) {
+      advance();
+      jobs.remove(job);
+      weights -= job.weight;
+      forecast();
+      meter.count(job.purposes, job.work / capacity);
+      job.done.run();
     }
-    advance();
-    Job first = jobs.getFirst();
-    for (Job job : jobs) {
-      first = job.left < first.left ? job : first;
-    }
-    jobs.remove(first);
-    forecast();
-    meter.count(first.purposes, first.work / capacity);
-    first.done.run();
   }
 }

@@ -19,7 +19,6 @@ import java.util.Set;
 final class Disturbances {
   private static final long STORM_MS = 2_000;
   private static final long WEAK_MS = 10_000;
-  private static final double WEAK_SHARE = 0.5;
   private static final long FIRST_KILL_MS = 5_000;
   private static final long BETWEEN_KILLS_MS = 3_000;
 
@@ -66,7 +65,7 @@ final class Disturbances {
     }
     if (options.halvedSeconds > 0) {
       weaken(realm.machines(), options.halvedSeconds * 1_000L, () -> {});
-      begin("all hosts have half", options.halvedSeconds * 1_000L);
+      begin("all hosts are weak", options.halvedSeconds * 1_000L);
     }
     if (options.surgeSeconds > 0) {
       surge(crowd, usualRate);
@@ -130,12 +129,13 @@ final class Disturbances {
     nodes.stream()
         .filter(it -> hosts.contains(center.hostOf(it.id())))
         .forEach(it -> faultyUntilMs.merge(it.id(), timeline.nowMs() + WEAK_MS, Math::max));
-    begin("the hosts of " + weak + " have half", WEAK_MS);
+    begin("the hosts of " + weak + " are weak", WEAK_MS);
     weaken(weak, WEAK_MS, this::weakenInTurn);
   }
 
   private void weaken(List<Machine> nodes, long forMs, Runnable then) {
-    nodes.forEach(it -> center.hostOf(it.id()).ration(Set.copyOf(options.weakIn), WEAK_SHARE));
+    nodes.forEach(
+        it -> center.hostOf(it.id()).ration(Set.copyOf(options.weakIn), options.weakShare));
     after(
         forMs,
         () -> {

@@ -68,6 +68,9 @@ final class LoadOptions {
   @Option(names = "--one-disk", negatable = true, description = "All nodes share one such disk.")
   boolean oneDisk;
 
+  @Option(names = "--journal-weight", paramLabel = "N", description = "On a busy disk, against 1.")
+  double journalWeight = 1;
+
   @Option(names = "--packets", paramLabel = "N", description = "A host's, each way, in a second.")
   double packets = NO_LIMIT;
 
@@ -116,10 +119,7 @@ final class LoadOptions {
   @Option(names = "--away", paramLabel = "S", description = "Until a killed node starts again.")
   int awaySeconds = 4;
 
-  @Option(
-      names = "--weak",
-      paramLabel = "N",
-      description = "Hosts that have half, others each 10 s.")
+  @Option(names = "--weak", paramLabel = "N", description = "Weak hosts, others each 10 s.")
   int weakHosts;
 
   @Option(
@@ -129,7 +129,10 @@ final class LoadOptions {
       description = "What they lack.")
   List<Host.Resource> weakIn = List.of(Host.Resource.values());
 
-  @Option(names = "--halve", paramLabel = "S", description = "For how long all hosts have half.")
+  @Option(names = "--weak-share", paramLabel = "PART", description = "What they have left.")
+  double weakShare = 0.5;
+
+  @Option(names = "--halve", paramLabel = "S", description = "For how long all hosts are weak.")
   int halvedSeconds;
 
   @Option(names = "--surge", paramLabel = "S", description = "For how long the rate is higher.")
@@ -157,7 +160,9 @@ final class LoadOptions {
                 linkMegabits,
                 linkRoundTripMs,
                 seconds,
-                surgeFactor)
+                surgeFactor,
+                journalWeight,
+                weakShare)
             .allMatch(it -> it > 0);
     if (!arePositive || newNodes < (control ? 0 : 1) || warmUpSeconds < Verdicts.WINDOW_SECONDS) {
       throw new IllegalArgumentException(
@@ -180,6 +185,7 @@ final class LoadOptions {
         clientLoops,
         ample ? NO_LIMIT : diskMegabytes,
         oneDisk,
+        journalWeight,
         ample ? NO_LIMIT : packets,
         sharedHosts,
         Math.ceilDiv(producers, PRODUCERS_ON_A_HOST),

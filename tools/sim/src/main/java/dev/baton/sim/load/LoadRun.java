@@ -15,7 +15,6 @@ import dev.baton.sim.hardware.DataCenter;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Realm;
-import dev.baton.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,8 +26,7 @@ import org.apache.kafka.common.TopicPartition;
 final class LoadRun {
   private static final int PARTITIONS_PER_TOPIC = 3;
   private static final long STEP_LIMIT_MS = 120_000;
-  private static final int MESSAGE_BYTES = 600;
-  private static final int HISTORY_SECONDS = 5;
+  private static final long HISTORY_MS = 5_000;
   private static final long SETTLE_MS = 2_000;
   private static final long MOVE_RETRY_MS = 1_000;
 
@@ -107,17 +105,21 @@ final class LoadRun {
   private void createTopics() {
     Incarnation admin = realm.serving().getFirst();
     int count = options.scale().ofPartitions(options.partitions);
+    var sizes = new LinkedHashMap<String, Integer>();
     for (int first = 0; first < count; first += PARTITIONS_PER_TOPIC) {
-      String name = "topic-" + first / PARTITIONS_PER_TOPIC;
-      int size = Math.min(PARTITIONS_PER_TOPIC, count - first);
-      admin.run(() -> admin.broker().topics().create(name, size, -1, Map.of(), _ -> {}));
-      if (!realm
-          .timeline()
-          .runUntil(() -> admin.broker().catalog().topic(name) != null, STEP_LIMIT_MS)) {
-        throw new Violation("Progress (create a topic)", name);
-      }
+      sizes.put("topic-" + sizes.size(), Math.min(PARTITIONS_PER_TOPIC, count - first));
+    }
+    sizes.forEach(
+        (name, size) ->
+            admin.run(() -> admin.broker().topics().create(name, size, -1, Map.of(), _ -> {})));
+    for (var size : sizes.entrySet()) {
+      String name = size.getKey();
+      realm.demand(
+          "create a topic",
+          STEP_LIMIT_MS,
+          () -> admin.broker().catalog().topic(name) == null ? name : null);
       Topic topic = requireNonNull(admin.broker().catalog().topic(name));
-      for (int index = 0; index < size; index++) {
+      for (int index = 0; index < size.getValue(); index++) {
         partitions.put(new PartitionId(topic.getNumber(), index), new TopicPartition(name, index));
       }
     }
@@ -134,10 +136,9 @@ final class LoadRun {
 
   private void writeHistory(Crowd crowd) {
     if (options.historyMegabytes > 0) {
-      crowd.setRate(
-          options.historyMegabytes * 1e6 / MESSAGE_BYTES / options.thinTraffic / HISTORY_SECONDS);
-      realm.timeline().runFor(HISTORY_SECONDS * 1_000L);
-      crowd.setRate(0);
+      crowd.writeHistory(
+          options.scale().ofTraffic(options.historyMegabytes * 1_000_000L), HISTORY_MS);
+      realm.timeline().runFor(HISTORY_MS);
       realm.demand("history is written", STEP_LIMIT_MS, crowd::whatIsLeft);
     }
   }
