@@ -17,10 +17,11 @@ A `FaultSchedule` has three parts.
 Shrinking removes spans of steps, halving their length. Any removal shifts the timing of the rest, so a try counts if it fails in the same way under one of four timings.
 
 With the mutant `release-unverified`, seed 44 took 25 steps. A minute of shrinking left one, which fails under 3 of 4 timings.
+Two real failures, both races with a late append, repeated exactly from their files, but failed under only 1 of 6 timings. One shrank from 21 steps to 3 in 45 s, and was no more robust for it.
 
 ## Limits
 
-- A race with a client's request is not in the steps, and may fail under one timing in hundreds. It needs a story.
+- A race with one message or request is not in the steps, and fails under few timings. Its shrunk schedule shows what its story needs.
 - The disasters of `abandon`, `recover` and `revive` runs follow from the seed, and are not shrunk. Their storms are.
 - A change to the phases of `Simulation` changes what a seed means. A replay notices that only if a listed storm or operator is gone.
 
