@@ -169,7 +169,7 @@ final class Follower {
     boolean continues = damagedIndex == 0 && !declines(append) && takeFacts(append);
     settledIndex = Math.max(settledIndex, append.settledIndex);
     // Facts that were asked for have no round, and may come from a node that is behind too.
-    if (append.round != 0) {
+    if (append.round != 0 && !isOutdated(append)) {
       feeder = from.getNode();
       if (!caughtUp && continues && persistent.commitIndex() >= append.commitIndex) {
         setCaughtUp(true);
@@ -338,6 +338,12 @@ final class Follower {
   }
 
   /** Whether its sender leads some term of the leg that the state shows. */
+  /** From an earlier leg or term, whose sender will feed this replica no more. */
+  private boolean isOutdated(AppendMessage append) {
+    return append.leg < persistent.legNumber()
+        || (isOfOwnLeg(append) && append.term < persistent.term());
+  }
+
   private boolean isOfOwnLeg(AppendMessage append) {
     return append.term != 0 && append.leg == persistent.legNumber();
   }

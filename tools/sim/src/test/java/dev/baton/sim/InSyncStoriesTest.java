@@ -7,6 +7,7 @@ import dev.baton.core.api.Sender;
 import dev.baton.core.model.Assignments;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Append;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
@@ -89,6 +90,24 @@ class InSyncStoriesTest extends Stories {
 
     assertEveryNodeShows(ids(members()), ids(realm.allBut(List.of(dead))));
     assertThat(restarted.process().whyNotCaughtUp()).isEmpty();
+  }
+
+  @Test
+  void aLateAppendOfAnEarlierLegLeavesAnIdleMemberInSync() {
+    begin(3, 3);
+    Append late = Append.newBuilder().setTerm(1).setRound(1).build();
+    var message = PeerMessage.newBuilder().setPartition(partition.packed()).setAppend(late);
+    message.setLeg(route().getLeg().getNumber());
+    changeLeader(Change.HANDOFF);
+    awaitAllInSync();
+    scenario.runFor(30_000);
+
+    wires.slipIn(follower(1), follower(0), message.build());
+    scenario.runFor(6_000);
+    wires.reset(follower(1), follower(1).process().member(), follower(0));
+    scenario.runFor(8_000);
+
+    assertEveryNodeShows(ids(members()), ids(members()));
   }
 
   @Test
