@@ -34,9 +34,11 @@ Three real nodes, with raw writers that retry through a node that must forward. 
 
 **Rejected.** Waiting after every close, which would cost each crash those 10 s. And taking a refused connection for proof, as a proxy that has gone refuses too.
 
-**Cost.** The last row. NAT between nodes, and a peer that runs an earlier release, count as a proxy.
+**Cost.** The last row. NAT between nodes counts as a proxy.
+
+**An earlier release** sends no hash. At first it counted as a proxy too, and its crash in a mixed realm made plain writers wait 10.3 s. Its connection now counts as direct if it came from its advertised host to the listener's advertised address and port (`Ends`).
 
 **What remains.** A transparent proxy that keeps all four of those numbers, closes all of one node's connections and no other's, and hides its admin address as well.
 
 **Tests.** In `PeerTransportTest`, `aConnectionThatIsResetDoesNot` and `aProxysOrderlyCloseIsNotTakenForThePeers`. In `PlainBatchesTest`, `andAcrossACutAtAProxyThatClosesItsConnectionsInOrder`,
-`aCloseIsNoCrashWhileAnotherMemberReachesTheLeader` and `norIsACloseOfAllItsConnectionsIfItMayStillRun`. `LivenessProbeTest` has the question.
+`aCloseIsNoCrashWhileAnotherMemberReachesTheLeader` and `norIsACloseOfAllItsConnectionsIfItMayStillRun`. `LivenessProbeTest` has the verdict on a close.

@@ -22,6 +22,7 @@ import dev.baton.server.net.PacedLoop;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
+import dev.baton.server.peer.Ends;
 import dev.baton.server.peer.LivenessProbe;
 import dev.baton.server.peer.PeerListener;
 import dev.baton.server.peer.PeerNetwork;
@@ -242,7 +243,7 @@ final class RunningNode implements AutoCloseable {
             security.on(Port.PEER),
             node::receive,
             node::stillReceiving,
-            (peer, isDirect) -> connectionLost(node, peer, isDirect),
+            (peer, ends) -> connectionLost(node, peer, ends),
             new TransferServer(loop, transferLoop.next(), node::serve)::adopt);
     awaitBound("peer.listen", peerAddress, listener.bind(peerAddress));
     var subject =
@@ -279,15 +280,11 @@ final class RunningNode implements AutoCloseable {
   }
 
   /** Any close starts a failover, but only one that its own machine has sent shows a crash. */
-  private void connectionLost(Node node, Member peer, boolean isDirect) {
+  private void connectionLost(Node node, Member peer, Ends ends) {
     node.connectionLost(peer);
-    NodeInfo expected = node.expectedPeer(peer.getNode()).orElse(null);
-    if (expected != null && isDirect) {
-      new LivenessProbe(loop, security.on(Port.ADMIN), node.broker().self().getAdminAddress())
-          .ifRunning(expected, () -> loop.guard(() -> node.mayStillRun(peer)));
-    } else if (expected != null) {
-      node.mayStillRun(peer);
-    }
+    var probe = new LivenessProbe(loop, security.on(Port.ADMIN), node.broker().self());
+    Runnable mayRun = () -> loop.guard(() -> node.mayStillRun(peer));
+    node.expectedPeer(peer.getNode()).ifPresent(info -> probe.ifMayRun(info, ends, mayRun));
   }
 
   private Node recover(Recovery recovery) throws IOException {

@@ -84,6 +84,12 @@ public final class FeatureLevel {
   /** A build that supports it says which of its replicas are whole, at any level of the realm. */
   public static final int HISTORY_REPORTS = 11;
 
+  /** A build that supports it tells a peer how it sees the two ends of their connection. */
+  public static final int ADDRESSES_IN_HANDSHAKE = 11;
+
+  /** No node shows its zone to a librdkafka consumer. */
+  public static final int STEADY_RACKS_IN_LIBRDKAFKA = 11;
+
   public static final int LATEST = 11;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

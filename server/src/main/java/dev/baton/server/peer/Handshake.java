@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * to test guesses against. The role keeps a proof from being reflected. On success the handler
  * removes itself and fires {@link Authenticated}. On failure it fires a {@link PeerException}.
  *
- * <p>Releases before 0.9.0 send random bytes in place of the hash, and so never count as direct.
+ * <p>Releases before 0.9.0 send random bytes in place of the hash, so the two never agree.
  */
 final class Handshake extends ByteToMessageDecoder {
   enum Role {

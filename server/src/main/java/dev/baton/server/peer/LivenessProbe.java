@@ -1,5 +1,6 @@
 package dev.baton.server.peer;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.server.net.Address;
 import dev.baton.server.net.Encryption;
@@ -21,29 +22,39 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 
 /**
- * Asks at a peer's admin address whether its process runs. A transparent proxy keeps a connection's
- * addresses and ports, so the {@link Handshake} misses it, and its close looks just like a crash.
+ * Finds out whether a peer may have outlived the close of its connection, as that can be a proxy's.
+ * A transparent proxy keeps the connection's addresses and ports, so a peer that seems to have
+ * closed it itself is asked at its admin address whether it runs.
  */
 public final class LivenessProbe {
   private static final int TIMEOUT_MS = 1_000;
 
   private final EventLoopGroup loop;
   private final Encryption encryption;
-  private final String ownAddress;
+  private final NodeInfo self;
 
-  /** The encryption and the address are those of this node's admin port. */
-  public LivenessProbe(EventLoopGroup loop, Encryption encryption, String ownAddress) {
+  /** The encryption is that of this node's admin port. */
+  public LivenessProbe(EventLoopGroup loop, Encryption encryption, NodeInfo self) {
     this.loop = loop;
     this.encryption = encryption;
-    this.ownAddress = ownAddress;
+    this.self = self;
   }
 
-  /** Runs the action on the loop if the peer answers. */
-  public void ifRunning(NodeInfo peer, Runnable action) {
+  /** Runs the action on the loop, unless the close shows that the peer's process has ended. */
+  public void ifMayRun(NodeInfo peer, Ends ends, Runnable action) {
+    if (!ends.agreed() && peer.getMaxFeatureLevel() >= FeatureLevel.ADDRESSES_IN_HANDSHAKE) {
+      action.run();
+      return;
+    }
     Dialer.LOOKUPS.execute(
         () -> {
           try {
-            if (isItsOwnAddress(peer) && !loop.isShuttingDown()) {
+            if (loop.isShuttingDown()) {
+              return;
+            }
+            if (!ends.agreed() && !ends.areAdvertisedBy(self, peer)) {
+              loop.execute(action);
+            } else if (isItsOwnAddress(peer)) {
               ask(Address.parse(peer.getAdminAddress()), action);
             }
           } catch (UnknownHostException | IllegalArgumentException _) {
@@ -54,7 +65,7 @@ public final class LivenessProbe {
 
   /** A shared address, or another machine's loopback, could get another node's answer. */
   private boolean isItsOwnAddress(NodeInfo peer) throws UnknownHostException {
-    return !peer.getAdminAddress().equals(ownAddress)
+    return !peer.getAdminAddress().equals(self.getAdminAddress())
         && (!isLoopback(peer.getAdminAddress()) || isLoopback(peer.getPeerAddress()));
   }
 

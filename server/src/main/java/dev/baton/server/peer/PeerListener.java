@@ -1,5 +1,7 @@
 package dev.baton.server.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.proto.Member;
 import dev.baton.server.net.Encryption;
@@ -31,8 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class PeerListener {
   /** Hears that a peer's newest connection was closed in order. */
   public interface Closes {
-    /** If it was direct, the peer's own machine has closed it. Otherwise a proxy may have. */
-    void onClosed(Member peer, boolean isDirect);
+    void onClosed(Member peer, Ends ends);
   }
 
   /** Enough for every node of a large realm to dial at once. */
@@ -95,7 +96,7 @@ public final class PeerListener {
     private final long number;
     private final String remoteHost;
     private @Nullable Member sender;
-    private boolean isDirect;
+    private @Nullable Ends ends;
 
     Connection(long number, String remoteHost) {
       this.number = number;
@@ -109,7 +110,12 @@ public final class PeerListener {
         loop.guard(() -> stillReceiving.accept(from));
       } else if (event
           instanceof Handshake.Authenticated(Handshake.Purpose purpose, boolean direct)) {
-        isDirect = direct;
+        Channel channel = context.channel();
+        ends =
+            new Ends(
+                (InetSocketAddress) channel.localAddress(),
+                (InetSocketAddress) channel.remoteAddress(),
+                direct);
         unauthenticated.remove(this);
         if (purpose == Handshake.Purpose.TRANSFERS) {
           context.pipeline().remove(this).remove(FrameDecoder.class);
@@ -135,7 +141,7 @@ public final class PeerListener {
       unauthenticated.remove(this);
       Member lost = sender;
       if (lost != null && newest.remove(lost, this) && !loop.isShuttingDown()) {
-        loop.guard(() -> closes.onClosed(lost, isDirect));
+        loop.guard(() -> closes.onClosed(lost, requireNonNull(ends)));
       }
     }
 

@@ -298,7 +298,7 @@ class PeerTransportTest {
             Encryption.NONE,
             lent -> receive.accept(lent.parse()),
             receiving::add,
-            (peer, isDirect) -> (isDirect ? lost : lostAtProxy).add(peer),
+            (peer, ends) -> (ends.agreed() ? lost : lostAtProxy).add(peer),
             channel -> {
               var _ = channel.close();
             });
