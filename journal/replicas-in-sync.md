@@ -27,7 +27,7 @@ Terraform takes for another replication factor. So a former holder takes the pla
 The leader is always listed, and is in sync only if it has the history. Keeping Kafka's rule that it always is would show a full set with an emptied node at its head.
 
 By their sources, librdkafka and kafkajs only pass the in-sync set on to the application. librdkafka with `client.rack` rejoins when the racks of a partition's replicas change, as Java does,
-so a former holder replaces the member of its own zone. Between clusters whose zones have other names, the racks change up to three times for each partition, where they changed once.
+so a former holder replaces the member of its own zone. Between clusters whose zones have other names, the racks change up to three times for each partition, so [neither is told racks](bugs/move-rebalances-rack-consumers.md).
 
 ## Readiness
 

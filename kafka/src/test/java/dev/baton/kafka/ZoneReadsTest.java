@@ -111,9 +111,11 @@ class ZoneReadsTest extends OnFakeRealm {
     "apache-kafka-java,app,false,true",
     "apache-kafka-java,producer-1,true,true",
     "apache-kafka-java,app-StreamThread-1-producer,true,true",
-    "librdkafka,consumer,true,true"
+    "librdkafka,rdkafka,false,false",
+    "confluent-kafka-python,app,true,false",
+    "kgo,consumer,true,true"
   })
-  void onlyWhatMayBeAJavaConsumerIsToldNoRacks(
+  void onlyWhatMayBeAConsumerThatRejoinsIsToldNoRacks(
       String library, String id, boolean allowsNewTopics, boolean isTold) throws IOException {
     realm.skipMs(2);
     try (var asking = new RawClient(realm.old, id)) {

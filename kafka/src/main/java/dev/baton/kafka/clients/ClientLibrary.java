@@ -37,6 +37,7 @@ import static dev.baton.kafka.clients.ClientLibrary.Trait.READS_ON_WHILE_VALIDAT
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_BEFORE_SENDING;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REJOINS_AT_NEW_RACKS;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.REJOINS_AT_REFRESHED_RACKS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.REJOINS_TO_FOLLOW;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RENUMBERS_IN_FLIGHT;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.RENUMBERS_UNANSWERED_BATCHES;
@@ -98,6 +99,7 @@ public enum ClientLibrary {
       REFRESHES_ON_CLOSE,
       VALIDATES_POSITIONS,
       READS_ON_WHILE_VALIDATING,
+      REJOINS_AT_REFRESHED_RACKS,
       HANGS_IF_VALIDATOR_LEAVES,
       KEEPS_EPOCH_OF_DELETED_TOPIC,
       KEEPS_COORDINATOR,
@@ -267,6 +269,9 @@ public enum ClientLibrary {
 
     /** With {@code client.rack}, its classic group rebalances when a partition's racks change. */
     REJOINS_AT_NEW_RACKS,
+
+    /** The same, at its next periodic refresh. Its producer, and a leader hint, use no rack. */
+    REJOINS_AT_REFRESHED_RACKS,
 
     /** It takes a refused ListOffsets to the new leader, and not to the application. */
     RETRIES_LOOKUPS,

@@ -8,9 +8,10 @@ import dev.baton.kafka.clients.ClientProfile;
 import org.apache.kafka.common.message.MetadataRequestData;
 
 /**
- * Decides who is told the nodes' racks. A classic Java group with {@code client.rack} rebalances
- * whenever the racks of a partition's replicas change, which any handoff can do. So Java consumers
- * are told none, as the protocol allows. They need none to read within their zones.
+ * Decides who is told the nodes' racks. A classic group of Java or librdkafka with {@code
+ * client.rack} rebalances whenever the racks of a partition's replicas change, which any handoff
+ * can do. So their consumers are told none, as the protocol allows. They need none to read within
+ * their zones.
  *
  * <p>All answers to one consumer must agree, on any connection to any node. So the rules go by its
  * settings alone, and wait until no earlier release and no adopted Kafka answers it.
@@ -19,21 +20,31 @@ public final class ShownRacks {
 
   private ShownRacks() {}
 
-  /** An admin client never allows new topics where it asks for partitions. */
+  /** Nothing in librdkafka's request shows whether it is a consumer's. */
   public static boolean areLeftOut(
       ClientProfile client, MetadataRequestData request, Catalog catalog) {
-    boolean asksForTopics = request.topics() == null || !request.topics().isEmpty();
-    return mayBeLeftOut(client, catalog)
-        && asksForTopics
-        && client.produceVersion() < 0
+    if (request.topics() != null && request.topics().isEmpty()) {
+      return false;
+    }
+    return client.has(Trait.REJOINS_AT_REFRESHED_RACKS)
+        ? isSteadyFrom(FeatureLevel.STEADY_RACKS_IN_LIBRDKAFKA, catalog)
+        : mayBeLeftOut(client, catalog) && mayBeJavaConsumer(client, request);
+  }
+
+  /** Whether they are for some Java clients, and this is one of that library. */
+  public static boolean mayBeLeftOut(ClientProfile client, Catalog catalog) {
+    return client.has(Trait.REJOINS_AT_NEW_RACKS)
+        && isSteadyFrom(FeatureLevel.STEADY_RACKS, catalog);
+  }
+
+  /** An admin client never allows new topics where it asks for partitions. */
+  private static boolean mayBeJavaConsumer(ClientProfile client, MetadataRequestData request) {
+    return client.produceVersion() < 0
         && (client.clientId().contains("consumer")
             || (request.allowAutoTopicCreation() && !client.clientId().contains("producer")));
   }
 
-  /** Whether they are for some clients of this one's library. */
-  public static boolean mayBeLeftOut(ClientProfile client, Catalog catalog) {
-    return client.has(Trait.REJOINS_AT_NEW_RACKS)
-        && catalog.featureLevel() >= FeatureLevel.STEADY_RACKS
-        && !Adoptions.isUnderWay(catalog.adoptedKafka());
+  private static boolean isSteadyFrom(int level, Catalog catalog) {
+    return catalog.featureLevel() >= level && !Adoptions.isUnderWay(catalog.adoptedKafka());
   }
 }
