@@ -3,8 +3,10 @@ package dev.baton.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.Sender;
 import dev.baton.core.model.Assignments;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Append;
@@ -54,7 +56,59 @@ class InSyncStoriesTest extends Stories {
   }
 
   @Test
-  void norIsAMemberThatMissedTooMuchInAPause() {
+  void norWhileALossOfPowerWouldUndoItsCopy() {
+    begin(3, 0);
+    Machine emptied = follower(0);
+    emptied.wipe();
+    emptied.drive().slowDownBackground(1_000);
+    emptied.start();
+    scenario.runUntil(
+        "it is out of sync", () -> !inSync(leader().process()).contains(emptied.id()));
+    scenario.runUntil("it is in sync", () -> inSync(leader().process()).contains(emptied.id()));
+
+    emptied.powerOff();
+    drop(PeerMessage::hasHistoryRequest);
+    emptied.start();
+    scenario.runUntil("it serves", () -> realm.serving().size() == 3);
+
+    assertThat(hasAll(emptied.id())).isTrue();
+  }
+
+  @Test
+  void itsLogFolderShowsWhatItLacks() {
+    begin(3, 0);
+    Machine emptied = follower(0);
+    Wires.Mend copying = drop(PeerMessage::hasHistoryRequest);
+    emptied.wipe();
+    emptied.start();
+    scenario.runFor(5_000);
+    assertThat(missingOffsets(emptied)).isEqualTo(end);
+
+    copying.mend();
+    awaitAllInSync();
+    assertThat(missingOffsets(emptied)).isZero();
+  }
+
+  @Test
+  void nodesOfAnEarlierReleaseAreInSyncWithoutReportsAndKeepNoOtherUnready() {
+    start(Layout.roomy(3, 0), 1, it -> it.foundAt(FeatureLevel.HISTORY_REPORTS - 1));
+    write(5);
+    Machine upgraded = follower(0);
+    wires.alter(
+        (from, _, it) -> from != upgraded.id() && it.hasHistoryReport(),
+        it -> it.toBuilder().clearKind().build());
+
+    upgraded.kill();
+    upgraded.install("next", FeatureLevel.LATEST);
+    upgraded.start();
+    scenario.runFor(10_000);
+
+    assertThat(upgraded.process().whyNotCaughtUp()).isEmpty();
+    assertThat(inSync(upgraded.process())).hasSize(3);
+  }
+
+  @Test
+  void aMemberThatMissedTooMuchInAPauseIsNotInSync() {
     begin(3, 0);
     Machine paused = follower(0);
     paused.pause();
@@ -289,6 +343,14 @@ class InSyncStoriesTest extends Stories {
                 .reassign(topic(server), Map.of(0, nodes), it -> replies.addAll(it.values())));
     scenario.runUntil("an answer", () -> !replies.isEmpty());
     assertThat(replies).allMatch(Replies::isOk);
+  }
+
+  private long missingOffsets(Machine machine) {
+    var usage = new ArrayList<DiskUsage>();
+    Incarnation server = machine.process();
+    server.run(() -> server.broker().diskUsage(usage::add));
+    scenario.runUntil("an answer", () -> !usage.isEmpty());
+    return usage.getFirst().partitions().getFirst().missingOffsets();
   }
 
   private boolean isListed() {

@@ -180,14 +180,17 @@ public final class Producer {
     if (status == Status.OK && (lastStored == null || lastStored.madeAtMs <= flight.madeAtMs)) {
       lastStored = flight;
     }
+    boolean isLast = batches.made() - flight.batch.serial() == 1;
     boolean mayHaveIdled =
         reply.getPresumedRetry()
+            && !isLast
             && nowMs() - flight.madeAtMs >= clients.realm().producerLimits().keptMs();
     if (status == Status.OK
         && (!recent || mayHaveIdled)
         && reply.getOffset() == AcknowledgedAppears.NO_OFFSET) {
       // Only a late copy of a request that nobody waits for any more may go without its offset, or
-      // one whose producer may have lost its row since. A port then searches the log.
+      // an earlier batch of a producer that may have lost its row since. A port then searches the
+      // log.
       checks.schedule.acknowledged(flight.batch, flight.parcel.scheduled(), reply.getOffset());
       return;
     }
