@@ -13,18 +13,23 @@ From level 11, a logged-in client's batch carries a hash of its user, and a prod
 under a stand-in id, made from the id and the user (`OwnedIds`). So it does not matter who came first: each user has its own sequences. A transaction's batches belong to the coordinator, so a transactional id can pass between users.
 A client with no login claims nothing and may use any id, so logins can be turned on node by node. A row from before that, or from Kafka, goes to the next user that writes.
 
+**That broke a producer that changes its user**, as when two logins are rotated or the principal rules change. A running librdkafka whose credentials were swapped died of a fatal error.
+Nothing tells its next batch from an impostor's, so both now go on (`RowOwners`). A batch that exactly continues another user's row takes the row over. The former owner's stand-in gets a copy, in which
+batches with that sequence and fingerprint are barred. A late copy from the producer's former self stops at that bar, and a true owner's other records pass it. A stand-in that has stored batches of its own takes no row over.
+
 | Option | Verdict |
 |---|---|
 | The id names its user, or that it is transactional | It has no bits to spare, and the ids that exist would lack them |
 | A lower epoch may take a row back | Built and taken back: a new epoch no longer shut out the old one's late copies |
 | Refuse all but the first user | Ids can be guessed, so the wrong user could come first |
 | Key every row by id and user | Imports and recoveries know only the id, and all producers would start anew when logins are turned on |
-| Copy the row for a second user | A producer could then change its user unharmed, but a late copy from its former self would be stored twice |
+| Copy the row for a second user | A late copy from the producer's former self would be stored twice, and it could not change back |
+| Take the row over at the first call, before the stand-in is tried | A pipelined batch whose sequence an impostor had lined up would overtake the one before it |
 
 **Cost.** With logins, 6 bytes in each entry, 4 in each row, and two more lookups in the table for a batch. A producer whose id was taken sends each batch twice inside the realm.
-One that logs in under a new name in mid-epoch waits 10 s, and gets "perhaps stored". It must start a new epoch, which kafkajs never does.
 
-**What remains.** An id that has no owner while its producer is in mid-epoch can be taken, with that same result: until its first batch after an upgrade, an adoption or a recovery, or once its last batch is forgotten.
+**What remains.** A producer that changes its user just as it starts an epoch goes on as a stand-in, apart from its former self. A copy of that first batch that is still on its way under the old name can be stored too.
+An id that has no owner while its producer is in mid-epoch can be taken. The producer then waits 10 s, gets "perhaps stored" and must start a new epoch. That is possible until its first batch after an upgrade, an adoption or a recovery, or once its last batch is forgotten.
 Another's refused batch that comes first costs the owner a retry for each batch.
 
-**Tests.** In `TransactionFoldTest`, `aPlainBatchWithItsIdDoesNotFenceATransactionalProducer` and the five after it. `ProducerOwnersTest`.
+**Tests.** In `TransactionFoldTest`, `aPlainBatchWithItsIdDoesNotFenceATransactionalProducer` and the five after it. `ProducerOwnersTest` and `RowOwnersTest`.

@@ -35,14 +35,18 @@ class ProducerOwnersTest extends OnSecuredRealm {
   void aProducerWhoseIdAnotherUserHasTakenWritesAsItsOwnStandIn() throws IOException {
     realm.run(() -> realm.old.takenProducerId = 7);
 
-    assertThat(send(batchOf(7)).getProducerId()).isEqualTo(ProducerOwners.standIn(7, OWNER));
+    assertThat(send(batchOf(7)))
+        .returns(ProducerOwners.standIn(7, OWNER), Records::getProducerId)
+        .returns(7L, Records::getStandsFor);
   }
 
   @Test
   void whichNoOtherUserCanName() throws IOException {
     long anns = ProducerOwners.standIn(7, ProducerOwners.of("ann"));
 
-    assertThat(send(batchOf(anns)).getProducerId()).isNotEqualTo(anns);
+    assertThat(send(batchOf(anns)))
+        .doesNotReturn(anns, Records::getProducerId)
+        .returns(false, Records::hasStandsFor);
   }
 
   @Test

@@ -24,6 +24,8 @@ public final class RecordsView {
   public long elapsedMs;
   public int fingerprint;
   public int owner;
+  public boolean hasStandsFor;
+  public long standsFor;
   public int predecessor;
   public boolean anyQuorum;
   public long sentAfterIndex;
@@ -70,6 +72,10 @@ public final class RecordsView {
         case Records.ELAPSED_MS_FIELD_NUMBER -> elapsedMs = in.number();
         case Records.FINGERPRINT_FIELD_NUMBER -> fingerprint = (int) in.number();
         case Records.OWNER_FIELD_NUMBER -> owner = (int) in.number();
+        case Records.STANDS_FOR_FIELD_NUMBER -> {
+          hasStandsFor = true;
+          standsFor = in.number();
+        }
         case Records.PREDECESSOR_FIELD_NUMBER -> predecessor = (int) in.number();
         case Records.ANY_QUORUM_FIELD_NUMBER -> anyQuorum = in.flag();
         case Records.SENT_AFTER_INDEX_FIELD_NUMBER -> sentAfterIndex = in.number();
@@ -102,6 +108,8 @@ public final class RecordsView {
     elapsedMs = Stamp.ABSENT;
     fingerprint = 0;
     owner = 0;
+    hasStandsFor = false;
+    standsFor = 0;
     predecessor = 0;
     anyQuorum = false;
     sentAfterIndex = 0;

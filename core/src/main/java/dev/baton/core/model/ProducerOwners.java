@@ -10,7 +10,8 @@ import java.util.UUID;
  * in each partition an id belongs to the first user that stores a batch with it.
  *
  * <p>That may be the wrong one, as ids can be guessed. So any other user's batches are not refused,
- * but are counted under a stand-in's id that is that user's alone.
+ * but are counted under a stand-in's id that is that user's alone. A batch that continues the id's
+ * sequences takes the id over instead, as its producer may have changed its user.
  *
  * <p>Owners and stand-ins are stored, so neither hash may ever change.
  */

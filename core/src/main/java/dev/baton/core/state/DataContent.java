@@ -289,7 +289,12 @@ public final class DataContent implements Content {
    * committed fact, and a retry is never answered before its original has committed.
    */
   Reply append(
-      RecordsView sent, int featureLevel, int leaderEpoch, boolean answered, BatchSink store) {
+      RecordsView sent,
+      int featureLevel,
+      long index,
+      int leaderEpoch,
+      boolean answered,
+      BatchSink store) {
     long offset = sent.scheduled.isEmpty() ? records.nextOffset() : NO_OFFSET;
     Records.Transactional transactional = sent.transactional;
     Reply outside =
@@ -310,13 +315,16 @@ public final class DataContent implements Content {
       producers.recall(sent.producerId);
       boolean afterLoss = sent.predecessor == Records.Predecessor.LOST_VALUE;
       boolean resumes = afterLoss || sent.predecessor == Records.Predecessor.NONE_VALUE;
-      Reply barred = producers.keepForOwner(sent);
+      RowOwners owners = producers.owners();
+      Reply barred = owners.keepForOwner(sent, index);
+      long id = owners.rowFor(sent);
       if (barred == null) {
         barred =
             producers.bar(
-                sent.producerId,
+                id,
                 sent.producerEpoch,
                 sent.firstSequence,
+                sent.fingerprint,
                 resumes,
                 sent.sentAfterIndex);
       }
@@ -327,13 +335,13 @@ public final class DataContent implements Content {
         return Replies.isOk(barred) ? toRetry(barred) : barred;
       }
       if (afterLoss) {
-        producers.dropIfOutrun(sent.producerId, sent.producerEpoch, sent.firstSequence);
+        producers.dropIfOutrun(id, sent.producerEpoch, sent.firstSequence);
       }
       Reply verdict =
           transactional != null
               ? producers.admitInTransaction(sent, resumes, offset, nowMs)
               : producers.admit(
-                  sent.producerId,
+                  id,
                   sent.producerEpoch,
                   sent.firstSequence,
                   sent.count,
@@ -345,14 +353,14 @@ public final class DataContent implements Content {
       if (verdict != null) {
         return review(sent, Replies.isOk(verdict) ? toRetry(verdict) : verdict);
       }
-      producers.claim(sent.producerId, sent.owner);
+      owners.claim(id, sent.owner);
       if (sent.hasSentTimestamp) {
         appendTimesTo = records.nextOffset() + 1;
       }
       long producersMs = sent.hasSentTimestamp ? sent.sentTimestamp : sent.maxTimestamp;
-      stampedAhead.note(sent.producerId, producersMs, sent.appendTimeMs);
+      stampedAhead.note(id, producersMs, sent.appendTimeMs);
       for (int i = 0; i < sent.scheduled.size(); i++) {
-        stampedAhead.note(sent.producerId, sent.scheduled.get(i).getTimestamp(), sent.appendTimeMs);
+        stampedAhead.note(id, sent.scheduled.get(i).getTimestamp(), sent.appendTimeMs);
       }
     }
     if (sent.closesChunk != Stamp.ABSENT) {

@@ -99,7 +99,9 @@ public final class PartitionState {
     }
     return switch (encoded.body()) {
       case RECORDS ->
-          data().append(encoded.records(), encoded.featureLevel(), leaderEpoch, answered, store);
+          data()
+              .append(
+                  encoded.records(), encoded.featureLevel(), index, leaderEpoch, answered, store);
       case COMMIT -> data().commits().commit(encoded.commit(), encoded.featureLevel());
       default -> fold(encoded.parse(), store);
     };

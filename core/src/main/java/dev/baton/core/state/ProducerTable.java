@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.codec.RecordsView;
 import dev.baton.core.model.Hot;
-import dev.baton.core.model.ProducerOwners;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
@@ -48,11 +47,6 @@ public final class ProducerTable {
       Replies.of(
           Status.PRODUCER_FORGOTTEN,
           "the partition may have forgotten this idle producer, which must start a new epoch");
-
-  private static final Reply OTHER_OWNER =
-      Replies.of(Status.NOT_YET, "another user has written here with this producer id").toBuilder()
-          .setHasOtherOwner(true)
-          .build();
 
   private static final int MAX_RANGES = 1_024;
   private static final int LEGACY_MAX_PRODUCERS = 250_000;
@@ -221,43 +215,8 @@ public final class ProducerTable {
     return null;
   }
 
-  /** See {@link ProducerOwners}. A row from before logins has none, unless it is transactional. */
-  private boolean hasOtherOwner(long id, int sender) {
-    if (sender == ProducerOwners.NONE) {
-      return false;
-    }
-    int owner = Sequences.ownerOf(rows.getOrDefault(id, Sequences.NO_ROW));
-    return owner == ProducerOwners.NONE
-        ? sender != ProducerOwners.COORDINATOR && transactional.contains(id)
-        : sender != owner;
-  }
-
-  /**
-   * Comes before {@link #admit}. A transaction that its coordinator has enrolled takes the id from
-   * any user, whose row and refusals then mean nothing.
-   *
-   * @return the answer for a batch that may not use the id, or null
-   */
-  @Nullable Reply keepForOwner(RecordsView sent) {
-    long id = sent.producerId;
-    if (!hasOtherOwner(id, sent.owner)) {
-      return null;
-    } else if (sent.owner == ProducerOwners.COORDINATOR) {
-      rows.remove(id);
-      refusals.remove(id);
-      return null;
-    }
-    Reply stored =
-        acknowledgement(
-            id, sent.owner, sent.producerEpoch, sent.firstSequence, sent.count, sent.fingerprint);
-    return stored == null ? OTHER_OWNER : stored;
-  }
-
-  /** For a batch that has just been stored. */
-  void claim(long id, int sender) {
-    if (sender != ProducerOwners.NONE && Sequences.ownerOf(row(id)) != sender) {
-      rows.put(id, Sequences.of(row(id)).pack(row(id), sender));
-    }
+  RowOwners owners() {
+    return new RowOwners(this, rows, refusals, transactional);
   }
 
   /** Whether the producer's next sequence in that epoch lies beyond this one. */
@@ -415,9 +374,9 @@ public final class ProducerTable {
     if (stored != null) {
       return stored;
     }
-    if (hasOtherOwner(id, batch.getOwner())) {
+    if (owners().hasOtherOwner(id, batch.getOwner())) {
       // A refusal does not show that a coordinator has enrolled its batch, so it takes no id over.
-      return batch.getTransactional() ? Replies.of(Status.REFUSED) : OTHER_OWNER;
+      return batch.getTransactional() ? Replies.of(Status.REFUSED) : RowOwners.OTHER_OWNER;
     }
     if (batch.getForGap() && first == nextSequence(id, epoch)) {
       return Replies.of(Status.NOT_YET, "the gap before the batch has just closed");
@@ -437,8 +396,9 @@ public final class ProducerTable {
   }
 
   /** The answer for a batch that {@link #admit} could store though it was refused, or null. */
-  @Nullable Reply bar(long id, int epoch, int first, boolean resumes, long sentAfterIndex) {
-    Reply barred = refusals.bar(id, epoch, first, sentAfterIndex);
+  @Nullable Reply bar(
+      long id, int epoch, int first, int fingerprint, boolean resumes, long sentAfterIndex) {
+    Reply barred = refusals.bar(id, epoch, first, fingerprint, sentAfterIndex);
     return barred != null && (resumes || first == nextSequence(id, epoch)) ? barred : null;
   }
 
@@ -452,7 +412,8 @@ public final class ProducerTable {
       return null;
     }
     Reply verdict = requireNonNull(Sequences.of(row(id)).judge(first, count, fingerprint));
-    return Replies.isOk(verdict) && !(verdict.getPresumedRetry() && hasOtherOwner(id, sender))
+    return Replies.isOk(verdict)
+            && !(verdict.getPresumedRetry() && owners().hasOtherOwner(id, sender))
         ? verdict
         : null;
   }

@@ -1,5 +1,8 @@
 package dev.baton.core.state;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.codec.RecordsView;
 import dev.baton.core.model.Hot;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Refusal;
@@ -64,13 +67,35 @@ final class Refusals {
         span.setHighestSequence(sequence);
       }
     }
-    byProducer.put(batch.getProducerId(), span.setIndex(index).setActiveAt(activeAt).build());
+    byProducer.put(
+        batch.getProducerId(),
+        span.setIndex(index).setActiveAt(activeAt).clearFingerprint().build());
+  }
+
+  /**
+   * A stand-in has got a copy of the row in which this batch is about to be stored. It takes that
+   * row's refusals along, and must not store another copy of the batch.
+   */
+  void fork(long id, long standIn, RecordsView batch, long index, long activeAt) {
+    Refusal known = byProducer.get(id);
+    byProducer.remove(standIn);
+    if (known != null) {
+      put(known.toBuilder().setProducerId(standIn).build());
+    }
+    var copies = Refuse.newBuilder().setProducerId(standIn).setProducerEpoch(batch.producerEpoch);
+    add(copies.setFirstSequence(batch.firstSequence).build(), index, activeAt);
+    if (known == null) {
+      put(requireNonNull(of(standIn)).toBuilder().setFingerprint(batch.fingerprint).build());
+    }
   }
 
   /** The retriable answer for a batch that may be an earlier copy of a refused one, or null. */
-  @Nullable Reply bar(long id, int epoch, int sequence, long sentAfterIndex) {
+  @Nullable Reply bar(long id, int epoch, int sequence, int fingerprint, long sentAfterIndex) {
     Refusal refusal = byProducer.isEmpty() ? null : byProducer.get(id);
-    if (refusal == null || sentAfterIndex >= refusal.getIndex() || epoch > refusal.getEpoch()) {
+    if (refusal == null
+        || sentAfterIndex >= refusal.getIndex()
+        || epoch > refusal.getEpoch()
+        || (refusal.getFingerprint() != 0 && refusal.getFingerprint() != fingerprint)) {
       return null;
     }
     if (epoch == refusal.getEpoch()

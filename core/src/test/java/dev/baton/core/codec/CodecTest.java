@@ -158,6 +158,9 @@ class CodecTest {
     if (view.elapsedMs != Stamp.ABSENT) {
       records.setElapsedMs(view.elapsedMs);
     }
+    if (view.hasStandsFor) {
+      records.setStandsFor(view.standsFor);
+    }
     if (view.transactional != null) {
       records.setTransactional(view.transactional);
     }

@@ -41,7 +41,7 @@ class IdleProducersTest {
   @Test
   void itsOwnerAndItsRefusalsComeBackWithIt() {
     send(1, 0, 0xA);
-    table.claim(1, ProducerOwners.of("ann"));
+    table.owners().claim(1, ProducerOwners.of("ann"));
     var refusal = Refuse.newBuilder().setProducerId(1).setFirstSequence(1).setCount(1);
     table.refuse(refusal.build(), 7);
 
@@ -49,7 +49,7 @@ class IdleProducersTest {
 
     assertThat(table.refuse(refusal.setOwner(ProducerOwners.of("eve")).build(), 8))
         .returns(true, Reply::getHasOtherOwner);
-    assertThat(table.bar(1, 0, 1, false, 0)).returns(7L, Reply::getRefusedAtIndex);
+    assertThat(table.bar(1, 0, 1, 0, false, 0)).returns(7L, Reply::getRefusedAtIndex);
   }
 
   @Test

@@ -21,8 +21,8 @@ class RefusalsTest {
     table.refuse(batch(0, 0).build(), INDEX);
     table = new ProducerTable(snapshot());
 
-    assertThat(table.bar(ID, 0, 0, false, INDEX - 1)).returns(INDEX, Reply::getRefusedAtIndex);
-    assertThat(table.bar(ID, 0, 0, false, INDEX)).isNull();
+    assertThat(table.bar(ID, 0, 0, 0, false, INDEX - 1)).returns(INDEX, Reply::getRefusedAtIndex);
+    assertThat(table.bar(ID, 0, 0, 0, false, INDEX)).isNull();
     assertThat(store(0, 0)).isNull();
     assertThat(snapshot().getRefusalsList()).isEmpty();
   }
@@ -43,8 +43,8 @@ class RefusalsTest {
     table.refuse(batch(0, 1).build(), INDEX);
     table.refuse(batch(1, 5).build(), INDEX + 1);
 
-    assertThat(table.bar(ID, 0, 1, false, 0)).isNotNull();
-    assertThat(table.bar(ID, 1, 0, false, 0)).isNull();
+    assertThat(table.bar(ID, 0, 1, 0, false, 0)).isNotNull();
+    assertThat(table.bar(ID, 1, 0, 0, false, 0)).isNull();
   }
 
   @Test
@@ -52,9 +52,9 @@ class RefusalsTest {
     table.refuse(batch(0, Integer.MAX_VALUE).build(), INDEX);
     table.refuse(batch(0, 1).build(), INDEX + 1);
 
-    assertThat(table.bar(ID, 0, Integer.MAX_VALUE, true, 0)).isNotNull();
-    assertThat(table.bar(ID, 0, 1, true, 0)).isNotNull();
-    assertThat(table.bar(ID, 0, 2, true, 0)).isNull();
+    assertThat(table.bar(ID, 0, Integer.MAX_VALUE, 0, true, 0)).isNotNull();
+    assertThat(table.bar(ID, 0, 1, 0, true, 0)).isNotNull();
+    assertThat(table.bar(ID, 0, 2, 0, true, 0)).isNull();
   }
 
   @Test

@@ -16,8 +16,8 @@ import java.util.function.Consumer;
 /** Takes a batch to its partition under an id that its user may use: see {@link ProducerOwners}. */
 record OwnedIds(Mirror mirror) {
   /**
-   * For a producer that has gone on under another user's name. Told "out of sequence", it would
-   * send again under new numbers what its former self may have stored.
+   * Its producer may have gone on under another user's name. Told "out of sequence", it would send
+   * again under new numbers what its former self may have stored.
    */
   private static final Reply CANNOT_CONTINUE =
       Replies.of(
@@ -60,6 +60,9 @@ record OwnedIds(Mirror mirror) {
         again.hasFindRetry()
             ? again.getFindRetryBuilder()
             : again.getWriteBuilder().getRecordsBuilder();
+    if (!SplitBatches.isStandIn(batch.getProducerId())) {
+      batch.setStandsFor(batch.getProducerId());
+    }
     batch.setProducerId(ProducerOwners.standIn(batch.getProducerId(), batch.getOwner()));
     mirror.call(
         partition,

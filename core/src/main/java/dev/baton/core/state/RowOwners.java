@@ -1,0 +1,131 @@
+package dev.baton.core.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.codec.RecordsView;
+import dev.baton.core.model.ProducerOwners;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import java.util.Set;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which user may write to which row of a {@link ProducerTable}: see {@link ProducerOwners}.
+ *
+ * <p>A running producer can change its user, and nothing tells its next batch from an impostor's.
+ * So both go on. The row passes to a user whose batch continues it, and its former owner's stand-in
+ * gets a copy, in which that batch is barred.
+ */
+record RowOwners(
+    ProducerTable table,
+    Long2ObjectHashMap<byte[]> rows,
+    Refusals refusals,
+    Set<Long> transactional) {
+  static final Reply OTHER_OWNER =
+      Replies.of(Status.NOT_YET, "another user has written here with this producer id").toBuilder()
+          .setHasOtherOwner(true)
+          .build();
+
+  /** A row from before logins has none, unless it is transactional. */
+  boolean hasOtherOwner(long id, int sender) {
+    if (sender == ProducerOwners.NONE) {
+      return false;
+    }
+    int owner = ownerOf(id);
+    return owner == ProducerOwners.NONE
+        ? sender != ProducerOwners.COORDINATOR && transactional.contains(id)
+        : sender != owner;
+  }
+
+  /**
+   * Comes before {@link #rowFor}. A transaction that its coordinator has enrolled takes the id from
+   * any user, whose row and refusals then mean nothing.
+   *
+   * @param index of the batch's entry
+   * @return the answer for a batch that may not use its id, or null
+   */
+  @Nullable Reply keepForOwner(RecordsView sent, long index) {
+    long id = sent.producerId;
+    if (sent.hasStandsFor) {
+      return passOnIfContinued(sent, index);
+    } else if (!hasOtherOwner(id, sent.owner)) {
+      return null;
+    } else if (sent.owner == ProducerOwners.COORDINATOR) {
+      rows.remove(id);
+      refusals.remove(id);
+      return null;
+    }
+    Reply stored =
+        table.acknowledgement(
+            id, sent.owner, sent.producerEpoch, sent.firstSequence, sent.count, sent.fingerprint);
+    return stored == null ? OTHER_OWNER : stored;
+  }
+
+  /** A batch needs no stand-in once the row is its user's. */
+  long rowFor(RecordsView sent) {
+    return sent.hasStandsFor && ownerOf(sent.standsFor) == sent.owner
+        ? sent.standsFor
+        : sent.producerId;
+  }
+
+  /** For a batch that has just been stored. */
+  void claim(long id, int sender) {
+    if (sender != ProducerOwners.NONE && ownerOf(id) != sender) {
+      rows.put(id, Sequences.of(row(id)).pack(row(id), sender));
+    }
+  }
+
+  private @Nullable Reply passOnIfContinued(RecordsView sent, long index) {
+    long id = sent.standsFor;
+    table.recall(id);
+    if (!continuesAnothers(id, sent) || writesApart(sent)) {
+      return null;
+    }
+    Reply barred = bar(id, sent);
+    barred = barred == null ? bar(sent.producerId, sent) : barred;
+    if (barred == null) {
+      long formerOwners = ProducerOwners.standIn(id, ownerOf(id));
+      table.recall(formerOwners);
+      rows.put(formerOwners, row(id).clone());
+      refusals.fork(id, formerOwners, sent, index, Sequences.of(row(id)).lastActive());
+      rows.remove(sent.producerId);
+      refusals.remove(sent.producerId);
+      claim(id, sent.owner);
+    }
+    return barred;
+  }
+
+  private @Nullable Reply bar(long id, RecordsView sent) {
+    return refusals.bar(
+        id, sent.producerEpoch, sent.firstSequence, sent.fingerprint, sent.sentAfterIndex);
+  }
+
+  private boolean continuesAnothers(long id, RecordsView sent) {
+    return hasOtherOwner(id, sent.owner)
+        && !transactional.contains(id)
+        && sent.firstSequence != 0
+        && sent.firstSequence == table.nextSequence(id, sent.producerEpoch);
+  }
+
+  /**
+   * Whether the stand-in has stored batches of its own in this epoch. The row's sequences are then
+   * another producer's, even where they fit. A mere copy of the row still has its bar.
+   */
+  private boolean writesApart(RecordsView sent) {
+    byte[] own = rows.get(sent.producerId);
+    if (own == null || Sequences.of(own).epoch() < sent.producerEpoch) {
+      return false;
+    }
+    return refusals.of(sent.producerId) == null || sent.firstSequence == Sequences.of(own).next();
+  }
+
+  private int ownerOf(long id) {
+    return Sequences.ownerOf(rows.getOrDefault(id, Sequences.NO_ROW));
+  }
+
+  private byte[] row(long id) {
+    return requireNonNull(rows.get(id));
+  }
+}
