@@ -36,6 +36,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Transactional clients](transactional-clients.md): the Kafka port's part, and five faults that stock pipelines showed in moves.
 - [Transactions in the fold](transactions-in-the-fold.md): what a data partition keeps, and what plain batches pay.
 - [Aborts are found in the records](aborts-in-the-records.md): no index to copy, verify or lose.
+- [Replicas in sync](replicas-in-sync.md): telling Kafka's tools which nodes have the history.
 - [Late leaves](late-leaves.md): a KIP-848 leave that arrives after its member is back.
 
 ## Moves and upgrades
@@ -54,6 +55,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Which builds run beside each other](old-builds.md): a rolling upgrade starts from level 5.
 - [Where a move's second went](waits-in-a-move.md): the causes of the worst waits.
 - [Adopting a Kafka cluster](adopting-kafka.md): an envoy with no state, the pace of cuts, and what is missing.
+- [Which releases of Kafka are adopted](adopting-releases.md): faults on each line from 3.7 to 4.4.
+- [Adopting Kafka's logins](adopting-logins.md): mutual TLS, PLAIN and OAuth, and a check that needs no node.
 - [Adopting Kafka's groups](adopting-groups.md): lock first and keep no state, and a wrong answer on Kafka 3.9.
 - [What clients see of an adoption](adopting-clients.md): a missed 3 s, returns in groups, and why one asynchronous commit must fail.
 - [Adopting a partition from Kafka](adopting-a-partition.md): the proof, the tail and the lock, and a fault at each step.
@@ -69,6 +72,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Admission on an overloaded node](admission.md): bounding the work that clients hand to the protocol loop.
 - [Overload](overload.md): one model of each node's room, and one budget for all reactions to slowness.
 - [Stalls on seven cores](stalls-on-seven-cores.md): moves under storms with the limit on waits, and where their seconds go.
+- [Stalls on ten cores](stalls-on-ten-cores.md): the same moves with kills, and their causes.
 - [Retry storms](retry-storms.md): waits while thousands of producers reconnect at once.
 - [Full disks](full-disks.md): refusing records while a reserve is left.
 - [Placing by bytes](placing-by-bytes.md): where sizes come from, what fits, and what that costs in peers.
@@ -89,6 +93,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 ## Speed
 
+- [Where the time goes](where-the-time-goes.md): a move of Northwind on 225 machines, beside its limit.
+- [What the bug fixes cost](cost-of-correctness.md).
 - [The baseline](baseline.md): the first commit that did the whole job.
 - [Libraries on the hot path](libraries-on-the-hot-path.md): Netty, Kafka's classes and one shared journal, from prototypes.
 - [The oldest request first](oldest-first.md): who waits at the port in a storm, and other calls beside Kafka.
@@ -130,6 +136,9 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [The simulator](simulator.md): running the production code under seeded faults.
 - [The Kafka port in the simulator](the-port-in-the-simulator.md): checking transactions from the wire down, and removing each of their rules.
+- [A model of load](a-model-of-load.md): finite cores, disks and networks in the simulator.
+- [Keeping a failure of the simulator](schedules-of-faults.md): a shrunk schedule of faults, not a seed's number.
+- [The rig for short resources and large runs](rations-and-timetables.md): a small machine for each node, and a run with nobody typing.
 - [Light clients](light-clients.md): 40,000 producers without 40,000 stock clients.
 - [What light clients cost](cost-of-light-clients.md): their first profile.
 - [A cheaper light load](a-cheaper-light-load.md): keeping the bench from being the limit.

@@ -111,3 +111,18 @@ promise for planned moves. The longest waits are mostly those of single connecti
 again. At 150,000 the replicating thread is also 70 to 85% busy, so a node has no room for a slow neighbour's leaders.
 
 In [single, unchecked runs](northwind.md#slow-disks-and-links-in-tenth), a slow disk cost 1.5 s, a delayed link 3.4 s, and a choked link 7.9 s or more.
+
+## Figures of 0.7.0
+
+Six nodes move to nine, all of 5 cores, at `--scale 0.1` with 900 groups, from 40 hosts of 2 cores. Each source leads the reference user's share of
+25,000 messages a second. The move is limited to 40 handoffs a second. Baton is commit 2c0f6112, whose copies did not yet yield to congestion, with heaps of 3 GiB.
+
+| At 150,000 messages a second | Worst write | Worst delivery |
+|---|--:|--:|
+| A retry storm before the move | **3.5** | **4.3** |
+| A move, with a retry storm | **5.7** | **6.6** |
+| Back for 30 s | 1.8 | 2.6 |
+| Forward again, the release and `retire` | 0.8 | 1.0 |
+| An upgrade by zones, in 300 s | 1.5 | 1.9 |
+
+None of 116 million messages was lost, repeated or reordered, and no group rebalanced. 193 commits failed after the warm-up.

@@ -5,7 +5,7 @@ Do 60 nodes carry 1.5 million messages a second, and move them to 90 within 3 s?
 
 No smaller cluster has those counts. It takes one machine of 5 cores for each node, and 100 load hosts of 4, which keeps each under half of a machine's packets.
 
-**Answer.** No. The last section has the figures. The three runs took 570 core-hours.
+**Answer.** No. The last two sections have the figures. The three runs took 570 core-hours.
 
 ## The machines
 
@@ -48,7 +48,7 @@ Do `move back`, `retire` and an upgrade by zones now end? And does 600,000 a sec
 
 The cluster is the same, but the nodes' machines have 6 cores, as two nodes share each at the full rate.
 
-**Answer.** It still collapses, and 600,000 was worse than before. [Performance](../docs/performance.md#northwind) has the figures. `move back` now starts, and `retire` ends.
+**Answer.** It still collapses, and 600,000 was worse than before. [The last section](#figures-of-the-second-run) has the figures. `move back` now starts, and `retire` ends.
 The waits were not traced. Verdicts on links were again the commonest warning, and some machines lost half of their CPU. Our guess that these changes would end the collapse was wrong.
 The load at the full rate ran for about ten minutes longer than planned, as our commands came late.
 
@@ -77,3 +77,24 @@ At 600,000 all 101 hosts finished their checks, with no violation. At 1,500,000 
 
 - One message was acknowledged with offset -1. That is probably the [documented answer to an old retry](../docs/guarantees.md), but the error code was not kept. `verify` found its partition intact.
 - One host's admin client timed out, so its last check did not end. It had found no violation until then.
+
+## Figures of the second run
+
+This has 24,000 partitions, 40,000 producers and 9,000 groups, from 100 hosts of 4 cores. The nodes have 150 machines of 6 cores. Baton is commit f75d3bb8, with heaps of 3 GiB.
+**No rate kept within 3 s.** Sixty machines [do not carry 1.5 million messages a second here](the-full-rate.md), so that rate ran on 120 nodes, which moved to 150 on the same machines.
+
+| Worst write, and delivery | 600,000 a second, 60 nodes to 90 | 1,500,000, 120 to 150 |
+|---|---|---|
+| Before the move, with a retry storm | 19, 20 | 7.9, 7.7 |
+| A move, with a retry storm | 14, 14 | Sends timed out, 185 |
+| The handoffs took | 114 s | Half had moved after 212 s |
+| Part of the way back | 1.4, 2.2 | Sends timed out, 164 |
+| Kills of a source and the target's controller, a power loss, and a cut of 6 s | 31, 31 | Not run |
+| `retire` | 1.9, 2.1 | Not run |
+| An upgrade by zones | 31, 29. It halted in its first zone, as another node seemed down | Not run |
+| Messages acknowledged, and failed | 255 million, 0 | 1,470 million, 46,898 |
+| Rebalances | 0 | 58 |
+| Failed commits after the warm-up | 5,218 | 68,334 |
+
+At 600,000 all 101 hosts reported no violation. At 1,500,000 all reported, but **the run did not pass**: 954 calls of the final checks timed out,
+and seven hosts read 92 scheduled messages early. The examples that we read were 1 to 26 ms early, at the run's end. Drifting clocks may be the cause, which was not shown.

@@ -8,7 +8,8 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A Java producer whose only leader fell silent just after its start never found the next](young-java-producer-loops-on-paused-leader.md)
 - [A Kafka log that ended in an empty batch had a lower end after its cut](empty-batch-lowers-end.md)
 - [A Kafka that was retired before the upgrade keeps deleted topics](retired-before-upgrade-keeps-old-topic.md)
-- [A SCRAM user on a plaintext Kafka closes Baton's clients](scram-user-closes-plain-adoption.md)
+- [A Kafka with a dynamic quorum passed the plan, and its move never ended](dynamic-quorum-cannot-be-adopted.md)
+- [A SCRAM user on a plaintext Kafka closed Baton's clients](scram-user-closes-plain-adoption.md)
 - [A `DeleteRecords` could be sent after its client had given up](given-up-deletion-waits-for-leader.md)
 - [A `read_committed` consumer could not reach the end of a compacted partition](tombstone-before-open-transaction-hides-end.md)
 - [A backlog made Sarama exceed the size of a request](sarama-burst-over-request-limit.md)
@@ -22,6 +23,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A burst among nodes that all lack packets was taken for a choked link](burst-taken-for-choked-link.md)
 - [A burst that crossed a close was stored in reverse](burst-crosses-close.md)
 - [A busy partition never moved onto slow disks](flapping-target-prevents-handoff.md)
+- [A byte order mark hid the first setting of an adoption's file](adopt-file-bom-misreported.md)
 - [A change of Kafka's leader during the copy revived a key](leader-change-in-copy-revives-key.md)
 - [A change that the network held back undid later ones](held-back-change.md)
 - [A classic join with an old member id dropped an empty KIP-848 group from memory](stale-join-drops-empty-group.md)
@@ -37,6 +39,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A commit that its client had given up brought a deleted group back](late-commit-undoes-group-deletion.md)
 - [A commit that waited at a paused node's port rewound a newer one](accept-queue-commit-rewinds.md)
 - [A committed transaction's offset was dropped, or stayed pending](committed-offset-silently-dropped.md)
+- [A connection outlived its certificate](connection-outlives-certificate.md)
 - [A consumer skipped a recreated topic's records if the leader epochs were equal](recreated-topic-equal-epochs.md)
 - [A consumer without epochs skips in a recreated topic](epochless-consumer-skips-recreated-topic.md)
 - [A copy that broke after part of its topic was released blocked `retire` for good](partial-release-strands-broken-copy.md)
@@ -78,7 +81,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A frozen machine woke, and carried out admin requests that had timed out](frozen-machine-applies-given-up-request.md)
 - [A full `packs` disk stopped freeing room just before writes could resume](packs-stop-short-of-room.md)
 - [A full leader kept a new disk empty](full-leader-blocks-refill.md)
-- [A full member that compaction has left out stays full](left-out-member-stays-full.md)
+- [A full member that compaction had left out stayed full, or gave up its copy](left-out-member-stays-full.md)
 - [A full member that had missed no record made its partition renew without end](full-member-renews-for-ever.md)
 - [A full segment that was cut short counted as a copy for up to a week](cut-segment-counts-as-a-copy.md)
 - [A group whose offsets had been deleted was never swept](emptied-group-never-swept.md)
@@ -95,10 +98,12 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A kept admin client's resets and deletions were all refused](long-lived-admin-refused.md)
 - [A large record on one node's slow link stalled all the partitions that it led](trickling-leader-stalls-partitions.md)
 - [A large scheduled zstd record stopped kafka-python consumers](scheduled-zstd-stops-kafka-python.md)
+- [A late append left an idle member out of sync for good](late-append-leaves-member-out-of-sync.md)
 - [A late retry of an ended epoch was stored again](stale-epoch-retry-stored-twice.md)
 - [A late write of over 64 KiB still joined the next transaction](large-aborted-write-joins-next-transaction.md)
 - [A leader hint made franz-go store plain records twice](move-doubles-plain-franz-go.md)
 - [A leader hint sends Java consumers to a node's old address](bare-hint-sends-consumer-to-old-address.md)
+- [A leader that had restarted served records whose deletion it had acknowledged](restarted-leader-serves-deleted-records.md)
 - [A leader that was replaced in a stall made plain producers repeat batches](replaced-leader-doubles-plain-batches.md)
 - [A leader whose disk's reads hung kept its consumers waiting](hung-reads-stop-consumers.md)
 - [A leader's crash deadlocked librdkafka consumers](crash-deadlocks-librdkafka-consumer.md)
@@ -109,11 +114,12 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A librdkafka `assign` consumer rewound its own offset after a failover](W3-assign-repeat-rewinds.md)
 - [A listener with client certificates refused names with an underscore](underscore-host-refused.md)
 - [A listing of groups was short when a node came back in the middle of it](listing-short-as-node-returns.md)
+- [A listing was short at a drained node, and as a link returned](drained-node-shortens-listing.md)
 - [A look-up by time could search again for ever](time-search-repeats-for-ever.md)
 - [A lost disk replaced the records of a partition that was added again](regrown-partition-loses-records.md)
 - [A lost disk that turned up halted on a topic whose deletion a recovery had lost](found-disk-refuses-deleted-topic.md)
 - [A lost disk that turned up made every write need all replicas](found-disk-stops-writes.md)
-- [A member that is slow to begin can be given a namesake's start](slow-member-gets-namesakes-start.md)
+- [A member that was slow to begin could be given a namesake's start](slow-member-gets-namesakes-start.md)
 - [A member's assignors were not counted](assignors-uncounted.md)
 - [A member's heartbeats and commits locked each other out after a move](move-starves-franz-go-commits.md)
 - [A missing segment halted the node](missing-segment-halts.md)
@@ -122,7 +128,6 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A move dropped writes that ask for no acknowledgement](acks0-lost-after-close.md)
 - [A move just after a group's last KIP-848 member left gave its partitions no owner](downgrade-then-move-orphans-partitions.md)
 - [A move made Sarama and kafkajs groups skip messages on partitions with no commit](move-skips-uncommitted-partitions.md)
-- [A move or a recovery silently lifted a user's block](move-and-recover-lift-block.md)
 - [A move or upgrade went on however long writes waited](move-never-yields.md)
 - [A move rebalances a Java group with `client.rack`](move-rebalances-rack-consumers.md)
 - [A move reordered a producer that was seconds behind](recompression-reorders-in-move.md)
@@ -131,6 +136,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A move to a small cluster stopped writes, and `status` called nothing unavailable](move-below-min-isr-called-available.md)
 - [A move took a later topic to a cluster that could not write to it](move-takes-topic-it-cannot-write.md)
 - [A move with `--copy-first` waited for broken links](copy-first-waits-for-links.md)
+- [A move, a recovery or an abandonment silently lifted a user's block](move-and-recover-lift-block.md)
 - [A namesake undid the order of a burst that had crossed a close](namesake-reverses-crossed-burst.md)
 - [A new CA cut every node off from an adopted Kafka](new-ca-stops-adopting-realm.md)
 - [A new leader expired what a transaction had held back](drain-expires-held-back-records.md)
@@ -160,7 +166,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A paused member skipped records if one node was removed and another drained within a minute](paused-member-skips-after-planned-stop.md)
 - [A paused member with no commit skipped records in a drain](paused-member-skips.md)
 - [A paused move halted an upgrade of its target](paused-move-halts-upgrade.md)
-- [A plain batch with another producer's id shuts that producer out](borrowed-id-fences-other-producer.md)
+- [A plain batch with another producer's id shut that producer out](borrowed-id-fences-other-producer.md)
 - [A plan named one of three applications at risk](plan-names-one-producer.md)
 - [A planned move doubled the messages of a paused kafka-python producer](paused-kafka-python-doubles-in-move.md)
 - [A planned move failed franz-go's synchronous commit](mixed-commit-refusal-fails-franz-go.md)
@@ -177,6 +183,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A rack in a leader hint stalled Java consumers in an upgrade](hinted-rack-stalls-java-consumer.md)
 - [A raised `min.insync.replicas` was acknowledged, and ignored by leaders cut from the catalog](raised-min-isr-ignored-in-cut.md)
 - [A reassignment that changed the replication factor could not be cancelled](factor-change-cannot-be-cancelled.md)
+- [A reassignment whose kept replica died neither ended nor could be cancelled](dead-replica-traps-reassignment.md)
 - [A record that was finally called too large was stored afterwards](too-large-then-stored.md)
 - [A record whose time had just passed fell behind its producer's next](just-past-time-reorders.md)
 - [A record with millions of headers killed the node that parsed it](many-headers-kill-node.md)
@@ -187,7 +194,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A regular expression within all limits halted most nodes](empty-groups-regex-halts-nodes.md)
 - [A relay kept an assignment for ever](assignment-never-withdrawn.md)
 - [A release trusted checks that were skipped, or that no longer stood](release-trusts-skipped-checks.md)
-- [A removed user's block stops a move](removed-users-block-stops-move.md)
+- [A removed user's block stopped a move, with a remedy that failed](removed-users-block-stops-move.md)
 - [A renewed node vouched for records that nobody had checked](renewed-node-vouches-unchecked.md)
 - [A repair was kept only in memory](repair-undone-by-kill.md)
 - [A repeated commit rewound the offset once its member's epoch had risen](old-epoch-commit-rewinds.md)
@@ -201,12 +208,14 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A restart trusted pages that had never reached the disk](failed-writeback-then-restart.md)
 - [A restarted node released a hold while the target was down](release-by-restarted-node.md)
 - [A restore after two recoveries lowered the leader epoch](restore-lowers-leader-epoch.md)
+- [A restore went back to an older store that was set aside](restore-picks-older-store.md)
 - [A restored node left later topics out of the list of losses](recover-list-omits-later-topics.md)
 - [A resumed upgrade skipped a node that ran the old build](resumed-upgrade-skips-node.md)
 - [A resumed upgrade undrained a node that an operator had drained](resumed-upgrade-undrains-node.md)
 - [A retired Kafka auto-creates a new topic before its placeholder](auto-creation-beats-placeholder.md)
 - [A retired Kafka's clients kept recreating a topic that was too large](placeholder-deletion-loops.md)
 - [A retired source on old snapshots made the target delete acknowledged records](revived-source-erases-target.md)
+- [A retry counted a member that lacked its batch](retry-counts-member-that-skipped.md)
 - [A retry got offset -1 though the log had its first copy](retry-acknowledged-with-no-offset.md)
 - [A retry in a fuller request was called too large, and stored twice](bundled-retry-too-large-doubles.md)
 - [A retry storm in mid-move stalls writes for over 3 s](storm-stalls-a-move.md)
@@ -338,9 +347,9 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Changes of users and ACLs went unrecorded, and a viewer could load the disks](unaudited-access-and-viewers-rate.md)
 - [Changes that were relayed to Kafka were not audited](adoption-leaves-no-audit.md)
 - [Clients that asked for the same change at once were refused](same-change-crowd-refused.md)
-- [Clocks that are set forward while every node is down expire records](clocks-set-while-down-expire-records.md)
 - [Clocks that differ halted an upgrade](upgrade-subtracts-wall-clocks.md)
 - [Clocks that overshot and were set right expired new records](overshot-clock-expires-records.md)
+- [Clocks that were set forward while every node was down expired records](clocks-set-while-down-expire-records.md)
 - [Compaction could not free disks that were all full](full-disks-deadlock-compaction.md)
 - [Confluent's builds of the Java client were taken for other versions](vendor-versions-misread.md)
 - [Consumers that read a backlog killed every node](backlog-readers-kill-cluster.md)
@@ -374,6 +383,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Java's commit can overtake its own records](java-commit-overtakes-sends.md)
 - [Kafka's consumer quota failed the report, and blocked a compacted topic's cut](kafkas-quota-fails-report.md)
 - [Kafka's tool reported failure for its own rollback file](reassignment-rollback-file-fails.md)
+- [Kafka's tools were told that a copy had ended when it had only begun](empty-replica-shown-in-sync.md)
 - [Kills in mid-move stall writes for tens of seconds](kills-in-a-move-stall-writes.md)
 - [Large batches ran through a small disk's reserve](large-batches-overrun-reserve.md)
 - [Large scheduled messages that fell due behind small ones killed one leader after another](small-then-large-scheduled-kill-leaders.md)
@@ -426,7 +436,6 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [One very large batch stopped all but the smallest writes of its node](large-batch-starves.md)
 - [One wrong clock expired records, and delivered scheduled messages early](wrong-clock-expires.md)
 - [One wrong clock made Java 4 skip the start of a recreated topic](wrong-clock-skips-recreated-topic.md)
-- [Open bugs whose fixes are built, and not merged](fixes-built-and-not-merged.md)
 - [Other records under a used sequence were acknowledged and dropped](W8-other-records-dropped.md)
 - [Over 16 restarts hid a fork](many-restarts-hide-a-fork.md)
 - [Oversized records stalled a Java producer for 22 s, and failed good ones](refused-records-stall-java.md)
@@ -463,9 +472,10 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Scheduled messages filled a modest heap before their limit refused any](scheduled-limit-ignores-heap.md)
 - [Scheduled messages for one time changed places when a clock stepped back](scheduled-order-after-clock-step.md)
 - [Scheduled messages that fell due together killed every node](due-together-fills-heap.md)
-- [Seeds that fail](seeds-that-fail.md)
+- [Seeds that failed](seeds-that-fail.md)
 - [Signposts sent a recovery from backups in a circle](signposts-block-recover-from-backup.md)
 - [Skipped sequences filled the heap](sequence-gaps-fill-heap.md)
+- [Small segments broke the way back to Kafka](small-segments-break-way-back.md)
 - [Status did not say why `read_committed` consumers waited](status-hides-stuck-transaction.md)
 - [Steady creation of topics starved `decommission` and `retire`](busy-catalog-starves-removal.md)
 - [Steady deletions stopped compaction](deletions-starve-compaction.md)
@@ -489,6 +499,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [The only holder of a history was called safe to stop](last-copy-called-safe.md)
 - [The report calls a topic damaged once its compaction is off](report-fails-once-compaction-is-off.md)
 - [The retry of a stored batch was called not stored](stored-retry-called-not-stored.md)
+- [The simulator said that a recovery gave up a record that a surviving disk had](check-owed-a-record-that-lost-disks-had-cleaned.md)
 - [The sweep could delete a group whose offsets were on partitions that it did not know](sweep-misses-new-partitions.md)
 - [The timer of a rebalance that was long over evicted a group's members](stale-rebalance-timer-evicts.md)
 - [The wide run's limit on links was met by luck](wide-run-limit-passed-by-luck.md)
@@ -500,9 +511,11 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Transactions had no limit on a node's memory](transactions-fill-a-node.md)
 - [Two drained members held up a decommission, though other nodes were free](drained-members-hold-decommission.md)
 - [Two faults among three members stall a partition](two-faults-stall-a-partition.md)
+- [Two fixes were taken back before a release, and finished after it](fixes-built-and-not-merged.md)
 - [Two nodes swapped IP addresses, and their cluster stayed down](swapped-addresses.md)
 - [Two oversized records stalled idempotent librdkafka for 10 s](oversize-records-stall-producer.md)
 - [Two pipelined group requests halted any node](queued-group-request-halts-node.md)
+- [Two stories of overload passed only with their seed](overload-stories-passed-by-luck.md)
 - [Two wrong clocks expired new records](slow-clocks-expire-new-records.md)
 - [Under a leader of an earlier release, a stored retry was called too large](mixed-too-large-for-stored-retry.md)
 - [Valid P-521 and Ed25519 client certificates were refused](p521-client-certificate-refused.md)
@@ -510,6 +523,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Wake-ups stalled librdkafka's commits for 8 s](wake-up-closes-stall-librdkafka.md)
 - [What a review suspected of memory and of clients' input](memory-and-input-by-reading.md)
 - [What an adoption cannot prevent, as only Kafka answers](what-only-kafka-answers.md)
+- [What expired just after a commit was not kept for its consumers](late-expiry-gets-no-grace.md)
 - [While the catalog's cluster was away, a node that came back stopped healthy partitions](stale-catalog-in-a-cut.md)
 - [With TLS, a decommissioned node made new Java clients fail for good](decommission-breaks-tls-clients.md)
 - [With `min.insync.replicas=3`, one slow member held up every write](min-isr-slow-member.md)
@@ -526,10 +540,12 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [With the default admin address, `abandon` took a running cluster for stopped](default-admin-address-abandons-running.md)
 - [`--local` asked only one side of a cut](local-asks-one-side-of-a-cut.md)
 - [`User:ANONYMOUS` in `super.users` closed a realm without logins](anonymous-super-user-closes-plain-realm.md)
+- [`User:ANONYMOUS` stayed a super user after `retire`](anonymous-super-user-outlives-kafka.md)
 - [`User:ANONYMOUS` was not copied as a super user](anonymous-super-user-breaks-hold.md)
 - [`abandon` and `recover` took a firewall's rejection for a stopped node](rejection-taken-for-stopped-node.md)
 - [`abandon` erased what the backups' stores held](abandon-erases-backups-store.md)
 - [`abandon` gave up after a restore, and could not be run again](abandon-cannot-be-rerun.md)
+- [`abandon` halted a node whose store was ahead of its journal](abandon-halts-on-backups-store.md)
 - [`abandon` left out topics that the asked survivor had missed](abandon-list-omits-later-topics.md)
 - [`abandon` listed a gap that a survivor of the last release did not leave](mixed-abandon-leaves-no-gap.md)
 - [`abandon` of a third cluster and a held move waited for each other](abandon-and-held-move-wait-for-each-other.md)
@@ -569,6 +585,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [franz-go without acknowledgements stayed on a drained node, and lost messages when it stopped](franz-go-without-acks-stays.md)
 - [kafka-go reported "Rebalance In Progress" in planned steps](kafka-go-sync-refused.md)
 - [kafkajs dropped a seek back just after it had had to rejoin](kafkajs-seek-dropped.md)
+- [kafkajs dropped messages at an adoption's cut](kafkajs-drops-at-a-cut.md)
 - [kafkajs groups that started together lost their starts](many-groups-lose-their-starts.md)
 - [kafkajs lost records of a transaction that it did again after an abort](redone-transaction-loses-kafkajs-records.md)
 - [librdkafka hung after an abort with no flush](unflushed-abort-hangs-librdkafka.md)
