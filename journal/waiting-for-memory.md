@@ -3,7 +3,7 @@
 ## The problem
 
 After [a record was encoded once](encode-once.md), the protocol loop still took about 27 µs for each message that its node led, on a 32-core machine. On the 8-core virtual machines of
-[`tenth`](../docs/performance.md#tenth) it was 60 to 70% busy at 10,000 led messages a second, 65 to 85% at 15,000 and 83 to 95% at 25,000, which is a Northwind node's share.
+[`tenth`](tenth-on-real-machines.md) it was 60 to 70% busy at 10,000 led messages a second, 65 to 85% at 15,000 and 83 to 95% at 25,000, which is a Northwind node's share.
 So it is the limit there. No frame has over 4% of its time. The top ones are a hash lookup, an array copy, and the first read of a received message.
 
 Those machines have next to no third-level cache. A chain of dependent loads takes 5 to 10 ns a step within 512 KB, and 155 to 220 ns from 4 MB up. Independent loads overlap well, 16 to 32 at a time.
