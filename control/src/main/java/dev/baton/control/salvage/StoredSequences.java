@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.AppendTimes;
 import dev.baton.core.model.BatchHeaders;
+import dev.baton.core.model.LentEpochs;
 import dev.baton.core.model.SplitBatches;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Records;
@@ -112,7 +113,7 @@ final class StoredSequences {
     boolean mayBeLent = !sent.hasTransactional() && !SplitBatches.isName(SplitBatches.standIn(id));
     int epoch = 0;
     while (mayBeLent && epoch < Short.MAX_VALUE && producers.hasForgotten(id, epoch)) {
-      epoch = ProducerTable.nextLentEpoch(epoch);
+      epoch = LentEpochs.after(epoch);
     }
     return epoch;
   }

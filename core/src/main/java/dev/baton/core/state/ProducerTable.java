@@ -230,11 +230,6 @@ public final class ProducerTable {
     return Sequences.precedes(sequence, other);
   }
 
-  /** Nodes lend epochs in this order to a forgotten producer that never starts one itself. */
-  public static int nextLentEpoch(int epoch) {
-    return 2 * epoch + 1;
-  }
-
   public boolean hasForgotten(long id, int epoch) {
     return !forgotten.isEmpty()
         && !rows.containsKey(id)

@@ -1,5 +1,6 @@
 package dev.baton.kafka.produce;
 
+import dev.baton.core.model.LentEpochs;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -11,7 +12,6 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
-import dev.baton.core.state.ProducerTable;
 import dev.baton.kafka.clients.ClientLibrary.Trait;
 import dev.baton.kafka.clients.ClientProfile;
 import dev.baton.kafka.mirror.Mirror;
@@ -516,7 +516,7 @@ public final class ProduceApi {
           || write.lentEpoch == Short.MAX_VALUE) {
         return false;
       }
-      write.lentEpoch = ProducerTable.nextLentEpoch(write.lentEpoch);
+      write.lentEpoch = LentEpochs.after(write.lentEpoch);
       write.resumes |= forgotten;
       Records.Builder batch = write.records().toBuilder().setProducerEpoch(write.lentEpoch);
       if (write.resumes) {
