@@ -39,3 +39,19 @@ From 4.1 on it raises a group's epoch when the racks of its topics' replicas cha
 | Kafka 4.0 can keep its old group coordinator, and 3.7 and 3.8 can preview the new one with other records | The plan refuses both. Neither was run |
 | Earlier releases allow segments of 14 bytes | Such configs are copied, though Baton's own clients cannot set less than 1 MiB |
 | `message.max.bytes` is often raised just to be out of the way | Heaps must fit the least of that, the segment size and Baton's 32 MiB. Before, 2 GiB asked for heaps of 96 GiB, and Baton would still have refused over 32 MiB. The plan warns of that |
+
+## Sizes
+
+The same job ran with `KAFKA_SETTINGS` at their extremes.
+
+| Kafka | Settings | Messages a second | Result |
+|---|---|---|---|
+| 3.8.1 | Segments of 64 KiB, followers' fetches of 10 MiB, `fetch.max.bytes` of 1 KiB, requests of 256 KiB, `message.max.bytes` of 2 GiB | 500 | **The copy never caught up.** An answer had one batch, and if that ended its partition, the importer paused for 200 ms although others were behind (`Fetcher.leavesSome`) |
+| | The same, with that fixed | 500 | It was adopted and given back. The job then gave up, as the killed broker had not caught up with Kafka's own leaders after 90 s, and no cut begins without it |
+| | The same | 50 | Passed |
+| 3.7.2 | Segments of 2 GiB, followers' fetches of 1 byte, and a metadata log so short that a restarted node read its snapshot | 50 | Passed |
+
+## What is missing
+
+- `AdoptionFaultsIT`, which strikes at each step of a cut, cannot run before 3.9. It puts a proxy before the controllers, whose address those releases cannot advertise.
+- A quorum was not turned from static to dynamic during an adoption, and no batch of over 32 MiB was copied.
