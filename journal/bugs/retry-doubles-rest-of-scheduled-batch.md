@@ -25,7 +25,7 @@ reads their names from the store, once a term, when a batch may be such a retry 
 anew. So was a search for each batch: every new producer's first one would read the whole range.
 
 **Behind more than 100,000, or 256 MiB.** That search gave up there, and the batch then passed for new. Now it never gives up. The leader still keeps 100,000 names. If there are more,
-it reads the range again for a producer whose batch has an unknown name, until one of its batches is proved new. Refusing such a batch was weighed: nothing tells it from the first batch of a
+it reads the range again for a producer whose batch has an unknown name, until one of its batches is proved new. One whose records are all scheduled proves nothing, as a review found. Refusing such a batch was weighed: nothing tells it from the first batch of a
 new producer, so those would be refused for as long as the records are kept. The cost is a wait: once in a term, or beyond 100,000 rests once for each producer, a batch with scheduled
 messages waits while all that only a store had is read.
 
@@ -46,5 +46,5 @@ Refusing it where unproven would refuse every scheduled batch on a partition who
 | Leave the epoch out of the name | A new batch with the same records, at the same sequence of a later epoch, would lose its rest |
 
 **Tests.** `RecoveryStoriesTest.aRetryAddsOnlyWhatTheStoreLacksOfABatchWithScheduledMessages`, and `ScheduledTest` for the name.
-`andBehindMoreThanARecoveryNotes` and `andBehindMoreThanALeaderKeeps` cover the search, `aQuietProducersBatchIsKnownBehindManyOfABusyOne` the plain batches, and
+`andBehindMoreThanARecoveryNotes` and the two after it cover the search, `aQuietProducersBatchIsKnownBehindManyOfABusyOne` the plain batches, and
 `aRetryInALentEpochIsKnownThoughOnlyTheStoreHasItsBatch` and the two after it the epoch. `aRestThatAnEarlierReleaseBuiltIsNotStoredAgain` is expected to fail.

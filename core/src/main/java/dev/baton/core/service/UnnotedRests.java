@@ -113,7 +113,8 @@ final class UnnotedRests implements SplitBatches.NextSequences {
     DataContent data = replica.state().data();
     long producer = batch.getProducerId();
     return data.records().gaps().stream().anyMatch(it -> it.getUnnotedTo() > data.startOffset())
-        && !(data.hasWrittenSinceLoss(producer)
+        && !(counts == null
+            && data.hasWrittenSinceLoss(producer)
             && data.producers().nextSequence(producer, batch.getProducerEpoch())
                 == batch.getFirstSequence());
   }
@@ -130,11 +131,12 @@ final class UnnotedRests implements SplitBatches.NextSequences {
         && !ProducerTable.precedes(batch.getFirstSequence(), (int) from);
   }
 
+  /** One whose records are all scheduled may have left no rest, which proves nothing. */
   private void noteAsNew(Records batch) {
     if (newFrom == null || newFrom.size() == MAX_KEPT) {
       newFrom = new Long2LongHashMap(-1);
     }
-    if (!followsNewOne(batch)) {
+    if (!batch.getPayload().isEmpty() && !followsNewOne(batch)) {
       long epoch = batch.getProducerEpoch();
       newFrom.put(batch.getProducerId(), epoch << Integer.SIZE | batch.getFirstSequence());
     }

@@ -386,6 +386,29 @@ class RecoveryStoriesTest extends Stories {
     assertThat(clients.readFrom(partition, end)).hasSize(1);
   }
 
+  /** That one left nothing in the store, so it does not show that the next is new. */
+  @Test
+  void andThereBehindAWhollyScheduledBatchThatIsDueByItsRetry() {
+    begin(3, 0);
+    Entry.Builder first = scheduledBatch(-1);
+    Records.Builder records = first.getRecordsBuilder();
+    ByteString inPlace = header(SplitBatches.name(records), 0);
+    records
+        .getPastBuilder()
+        .setDueMs(records.getScheduled(0).getDueMs())
+        .setPayload(inPlace)
+        .setChecksum(Digests.checksum(inPlace));
+    Entry.Builder second = partlyScheduledBatch(1);
+    ByteString rest = second.getRecords().getPayload();
+    long end = recoverFromAStoreWith(rest, 110_000, it -> header(Long.MIN_VALUE + it, 0));
+
+    insistOn(first, Replies::isOk);
+    insistOn(second, Replies::isOk);
+    scenario.runFor(1_000);
+
+    assertThat(clients.readFrom(partition, end)).map(Batch::getPayload).containsExactly(inPlace);
+  }
+
   @Test
   void aQuietProducersBatchIsKnownBehindManyOfABusyOne() {
     begin(3, 0);
