@@ -78,6 +78,11 @@ final class MemberClocks {
     return realm.steps(members);
   }
 
+  /** Just after a start they may include an outage that a witness has yet to disprove. */
+  boolean areStepsFinal() {
+    return !realm.isStarting();
+  }
+
   private static int countUnknown(long[] timesMs) {
     int unknown = 0;
     while (timesMs[unknown] == NodeDirectory.UNKNOWN_TIME) {

@@ -5,6 +5,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.ClockSteps;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.port.DataFolder;
@@ -13,6 +14,7 @@ import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.ClockStep;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -96,22 +98,23 @@ final class RealmClock {
   }
 
   private Optional<ClockStep> stepSince(long formerLeadMs) {
+    long steadyMs = host.scheduler().nowMs();
     return formerLeadMs == UNKNOWN
             || leadMs == UNKNOWN
             || Math.abs(leadMs - formerLeadMs) < LEAST_STEP_MS
         ? Optional.empty()
-        : stepFrom(host.scheduler().nowMs() + formerLeadMs);
+        : stepBetween(steadyMs + formerLeadMs, steadyMs + leadMs);
   }
 
-  private Optional<ClockStep> stepFrom(long formerMs) {
-    long toMs = host.scheduler().nowMs() + leadMs;
+  private Optional<ClockStep> stepBetween(long formerMs, long toMs) {
     long fromMs = known().startOfJump(formerMs, toMs);
     return toMs - fromMs < LEAST_STEP_MS
         ? Optional.empty()
         : Optional.of(ClockStep.newBuilder().setFromMs(fromMs).setToMs(toMs).build());
   }
 
-  private boolean isStarting() {
+  /** Whether it has yet to account for the time that this node was down. */
+  boolean isStarting() {
     return host.directory().nodeState().hasClockLastSeenMs();
   }
 
@@ -125,7 +128,8 @@ final class RealmClock {
       return Optional.empty();
     }
     long seenMs = statesOfNodes().mapToLong(NodeState::getClockLastSeenMs).max().orElse(0);
-    return seenMs == 0 ? Optional.empty() : stepFrom(seenMs);
+    long backMs = Math.min(comparableSinceMs, host.scheduler().nowMs()) + leadMs;
+    return seenMs == 0 ? Optional.empty() : stepBetween(seenMs, backMs);
   }
 
   /** Such a peer has told of every step up to now. One whose clock is behind may have seen none. */
@@ -133,7 +137,7 @@ final class RealmClock {
     NodeState state = host.directory().nodeState(node);
     return state != null
         && !state.hasClockLastSeenMs()
-        && host.directory().upForMs(node) >= WITNESS_MS
+        && isLinked(node)
         && leadsMs.getOrDefault(node, leadMs) > leadMs - LEAST_STEP_MS;
   }
 
@@ -150,7 +154,7 @@ final class RealmClock {
     Optional<ClockStep> step = stepWhileDown();
     if (inheritedLeadMs != UNKNOWN) {
       step.ifPresent(this::onStep);
-    } else if (step.isPresent() && nowMs - comparableSinceMs < WAIT_FOR_WITNESS_MS) {
+    } else if (step.isPresent() && awaitsWitness(nowMs)) {
       return;
     } else {
       step.ifPresent(it -> onStep(it, "no node has witnessed the last "));
@@ -160,11 +164,30 @@ final class RealmClock {
     host.directory().setNodeState(ownState().clearClockLastSeenMs());
   }
 
-  /** For the next run, which must find any step again that the catalog has yet to record. */
-  private void saveMark() {
+  /**
+   * A step delays the whole realm's retention, and fills the disks of nodes that have run
+   * meanwhile. Waiting for the catalog costs nothing, as no record expires without it.
+   */
+  private boolean awaitsWitness(long nowMs) {
+    Route home = host.routes().get(PartitionId.CATALOG);
+    return nowMs - comparableSinceMs < WAIT_FOR_WITNESS_MS
+        || (nowMs - startedMs < WAIT_FOR_CLOCKS_MS
+            && !host.directory().nodes().stream().allMatch(it -> isLinked(it.getId())))
+        || home == null
+        || !isLinked(home.getLeader());
+  }
+
+  private boolean isLinked(int node) {
+    return host.directory().upForMs(node) >= WITNESS_MS;
+  }
+
+  /** For the next run. In this boot, it must find any step again that the catalog lacks. */
+  private void saveMark(boolean areStepsRecorded) {
     long seenMs = host.scheduler().nowMs() + leadMs;
-    var mark = new DataFolder.ClockMark(boot.id(), leadMs - boot.originMs(), seenMs);
     DataFolder.ClockMark saved = folder.clockMark();
+    long markedLeadMs =
+        areStepsRecorded || saved.boot() != boot.id() ? leadMs - boot.originMs() : saved.leadMs();
+    var mark = new DataFolder.ClockMark(boot.id(), markedLeadMs, seenMs);
     if (mark.boot() != saved.boot()
         || Math.abs(mark.leadMs() - saved.leadMs()) >= LEAST_STEP_MS
         || seenMs - saved.seenMs() >= SAVE_INTERVAL_MS) {
@@ -243,11 +266,11 @@ final class RealmClock {
     if (left.removeIf(catalog.content().clockSteps()::covers)) {
       tell(left);
     }
-    if (left.isEmpty() && !isStarting()) {
-      saveMark();
-    } else if (!left.isEmpty()
-        && !recording
-        && catalog.featureLevel() >= FeatureLevel.CLOCK_STEPS) {
+    if (left.isEmpty() || catalog.featureLevel() < FeatureLevel.CLOCK_STEPS) {
+      if (!isStarting()) {
+        saveMark(left.isEmpty());
+      }
+    } else if (!recording) {
       recording = true;
       catalog.change(
           CatalogChange.newBuilder().setClockStep(left.getFirst()), _ -> recording = false);

@@ -329,7 +329,8 @@ final class Retention {
     long seenForMs = misdated == null ? 0 : now.steadyMs() - misdated.steadyMs();
     long waitMs = keepMs - Math.max(ageMs(oldest, now), seenForMs);
     // Where clocks differ, some may be about to be set.
-    boolean agree = host.scheduler().wallClockMs() - now.wallMs() < chunkMs;
+    boolean agree =
+        host.scheduler().wallClockMs() - now.wallMs() < chunkMs && clocks.areStepsFinal();
     waitInDoubtMs = agree ? Peers.HEARTBEAT_MS : Math.min(2 * waitInDoubtMs, MAX_WAIT_MS);
     expiry =
         host.scheduler()

@@ -2,10 +2,12 @@ package dev.baton.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Entry;
 import dev.baton.sim.client.ScriptedProducer;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.time.Duration;
@@ -302,6 +304,44 @@ class ClockStoriesTest extends Stories {
     assertThat(scenario.readAll(partition)).hasSize(5);
 
     scenario.runFor(8_000);
+    assertThat(scenario.readAll(partition)).isEmpty();
+  }
+
+  /** The catalog is in the old cluster. Without it, the new one waits for as long as it takes. */
+  @ParameterizedTest
+  @CsvSource({"old, 20000", "new, 70000"})
+  void norDoesOneClusterThatWasOffAndWhoseLinkReturnsLate(String cluster, int lateMs) {
+    start(3, 3);
+    limitRetention(TopicSetting.RETENTION_MS, 150_000);
+    scenario.write(partition, 5);
+    List<Machine> off = realm.cluster(cluster);
+    off.forEach(Machine::powerOff);
+    scenario.runFor(60_000);
+
+    Wires.Mend link = wires.cut(realm.cluster(Layout.OLD), realm.cluster(Layout.NEW));
+    off.forEach(Machine::start);
+    scenario.runFor(lateMs);
+    link.mend();
+    scenario.runFor(100_000 - lateMs);
+
+    assertThat(scenario.readAll(partition)).isEmpty();
+  }
+
+  @Test
+  void norDoRestartsAfterAnOutageThatTheFeatureLevelCannotRecord() {
+    start(Layout.of(3, 0), 1, it -> it.foundAt(FeatureLevel.CLOCK_STEPS - 1));
+    limitRetention(TopicSetting.RETENTION_MS, 60_000);
+    realm.machines().forEach(Machine::powerOff);
+    realm.machines().forEach(Machine::start);
+    scenario.runFor(10_000);
+    scenario.write(partition, 5);
+
+    for (int i = 0; i < 3; i++) {
+      realm.machines().forEach(Machine::kill);
+      realm.machines().forEach(Machine::start);
+      scenario.runFor(25_000);
+    }
+
     assertThat(scenario.readAll(partition)).isEmpty();
   }
 
