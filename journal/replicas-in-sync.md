@@ -29,6 +29,9 @@ The leader is always listed, and is in sync only if it has the history. Keeping 
 By their sources, librdkafka and kafkajs only pass the in-sync set on to the application. librdkafka with `client.rack` rejoins when the racks of a partition's replicas change, as Java does,
 so a former holder replaces the member of its own zone. Between clusters whose zones have other names, the racks change up to three times for each partition, so [neither is told racks](bugs/move-rebalances-rack-consumers.md).
 
+An upgrade first listed each drained node in place of its stand-in. That node is no broker and so has no rack, and a librdkafka group rebalanced twice for each of six nodes, where the last release made it do so never.
+Racks are hidden only from level 11, which is too late for the upgrade to it. So the stand-in is listed, out of sync, while its lender does not serve.
+
 ## Readiness
 
 `/readyz` waits while a partition is short of this node's copy, and the nodes that are up can mend that. Once none is, it never waits again: otherwise the target of a move would be unready for hours.

@@ -78,6 +78,8 @@ public record ShownReplicas(
   private List<Integer> withFormerHolders(List<Integer> members) {
     List<Integer> former = Routes.formerNodes(route).stream().filter(this::isFormerHolder).toList();
     var unlisted = new ArrayList<>(former);
+    // A lender that is no broker has no rack, so its stand-in is listed, and is out of sync.
+    unlisted.removeIf(node -> route.hasLoan() && !serves.test(node));
     var shown = new ArrayList<Integer>();
     for (int member : members) {
       if (member == leader || unlisted.isEmpty() || !isCopying(member)) {

@@ -4,6 +4,7 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Broker;
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
 import dev.baton.core.api.Operator;
@@ -16,6 +17,7 @@ import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.MaintenanceTable;
+import dev.baton.kafka.routing.ShownReplicas;
 import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.NodeAdmin;
 import dev.baton.sim.client.Producer;
@@ -84,6 +86,20 @@ class UpgradeStoriesTest extends MaintenanceStories {
     order(Maintenance::cancelUpgrade);
     wave.forEach(id -> order((core, done) -> core.undrain(List.of(id), done)));
     scenario.recover();
+  }
+
+  /** A group with {@code client.rack} rebalances when a replica has no rack among the brokers. */
+  @Test
+  void aStandInIsListedOutOfSyncWhileItsLenderIsNoBroker() {
+    start(6, 0, 1);
+    scenario.write(partition, 10);
+    order((core, done) -> core.startUpgrade(request("a", OLD, "v2", false), done));
+    drive("a", this::installV2, it -> !it.restart().isEmpty() && Routes.isLent(route()));
+
+    Broker broker = leader().process().broker();
+    var shown = ShownReplicas.of(broker, broker.catalog().topic(partition.topic()), route());
+    assertThat(shown.replicas()).hasSize(3).allMatch(node -> broker.broker(node) != null);
+    assertThat(shown.replicas()).filteredOn(shown::isInSync).hasSize(2);
   }
 
   @Test
