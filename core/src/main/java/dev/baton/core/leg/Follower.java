@@ -337,13 +337,13 @@ final class Follower {
     return ack;
   }
 
-  /** Whether its sender leads some term of the leg that the state shows. */
   /** From an earlier leg or term, whose sender will feed this replica no more. */
   private boolean isOutdated(AppendMessage append) {
     return append.leg < persistent.legNumber()
         || (isOfOwnLeg(append) && append.term < persistent.term());
   }
 
+  /** Whether its sender leads some term of the leg that the state shows. */
   private boolean isOfOwnLeg(AppendMessage append) {
     return append.term != 0 && append.leg == persistent.legNumber();
   }
