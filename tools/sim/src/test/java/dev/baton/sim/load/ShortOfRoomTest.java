@@ -25,6 +25,10 @@ class ShortOfRoomTest {
       " --old 3 --partitions 1200 --producers 2000 --thin 200 --thin-partitions 20 --rate 30000 --history 900 --warm-up 5";
 
   private static final String SURGE = "surge" + SMALL + " --surge 20 --seconds 60";
+  private static final String SHARED_DISK =
+      "shared-disk"
+          + SMALL
+          + " --new 4 --rate 75000 --disk 460 --history 1500 --seconds 20 --move-limit 20";
   private static final String NARROW_LINK =
       "narrow-link --link 10 --rate 330 --history 20 --seconds 12 --move-limit 12";
   private static final String KILL =
@@ -90,6 +94,19 @@ class ShortOfRoomTest {
       withExceptions = AssertionError.class)
   void overloadAloneDeposesNobody() {
     assertHoldsForAFewSeeds(Property.NO_CASCADE, SURGE);
+  }
+
+  @Test
+  void aSharedDiskCarriesItsLoadWithNoMove() {
+    assertHolds(Property.THREE_SECONDS, SHARED_DISK + " --control --seconds 10");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "copies and former members take what live writes need",
+      withExceptions = AssertionError.class)
+  void aMoveOnASharedDiskKeepsThreeSeconds() {
+    assertHoldsForAFewSeeds(Property.THREE_SECONDS, SHARED_DISK);
   }
 
   @Test
