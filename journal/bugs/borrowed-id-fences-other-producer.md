@@ -14,7 +14,8 @@ under a stand-in id, made from the id and the user (`OwnedIds`). So it does not 
 A client with no login claims nothing and may use any id, so logins can be turned on node by node. A row from before that, or from Kafka, goes to the next user that writes.
 
 **That broke a producer that changes its user**, as when two logins are rotated or the principal rules change. A running librdkafka whose credentials were swapped died of a fatal error.
-Nothing tells its next batch from an impostor's, so both now go on (`RowOwners`). A batch that exactly continues another user's row takes the row over. The former owner's stand-in gets a copy, in which
+Nothing tells its next batch from an impostor's, so both now go on (`RowOwners`). A batch that exactly continues another user's row takes the row over. So does the first of a later epoch: without that, a model tester's
+librdkafka that had started one under its new name had a retry stored twice, and died when it changed back. The former owner's stand-in gets a copy, in which
 batches with that sequence and fingerprint are barred. A late copy from the producer's former self stops at that bar, and a true owner's other records pass it. A stand-in that has stored batches of its own takes no row over.
 
 | Option | Verdict |
@@ -28,7 +29,7 @@ batches with that sequence and fingerprint are barred. A late copy from the prod
 
 **Cost.** With logins, 6 bytes in each entry, 4 in each row, and two more lookups in the table for a batch. A producer whose id was taken sends each batch twice inside the realm.
 
-**What remains.** A producer that changes its user just as it starts an epoch goes on as a stand-in, apart from its former self. A copy of that first batch that is still on its way under the old name can be stored too.
+**What remains.** If a producer's first batch under a new name also starts an epoch, that epoch does not shut out a late copy of the old one's next batch, which looks like a true owner's.
 An id that has no owner while its producer is in mid-epoch can be taken. The producer then waits 10 s, gets "perhaps stored" and must start a new epoch. That is possible until its first batch after an upgrade, an adoption or a recovery, or once its last batch is forgotten.
 Another's refused batch that comes first costs the owner a retry for each batch.
 

@@ -102,11 +102,14 @@ record RowOwners(
         id, sent.producerEpoch, sent.firstSequence, sent.fingerprint, sent.sentAfterIndex);
   }
 
+  /** With the row's next sequence, or with the first of a later epoch. */
   private boolean continuesAnothers(long id, RecordsView sent) {
-    return hasOtherOwner(id, sent.owner)
-        && !transactional.contains(id)
-        && sent.firstSequence != 0
-        && sent.firstSequence == table.nextSequence(id, sent.producerEpoch);
+    if (!hasOtherOwner(id, sent.owner) || transactional.contains(id)) {
+      return false;
+    }
+    return sent.firstSequence == 0
+        ? sent.producerEpoch > Sequences.of(row(id)).epoch()
+        : sent.firstSequence == table.nextSequence(id, sent.producerEpoch);
   }
 
   /**

@@ -38,6 +38,35 @@ class RowOwnersTest {
   }
 
   @Test
+  void alsoIfItsFirstBatchUnderTheNewNameStartsAnEpoch() {
+    send(own("ann", 0));
+    send(own("ann", 1));
+
+    assertThat(send(inEpochOne("bob", 0))).returns(2L, Reply::getOffset);
+    assertThat(send(inEpochOne("ann", 0))).returns(2L, Reply::getOffset);
+    for (int sequence = 1; sequence < 10; sequence++) {
+      send(inEpochOne("bob", sequence));
+    }
+    send(inEpochOne("ann", 0));
+    assertThat(send(inEpochOne("ann", 10))).returns(12L, Reply::getOffset);
+
+    assertThat(stored).hasSize(13).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anImpostorThatStartsAnEpochFencesNobody() {
+    send(own("ann", 0));
+    send(forged(0).setProducerEpoch(30_000));
+
+    for (int sequence = 0; sequence < 10; sequence++) {
+      assertThat(send(own("ann", sequence))).returns(Status.OK, Reply::getStatus);
+    }
+    assertThat(send(inEpochOne("ann", 0))).returns(Status.OK, Reply::getStatus);
+
+    assertThat(stored).hasSize(12).doesNotHaveDuplicates();
+  }
+
+  @Test
   void itsBatchesInFlightFollowTheFirst() {
     send(own("ann", 0));
     for (int sequence = 1; sequence < 4; sequence++) {
@@ -105,6 +134,10 @@ class RowOwnersTest {
 
   private static Records.Builder own(String user, int sequence) {
     return batch(user, "own", sequence);
+  }
+
+  private static Records.Builder inEpochOne(String user, int sequence) {
+    return batch(user, "later", sequence).setProducerEpoch(1);
   }
 
   private static Records.Builder forged(int sequence) {
