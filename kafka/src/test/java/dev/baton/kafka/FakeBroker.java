@@ -213,6 +213,9 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public Route route(PartitionId partition) {
     realm.checkLoop();
+    if (realm.internalRoutes.containsKey(partition)) {
+      return realm.internalRoutes.get(partition);
+    }
     if (partition.topic() == PartitionId.GROUPS_TOPIC) {
       return realm.shardRoute == null
           ? null

@@ -94,6 +94,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   final AccessTable access = new AccessTable(AccessState.getDefaultInstance());
   final Set<Consumer<PartitionId>> routeWatchers = new LinkedHashSet<>();
   private final Map<String, String> realmConfigs = new HashMap<>();
+  final Map<PartitionId, Route> internalRoutes = new HashMap<>();
   Route shardRoute;
   long catalogVersion;
   private AdoptedKafka adoptedKafka = AdoptedKafka.getDefaultInstance();

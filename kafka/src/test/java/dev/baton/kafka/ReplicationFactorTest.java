@@ -38,7 +38,7 @@ class ReplicationFactorTest extends OnFakeRealm {
 
   /** Nodes 1 and 2 serve, and 7 and 8 are down. A fourth member is a stand-in. */
   @ParameterizedTest
-  @CsvSource({"1, 2, 2, 1", "2, 1 2, 1 2, 2", "3, 7 1 2, 1 2, 2", "-1, 7 1 2, 1 2, 2"})
+  @CsvSource({"1, 2, '', 1", "2, 1 2, 2, 2", "3, 7 1 2, 1 2, 2", "-1, 7 1 2, 1 2, 2"})
   void showsAsManyReplicasAsWereAskedForWithTheLeaderAndTheServingOnesAmongThem(
       int asked, String replicas, String inSync, String minInSync) throws Exception {
     seat(asked, 2, 7, 8, 1, 2);
@@ -131,6 +131,9 @@ class ReplicationFactorTest extends OnFakeRealm {
   }
 
   private static List<Integer> ids(String text) {
-    return List.of(text.split(" ")).stream().map(Integer::valueOf).toList();
+    return List.of(text.split(" ")).stream()
+        .filter(id -> !id.isEmpty())
+        .map(Integer::valueOf)
+        .toList();
   }
 }

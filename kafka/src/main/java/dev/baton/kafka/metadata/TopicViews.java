@@ -9,6 +9,7 @@ import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.PositionChecks;
+import dev.baton.kafka.routing.Redundancy;
 import dev.baton.kafka.routing.ShownReplicas;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,9 @@ import org.apache.kafka.common.protocol.Errors;
 /**
  * Each topic's partitions as Metadata shows them, kept until it, a route, its holders or the
  * brokers change. So an answer costs a step for each topic, not for each partition.
+ *
+ * <p>No topic shows the internal partitions, as clients' patterns would match it. The first
+ * partition of the oldest topic stands for them: it is under-replicated while one of them is.
  */
 final class TopicViews {
   /**
@@ -49,6 +53,8 @@ final class TopicViews {
   private Set<PartitionId> lostLeads = Set.of();
   private long servingVersion;
   private long catalogVersion;
+  private int oldestTopic;
+  private boolean isAnyInternalShort;
 
   TopicViews(Mirror mirror, MetadataCache metadataCache, Leaders leaders) {
     this.mirror = mirror;
@@ -59,6 +65,11 @@ final class TopicViews {
   /** {@code serving} is what the directory last gave. */
   View of(Topic topic, Map<Integer, Endpoint> serving) {
     dropOutdated();
+    if (topic.getNumber() == oldestTopic
+        && isAnyInternalShort != Redundancy.isAnyInternalShort(mirror)) {
+      isAnyInternalShort = !isAnyInternalShort;
+      views.remove(oldestTopic);
+    }
     long version = leaders.routesVersion(topic) + mirror.holders().version(topic.getNumber());
     View view = views.get(topic.getNumber());
     if (view == null || view.version() != version) {
@@ -108,6 +119,11 @@ final class TopicViews {
       views
           .values()
           .removeIf(it -> !it.topic().equals(mirror.catalog().topic(it.topic().getNumber())));
+      int oldest = mirror.catalog().topics().stream().mapToInt(Topic::getNumber).min().orElse(0);
+      if (oldest != oldestTopic) {
+        oldestTopic = oldest;
+        views.remove(oldest);
+      }
       epochless.keySet().retainAll(views.keySet());
     }
   }
@@ -147,14 +163,12 @@ final class TopicViews {
       Route route,
       Map<Integer, Endpoint> serving) {
     var shown = new ShownReplicas(mirror, topic, route, partition.leaderId(), serving::containsKey);
-    for (Integer node : shown.replicas()) {
-      partition.replicaNodes().add(node);
-      if (shown.isInSync(node)) {
-        partition.isrNodes().add(node);
-      } else if (!shown.isOnline(node)) {
-        partition.offlineReplicas().add(node);
-      }
-    }
+    List<Integer> replicas = shown.replicas();
+    boolean standsForInternal = topic.getNumber() == oldestTopic && partition.partitionIndex() == 0;
+    partition
+        .setReplicaNodes(replicas)
+        .setIsrNodes(shown.inSyncSet(replicas, standsForInternal && isAnyInternalShort))
+        .setOfflineReplicas(replicas.stream().filter(node -> !shown.isOnline(node)).toList());
   }
 
   /**

@@ -10,9 +10,11 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A partition's replicas as clients are shown them. Operators stop a node that no list names, and
@@ -31,7 +33,7 @@ public record ShownReplicas(
 
   /** As in Kafka, a reassignment shows its target, and then the replicas that it removes. */
   public List<Integer> replicas() {
-    Assignment asked = Assignments.underWay(topic, Routes.partition(route).index());
+    Assignment asked = reassignment();
     if (asked != null) {
       return Stream.concat(
               Assignments.target(asked, topic).stream(),
@@ -39,6 +41,23 @@ public record ShownReplicas(
           .toList();
     }
     return route.getFormerCount() == 0 ? members() : withFormerHolders(members());
+  }
+
+  /**
+   * Those of the {@link #replicas} that are in sync, but fewer than the factor while any member,
+   * listed or not, leaves the partition {@linkplain Redundancy short}. Listing that member instead
+   * would change the list's length or its racks, on which tools and groups act.
+   *
+   * @param othersAreShort whether partitions for which this one stands are short
+   */
+  public List<Integer> inSyncSet(List<Integer> replicas, boolean othersAreShort) {
+    List<Integer> inSync = replicas.stream().filter(this::isInSync).toList();
+    Assignment asked = reassignment();
+    int factor = replicas.size() - (asked == null ? 0 : Assignments.adding(asked, topic).size());
+    if (inSync.size() < factor || !(othersAreShort || Redundancy.isShort(realm.holders(), route))) {
+      return inSync;
+    }
+    return firstOf(inSync, comparing(node -> node != leader), Math.max(factor - 1, 0));
   }
 
   /** A leader is not in sync either while it still copies the history. */
@@ -61,13 +80,20 @@ public record ShownReplicas(
     if (count == members.size()) {
       return members;
     }
-    List<Integer> chosen =
-        members.stream()
-            .sorted(
-                comparing((Integer node) -> node != leader).thenComparing(it -> !serves.test(it)))
-            .limit(count)
-            .toList();
-    return members.stream().filter(chosen::contains).toList();
+    return firstOf(
+        members,
+        comparing((Integer node) -> node != leader).thenComparing(it -> !serves.test(it)),
+        count);
+  }
+
+  /** That many of the nodes, chosen by rank, in the order that they had. */
+  private static List<Integer> firstOf(List<Integer> nodes, Comparator<Integer> rank, int count) {
+    List<Integer> chosen = nodes.stream().sorted(rank).limit(count).toList();
+    return nodes.stream().filter(chosen::contains).toList();
+  }
+
+  private @Nullable Assignment reassignment() {
+    return Assignments.underWay(topic, Routes.partition(route).index());
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Route;
+import dev.baton.kafka.routing.Redundancy;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Realm;
 import java.util.List;
@@ -19,6 +20,9 @@ final class InSyncSets {
         return server + " is not ready: " + server.whyNotCaughtUp().orElseThrow();
       }
       Broker broker = server.broker();
+      if (Redundancy.isAnyInternalShort(broker)) {
+        return server + " takes an internal partition to be short of a copy";
+      }
       for (PartitionId partition : partitions) {
         Route route = broker.route(partition);
         for (int node : route == null ? List.<Integer>of() : Routes.nodes(route.getLeg())) {
