@@ -32,6 +32,25 @@ so a former holder replaces the member of its own zone. Between clusters whose z
 An upgrade first listed each drained node in place of its stand-in. That node is no broker and so has no rack, and a librdkafka group rebalanced twice for each of six nodes, where the last release made it do so never.
 Racks are hidden only from level 11, which is too late for the upgrade to it. So the stand-in is listed, out of sync, while its lender does not serve.
 
+## Copies that no list shows
+
+A factor below 3 hides members, and no topic shows the internal partitions. A model tester [lost records and group shards](bugs/empty-replica-shown-in-sync.md) through both.
+The rule is now that a full in-sync set everywhere means that every partition can spare any one node (`Redundancy`). The rival options were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| List the lacking member beside the leader | Terraform's provider fails a plan if a topic's lists differ in length, which they would in every restart |
+| List it in place of a whole follower | A factor of 1 has none. The racks change, so groups below level 11 would rebalance |
+| Show the shards as `__consumer_offsets` | Patterns would match it, and a consumer asks for all topics just as an admin client does. Tools would then fetch it and reassign it. It would not name hidden members either |
+| Move every seat off a node that no partition lists | A new node, or any node of a realm without topics, is such a node. Reassigning one small topic would shrink the catalog's quorum |
+| **Keep the in-sync set below the factor** | Chosen. No list changes. Sarama, franz-go and kafka-go only pass the set on, too |
+
+The price is that a whole replica is shown out of sync for another's sake, and that a factor of 1 then has an empty set. `kafka-topics` subtracts the replicas that a reassignment adds, so the limit does too.
+One partition stands for all internal ones, as `__consumer_offsets` shows only in a check of all topics. Five members with one down can still spare one, so they do not count.
+
+"No partition lists it" cannot be made to mean "it holds nothing" by any of these. Nodes that are switched off together, with no check between them and no SIGTERM, can still take a quorum with them, and the manual says so.
+A tool that looks only at the partitions that list the node, as Strimzi's roller does, has the same gap.
+
 ## Readiness
 
 `/readyz` waits while a partition is short of this node's copy, and the nodes that are up can mend that. Once none is, it never waits again: otherwise the target of a move would be unready for hours.

@@ -9,6 +9,9 @@ A cancel looked complete after 0.4 s, while only the abandoned nodes had the new
 
 **Fix.** [Nodes report which replicas are whole](../replicas-in-sync.md), and former holders stay listed. A cancel is listed until the controller has seen its end.
 
+**Two later forms.** With a factor of 1, the members that still copied were not listed, and 647 of 3,000 records were left. Three nodes that no partition listed were switched off in turn, and 19 of 32 group shards stopped.
+[The in-sync set now counts both](../replicas-in-sync.md#copies-that-no-list-shows).
+
 **Cost.** Such procedures now wait for the copy. Partitions count as under-replicated in a move until their new leader has the history.
 
-**Tests.** `InSyncStoriesTest`, `ReplicationFactorTest`, and `InSyncSets` at the end of each seed.
+**Tests.** `InSyncStoriesTest`, `ReplicationFactorTest`, `UnderReplicationTest`, and `InSyncSets` at the end of each seed.
