@@ -15,6 +15,15 @@ An operator who [followed Kafka's checks](bugs/empty-replica-shown-in-sync.md) k
 A report lists partition ids, and is sent only for a change. A new leader or a renewal costs none. After a link's reset a node sends its whole list, of about 6 bytes a replica.
 Each node and each client loop keeps a table with an entry for every replica in the realm.
 
+In a simulated move of 12,000 partitions from 30 nodes to 45, reports cost this much. Each figure is from one run, against the same build with the reports taken out.
+
+| Median node | Without | With |
+|---|---|---|
+| Idle source: envelopes and kB a second | 161, 14.3 | 163, 14.4 |
+| Source in the move: the same, and ms of CPU a second | 1,781, 398, 38 | 1,895, 447, 40 |
+| Target in the move | 1,605, 332, 27 | 1,844, 394, 30 |
+| The whole move | 43 s | 46 s |
+
 An earlier release makes no reports. Its node counts as in sync in a released leg that names its incarnation, and in a seat that a loan has left it. So it is shown out of sync while a member is down or copying, though it may be whole.
 
 A node that wakes from a pause can reach one peer before it hears from its leader, and would then report itself whole. So a second report to the same incarnation waits 1 s.

@@ -17,7 +17,7 @@ Showing racks only while every partition is in every zone would help no assignor
 
 **librdkafka does the same**, at its periodic refresh, which is every 5 minutes by default. With one each second, three groups of version 2.14 each rebalanced 4 times in a move to other zones, and 7 to 9 times in a rolling restart.
 [Listing former holders](../replicas-in-sync.md) made that 5 times in the move, and spreads the changes over the whole copy. A consumer's request looks like a producer's or an admin client's, so from level 11 librdkafka gets racks only if it asks for no topics.
-Its assignors then cannot go by rack, `describe_topics` shows none, and a group with `client.rack` rebalances once when the level rises.
+Its assignors then cannot go by rack, `describe_topics` shows none, and a group with `client.rack` rebalances once when the level rises. The same move and restart then gave no rebalance.
 
 **What remains.** A producer without `producer` in its client id is told no racks on a connection that has carried no batch, as its request is a consumer's.
 With `partitioner.rack.aware`, one sent about 30 of 950 records to other zones.

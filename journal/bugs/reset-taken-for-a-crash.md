@@ -36,7 +36,7 @@ Three real nodes, with raw writers that retry through a node that must forward. 
 
 **Cost.** The last row. NAT between nodes counts as a proxy.
 
-**An earlier release** sends no hash. At first it counted as a proxy too, and its crash in a mixed realm made plain writers wait 10.3 s. Its connection now counts as direct if it came from its advertised host to the listener's advertised address and port (`Ends`).
+**An earlier release** sends no hash. At first it counted as a proxy too, and its crash in a mixed realm made plain writers wait 10.3 s. Its connection now counts as direct if it came from its advertised host to the listener's advertised address and port (`Ends`). They then waited 0.66 s.
 
 **What remains.** A transparent proxy that keeps all four of those numbers, closes all of one node's connections and no other's, and hides its admin address as well.
 
