@@ -17,6 +17,7 @@ A client with no login claims nothing and may use any id, so logins can be turne
 Nothing tells its next batch from an impostor's, so both now go on (`RowOwners`). A batch that exactly continues another user's row takes the row over. So does the first of a later epoch: without that, a model tester's
 librdkafka that had started one under its new name had a retry stored twice, and died when it changed back. The former owner's stand-in gets a copy, in which
 batches with that sequence and fingerprint are barred. A late copy from the producer's former self stops at that bar, and a true owner's other records pass it. A stand-in that has stored batches of its own takes no row over.
+A first batch whose sequence the row has long passed is searched for in the log before it goes to a stand-in, as it may be a late copy under the new name.
 
 | Option | Verdict |
 |---|---|

@@ -100,6 +100,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   boolean wasForgotten;
   long newAfterMs;
   long takenProducerId = -1;
+  boolean takenIdHasPassedBatch;
   Records lastWrite = Records.getDefaultInstance();
   boolean sequencesDropped;
 
@@ -385,6 +386,7 @@ final class FakeBroker implements Broker, Broker.Topics {
       lastWrite = request.getWrite().getRecords();
       if (lastWrite.getProducerId() == takenProducerId) {
         Reply.Builder taken = Replies.of(Status.NOT_YET).toBuilder().setHasOtherOwner(true);
+        taken.setPresumedRetry(takenIdHasPassedBatch);
         realm.soon(() -> done.accept(taken.build()));
         return;
       }

@@ -9,6 +9,7 @@ import dev.baton.core.model.ProducerOwners;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Status;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -38,6 +39,18 @@ class ProducerOwnersTest extends OnSecuredRealm {
     assertThat(send(batchOf(7)))
         .returns(ProducerOwners.standIn(7, OWNER), Records::getProducerId)
         .returns(7L, Records::getStandsFor);
+  }
+
+  @Test
+  void butNotALateCopyOfTheFirstBatchOfItsFormerSelf() throws IOException {
+    MemoryRecords first = batchOf(7, "first");
+    send(first);
+    realm.run(() -> realm.old.takenProducerId = 7);
+    realm.run(() -> realm.old.takenIdHasPassedBatch = true);
+
+    assertThat(send(first).getProducerId()).isEqualTo(7);
+    assertThat(send(batchOf(7, "other")).getProducerId())
+        .isEqualTo(ProducerOwners.standIn(7, OWNER));
   }
 
   @Test
@@ -71,7 +84,11 @@ class ProducerOwnersTest extends OnSecuredRealm {
   }
 
   private static MemoryRecords batchOf(long producer) {
-    var record = new SimpleRecord(new byte[1]);
+    return batchOf(producer, "any");
+  }
+
+  private static MemoryRecords batchOf(long producer, String value) {
+    var record = new SimpleRecord(1_000, value.getBytes(StandardCharsets.UTF_8));
     return MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) 0, 0, record);
   }
 }

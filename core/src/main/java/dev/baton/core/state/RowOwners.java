@@ -59,8 +59,22 @@ record RowOwners(
     }
     Reply stored =
         table.acknowledgement(
-            id, sent.owner, sent.producerEpoch, sent.firstSequence, sent.count, sent.fingerprint);
-    return stored == null ? OTHER_OWNER : stored;
+            id,
+            ProducerOwners.NONE,
+            sent.producerEpoch,
+            sent.firstSequence,
+            sent.count,
+            sent.fingerprint);
+    if (stored == null || !stored.getPresumedRetry()) {
+      return stored == null ? OTHER_OWNER : stored;
+    }
+    // A new stand-in would store a first batch. Only the log can tell whether this is a late copy.
+    return sent.firstSequence == 0
+        ? OTHER_OWNER.toBuilder()
+            .setPresumedRetry(true)
+            .setStoredBefore(stored.getStoredBefore())
+            .build()
+        : OTHER_OWNER;
   }
 
   /** A batch needs no stand-in once the row is its user's. */

@@ -94,6 +94,18 @@ class RowOwnersTest {
   }
 
   @Test
+  void aFirstBatchThatTheRowCannotCompareIsLeftToTheLog() {
+    for (int sequence = 0; sequence < 20; sequence++) {
+      send(own("ann", sequence));
+    }
+
+    assertThat(write(own("bob", 0)))
+        .returns(true, Reply::getHasOtherOwner)
+        .returns(true, Reply::getPresumedRetry)
+        .returns(15L, Reply::getStoredBefore);
+  }
+
+  @Test
   void norIsOneOfABatchThatWasRefusedUnderEitherName() {
     send(own("ann", 0));
     refuse(ID, "ann", 1);

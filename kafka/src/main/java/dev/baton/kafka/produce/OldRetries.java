@@ -41,13 +41,15 @@ final class OldRetries {
 
   /**
    * The table knows only that something is stored under the batch's sequences. A library that never
-   * gives a sequence to other records is told just that, and draws its own conclusion.
+   * gives a sequence to other records is told just that, and draws its own conclusion. In another
+   * user's row the sequences prove nothing, so the verdict stands if the batch is absent.
    */
   static Reply ofPresumed(Reply verdict, Miss miss, boolean numbersRecordsOnce) {
-    if (!verdict.getPresumedRetry()) {
+    boolean isAbsent = miss == Miss.ABSENT || miss == Miss.NEVER_STORED;
+    if (!verdict.getPresumedRetry() || (verdict.getHasOtherOwner() && isAbsent)) {
       return verdict;
     }
-    if (numbersRecordsOnce && miss != Miss.BUSY) {
+    if (numbersRecordsOnce && !verdict.getHasOtherOwner() && miss != Miss.BUSY) {
       return Replies.of(Status.SEQUENCE_TAKEN, "records are stored under this batch's sequences");
     }
     return miss == Miss.NOT_SEARCHED || miss == Miss.BUSY

@@ -31,8 +31,17 @@ record OwnedIds(Mirror mirror) {
         : login.owner();
   }
 
-  /** For a write, or the search for a batch's first copy. */
-  void call(PartitionId partition, Request request, Consumer<Reply> done) {
+  /** Looks in the log for the first copy of a batch that is presumed to be a retry. */
+  interface Search {
+    void find(Reply presumed, Consumer<Reply> done);
+  }
+
+  /** Asks whether a batch is stored. That stores nothing, so it needs no search. */
+  void findRetry(PartitionId partition, Request request, Consumer<Reply> done) {
+    call(partition, request, (presumed, then) -> then.accept(presumed), done);
+  }
+
+  void call(PartitionId partition, Request request, Search search, Consumer<Reply> done) {
     Records batch =
         request.hasFindRetry() ? request.getFindRetry() : request.getWrite().getRecords();
     if (batch.getOwner() == ProducerOwners.NONE || batch.hasTransactional()) {
@@ -45,12 +54,26 @@ record OwnedIds(Mirror mirror) {
           partition,
           request,
           reply -> {
-            if (reply.getHasOtherOwner()) {
-              callAsStandIn(partition, request, done);
-            } else {
+            if (!reply.getHasOtherOwner()) {
               done.accept(reply);
+            } else if (reply.getPresumedRetry()) {
+              search.find(
+                  reply.toBuilder().clearStatus().clearReason().setOffset(-1).build(),
+                  found -> callAsStandInIfNew(found, partition, request, done));
+            } else {
+              callAsStandIn(partition, request, done);
             }
           });
+    }
+  }
+
+  private void callAsStandInIfNew(
+      Reply found, PartitionId partition, Request request, Consumer<Reply> done) {
+    boolean isAbsent = Replies.isOk(found) && found.getOffset() < 0;
+    if (isAbsent || found.getStatus() == Status.OUT_OF_SEQUENCE) {
+      callAsStandIn(partition, request, done);
+    } else {
+      done.accept(found);
     }
   }
 

@@ -329,7 +329,7 @@ public final class ProduceApi {
 
     private void askLeaderToRefuse(
         PartitionWrite write, PartitionId partition, Errors error, @Nullable String cause) {
-      owned.call(
+      owned.findRetry(
           partition,
           Request.newBuilder().setFindRetry(Requests.headerOf(write.records())).build(),
           verdict ->
@@ -396,6 +396,7 @@ public final class ProduceApi {
           write.records().hasProducerId() && exchange.client().profile().isHarmedByUnknownOutcome()
               ? request.toBuilder().setRetryHarms(true).build()
               : request,
+          (presumed, then) -> searchIfTooOld(write, partition, presumed, then),
           reply -> {
             if (reply.getStatus() == Status.SEQUENCE_GAP) {
               onGap(write, partition, request.getWrite().getRecords(), reply);
@@ -440,7 +441,7 @@ public final class ProduceApi {
       if (!gaps.failsTransaction(sent)) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
       }
-      owned.call(
+      owned.findRetry(
           partition,
           Request.newBuilder().setFindRetry(Requests.headerOf(sent)).setForGap(true).build(),
           reply ->
