@@ -37,7 +37,8 @@ ZooKeeper shows in ApiVersions, which needs no rights: only its brokers take Lea
 - **`allow.everyone.if.no.acl.found` is set only to turn it on.** Kafka hides its value, so `false` was refused too. The operator now repeats the line.
 - **A link can be made on the protocol loop.** With OAuth that fetches a token. The login is now opened on another thread and kept until the links share it (`OpenLogins`).
 - **KRaft brokers mean that ZooKeeper is gone.** In the last step of Kafka's migration the check passed, while the controller still wrote to ZooKeeper and Kafka could go back.
-- **Fewer copied credentials are harmless in an upgrade.** An older node takes a user that differs from Kafka's for a revocation to come, and would lose its lease. So the exact rule waits for feature level 11.
+- **Fewer copied credentials are harmless in an upgrade.** An older envoy would copy them again, so the exact rule waits for feature level 11. No lease is at stake, as the envoy answers for all nodes.
+- **Silent brokers have not changed.** Once they have an authorizer, they may refuse Baton their configs. So a controller's authorizer alone ends the ACLs that allow everything.
 
 ## Tests
 

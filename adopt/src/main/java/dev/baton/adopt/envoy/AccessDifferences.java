@@ -99,7 +99,7 @@ record AccessDifferences(
       ForeignSettings.ofAcl(acl.toBinding(), matchesRanges).ifPresent(wanted::add);
     }
     boolean allowsAll =
-        (configs.isKnown() || configs.hasAuthorizer())
+        (configs.isKnown() || configs.hasAuthorizerAnywhere())
             ? haveLogins && configs.allowsAll()
             : present.equals(Set.copyOf(ALLOW_ALL)) && Collections.disjoint(wanted, ALLOW_ALL);
     return allowsAll ? new LinkedHashSet<>(ALLOW_ALL) : wanted;
@@ -194,7 +194,7 @@ record AccessDifferences(
             : listeners.stream().anyMatch(BrokerListener::hasExternalUsers));
   }
 
-  /** An older node would take the difference for a revocation to come, and lose its lease. */
+  /** Until then an older node may become the envoy, and would undo the difference. */
   private boolean isExact() {
     return catalog.featureLevel() >= FeatureLevel.USED_CREDENTIALS;
   }

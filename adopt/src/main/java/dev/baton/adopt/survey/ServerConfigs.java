@@ -35,9 +35,13 @@ public record ServerConfigs(
 
   /** Whether Kafka says that it has none. Controllers check the changes that brokers forward. */
   public boolean allowsAll() {
-    return isKnown()
-        && valuesOf(AUTHORIZER).equals(Set.of(""))
-        && controllers.values().stream().allMatch(it -> it.getOrDefault(AUTHORIZER, "").isBlank());
+    return isKnown() && valuesOf(AUTHORIZER).equals(Set.of("")) && !hasAuthorizerAnywhere();
+  }
+
+  /** On a broker or a controller. Either kind may keep its configs to itself once it has one. */
+  public boolean hasAuthorizerAnywhere() {
+    return hasAuthorizer()
+        || controllers.values().stream().anyMatch(it -> !it.getOrDefault(AUTHORIZER, "").isBlank());
   }
 
   /** Whether it is a default for topics that can be changed without a restart. */

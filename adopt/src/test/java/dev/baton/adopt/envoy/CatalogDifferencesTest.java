@@ -251,6 +251,22 @@ class CatalogDifferencesTest {
     assertThat(sides.access.acls()).isEmpty();
   }
 
+  /** Brokers that have got an authorizer give their configs only to some users. */
+  @Test
+  void theControllersAuthorizerEndsThatThoughTheBrokersAreSilent() {
+    haveLogins = true;
+    offer("PLAIN");
+    sides.brokerConfigs.put("authorizer.class.name", "");
+    changeAccess();
+    sides.brokers.clear();
+    assertThat(next()).isEmpty();
+
+    sides.controllerConfigs.put("authorizer.class.name", "any");
+    assertThat(next()).singleElement().matches(it -> ((Change.Access) it).revokes());
+    changeAccess();
+    assertThat(sides.access.acls()).isEmpty();
+  }
+
   @Test
   void anonymousIsNoUserIfKafkaHasNoAuthorizer() {
     sides.brokerConfigs.put("authorizer.class.name", "");

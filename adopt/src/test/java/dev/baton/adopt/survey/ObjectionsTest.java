@@ -45,14 +45,7 @@ class ObjectionsTest {
   })
   void bothTheJarsAndTheMetadataVersionMustBeTested(
       MetadataVersion jars, MetadataVersion level, String newCoordinator, String refusal) {
-    var broker = new RegisterBrokerRecord().setBrokerId(1);
-    broker
-        .features()
-        .add(
-            new RegisterBrokerRecord.BrokerFeature()
-                .setName(MetadataVersion.FEATURE_NAME)
-                .setMaxSupportedVersion(jars.featureLevel()));
-    sides.log(broker);
+    registerBrokerAt(jars.featureLevel());
     sides.setVersion(level);
     if (newCoordinator != null) {
       sides.brokerConfigs.put("group.coordinator.new.enable", newCoordinator);
@@ -63,6 +56,12 @@ class ObjectionsTest {
     } else {
       assertThat(blockers()).contains(refusal);
     }
+  }
+
+  @Test
+  void aLaterReleaseIsRefused() {
+    registerBrokerAt((short) 999);
+    assertThat(blockers()).contains("broker 1 is at level 999");
   }
 
   @Test
@@ -186,6 +185,17 @@ class ObjectionsTest {
         .setProtocol(protocol)
         .addAllMechanisms(List.of(mechanisms))
         .build();
+  }
+
+  private void registerBrokerAt(short level) {
+    var broker = new RegisterBrokerRecord().setBrokerId(1);
+    broker
+        .features()
+        .add(
+            new RegisterBrokerRecord.BrokerFeature()
+                .setName(MetadataVersion.FEATURE_NAME)
+                .setMaxSupportedVersion(level));
+    sides.log(broker);
   }
 
   private String blockers() {
