@@ -237,6 +237,31 @@ class AdoptionRemediesIT {
   }
 
   @Test
+  void aTopicGoesBackWithoutAPartitionWhoseBrokerIsDown() throws Exception {
+    kafka.up(4);
+    create(new NewTopic("orders", Map.of(0, List.of(0, 1, PLAIN_BROKER), 1, TestKafka.BROKERS)));
+    configure(new ConfigResource(ConfigResource.Type.TOPIC, "orders"), "min.insync.replicas", "3");
+    kafka.adoptBy(realm, 3);
+    try (var writer = new CountingWriter(kafka.bootstrap(), List.of(FIRST, SECOND))) {
+      both.move(TO_BATON);
+      kafka.signal(PLAIN_BROKER, "KILL");
+      Program.await("it is fenced", () -> kafka.metadata(0).brokers().size() == 6);
+
+      realm.baton("move", "back");
+      Program.await(
+          "one is back", () -> TestKafka.BROKERS.contains(kafka.partition(0, SECOND).leaderId()));
+      writer.awaitProgress();
+      assertThat(both.ledByBaton()).isOne();
+
+      kafka.startStopped();
+      both.awaitMove();
+      writer.awaitProgress();
+      writer.assertAllIsRead(kafka.bootstrap());
+    }
+    realm.assertUnharmed();
+  }
+
+  @Test
   void aTransactionalProducerThatComesAfterTheCutIsRefusedAndCanAbort() throws Exception {
     kafka.up("transaction.state.log.num.partitions=1", "offsets.topic.num.partitions=2");
     create(new NewTopic("orders", 1, (short) 3));
