@@ -11,6 +11,7 @@ import dev.baton.cli.usage.NodeUsage;
 import dev.baton.cli.usage.UsageTables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.StringJoiner;
 import java.util.function.ToDoubleFunction;
 
@@ -117,11 +118,13 @@ public record StepReport(
 
   private void addFirstLongWait(StepRecord step, StringJoiner text) {
     for (Report.Second second : secondsOf(step)) {
-      if (Math.max(second.ackMs(), second.deliveryMs()) > PROMISED_WAIT_MS) {
+      double waitMs = Math.max(second.ackMs(), second.deliveryMs());
+      if (waitMs > PROMISED_WAIT_MS) {
         long dueMs = epochMs(second);
-        // A wait is counted at the node when it ends.
+        // A wait is counted at the node when it ends. An infinite one takes in all later samples.
+        long countedMs = (long) (dueMs + waitMs + PROMISED_WAIT_MS);
         List<NodeUsage> slowest =
-            NodeUsage.between(dueMs - 1_000, dueMs + 2 * (long) PROMISED_WAIT_MS, nodes).stream()
+            NodeUsage.between(dueMs - 1_000, countedMs, nodes).stream()
                 .sorted(comparingDouble(Figure.WRITE_WAIT.of()).reversed())
                 .limit(NODES_NAMED)
                 .toList();
@@ -148,6 +151,7 @@ public record StepReport(
   }
 
   private static String longest(List<Report.Second> seconds, ToDoubleFunction<Report.Second> wait) {
-    return duration(seconds.stream().mapToDouble(wait).max().orElse(0));
+    OptionalDouble longest = seconds.stream().mapToDouble(wait).max();
+    return longest.isPresent() ? duration(longest.getAsDouble()) : "no load";
   }
 }

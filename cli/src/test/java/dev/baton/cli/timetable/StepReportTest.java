@@ -31,6 +31,46 @@ class StepReportTest {
         .containsPattern("began 7 s into it.*\nNODE +1004 ");
   }
 
+  @Test
+  void aLongWaitIsLookedForWhereItEnds() {
+    var timeline = List.of(new Report.Second(2, 12_000, 12_000, 0, 500));
+    var steps = List.of(new StepRecord("control", 0, 30_000, true));
+
+    assertThat(
+            new StepReport(0, timeline, steps, List.of(waiting(1, 4, 50), waiting(2, 15, 12_000)))
+                .toString())
+        .containsPattern("began 2 s into it.*\nNODE +2 ");
+  }
+
+  @Test
+  void aStepWithoutLoadHasNoWorstWait() {
+    var timeline = List.of(new Report.Second(0, 20, 30, 0, 500));
+    var steps =
+        List.of(
+            new StepRecord("control", 0, 10_000, true),
+            new StepRecord("move", 10_000, 20_000, true));
+
+    assertThat(new StepReport(0, timeline, steps, List.of()).toString())
+        .containsPattern("move +done +10 +0 +no load +no load");
+  }
+
+  /** It takes a write in each second, and only one of them waits. */
+  private static NodeUsage waiting(int node, int endsAtSecond, long waitMs) {
+    List<Sample> samples =
+        LongStream.range(0, 30)
+            .mapToObj(
+                second ->
+                    new Sample(
+                        second * 1_000,
+                        "old",
+                        node,
+                        7,
+                        Map.of(
+                            "writes", second, "writeWaitMs", second < endsAtSecond ? 0 : waitMs)))
+            .toList();
+    return new NodeUsage("old", node, samples);
+  }
+
   /** Node n gives its leads away n seconds into the move, but the last takes 20. */
   private static NodeUsage source(int n) {
     int leadsUntil = 10 + (n == 10 ? 20 : n);
