@@ -29,6 +29,7 @@ public final class DiskWatch {
   /** Counted in checks rather than time, so that a paused process does not blame its disk. */
   private int checksWaited;
 
+  private long durableAtLastCheck;
   private boolean aside;
 
   public DiskWatch(
@@ -52,9 +53,14 @@ public final class DiskWatch {
   }
 
   private void check() {
+    boolean hasSynced = journal.durablePosition() > durableAtLastCheck;
+    durableAtLastCheck = journal.durablePosition();
     if (checksWaited++ == 0) {
       long position = journal.position();
       journal.whenDurable(() -> onAnswered(position));
+    } else if (hasSynced) {
+      // A long queue is no stall. Standing aside would give its load to disks that are as busy.
+      checksWaited = 1;
     } else if (checksWaited > CHECKS_UNTIL_STALLED
         && !aside
         && directory.budget().allowsStandingAside((checksWaited - 1) * CHECK_MS)) {

@@ -46,6 +46,9 @@ public interface Journal {
   /** The place of the next record: a count of bytes that only rises, across restarts too. */
   long position();
 
+  /** All before it has been synced. */
+  long durablePosition();
+
   /** The place of the first record that a restart would replay. */
   long startPosition();
 

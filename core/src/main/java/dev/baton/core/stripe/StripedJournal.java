@@ -67,6 +67,11 @@ final class StripedJournal implements Journal {
   }
 
   @Override
+  public long durablePosition() {
+    return alone().durablePosition();
+  }
+
+  @Override
   public long startPosition() {
     return alone().startPosition();
   }

@@ -40,6 +40,11 @@ public record MemoryJournal(Scheduler scheduler, List<JournalRecord> records) im
   }
 
   @Override
+  public long durablePosition() {
+    return position();
+  }
+
+  @Override
   public long startPosition() {
     return 0;
   }

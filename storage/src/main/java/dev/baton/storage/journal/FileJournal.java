@@ -184,6 +184,11 @@ public final class FileJournal implements Journal, Closeable {
   }
 
   @Override
+  public long durablePosition() {
+    return durablePosition;
+  }
+
+  @Override
   public long startPosition() {
     return startPosition;
   }

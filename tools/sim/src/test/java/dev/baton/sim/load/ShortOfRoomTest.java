@@ -89,9 +89,6 @@ class ShortOfRoomTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node is deposed for a disk that is hardly fuller than its peers'",
-      withExceptions = AssertionError.class)
   void overloadAloneDeposesNobody() {
     assertHoldsForAFewSeeds(Property.NO_CASCADE, SURGE);
   }
