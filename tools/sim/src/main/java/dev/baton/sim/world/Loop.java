@@ -55,7 +55,7 @@ final class Loop implements Scheduler {
   private boolean stopped;
   private boolean working;
   private boolean inTurn;
-  private boolean requestsAwaitTurn;
+  private boolean requestAwaitsTurn;
   private Cpu cpu = Cpu.BOUNDLESS;
   private Scale scale = Scale.FULL;
   private Hardware.@Nullable Share share;
@@ -243,28 +243,24 @@ final class Loop implements Scheduler {
     for (; admitted > 0 && !requests.isEmpty() && backlog.isEmpty(); admitted--) {
       run(requests.remove());
     }
-    if (cpu.stepMicros() > 0 && !backlog.isEmpty() && !requestsAwaitTurn) {
-      admitBehindBacklog(admitted);
+    if (admitted > 0 && cpu.stepMicros() > 0 && !requests.isEmpty() && !requestAwaitsTurn) {
+      admitBehindBacklog(requests.remove());
     }
     inTurn = false;
     payIfDue();
   }
 
   /**
-   * A turn that outlasts its slice still ends with clients' requests, ahead of what peers send
-   * meanwhile. A real loop reads its sockets once in a turn, and then runs its queued tasks.
+   * A turn that outlasts its slice still ends with a client's request, ahead of what peers send
+   * meanwhile. A real loop takes more of them, as one that runs on {@link Hardware} does.
    */
-  private void admitBehindBacklog(int limit) {
-    for (int left = Math.min(limit, requests.size()); left > 0; left--) {
-      Runnable request = requests.remove();
-      boolean isLast = left == 1;
-      requestsAwaitTurn = true;
-      backlog.add(
-          () -> {
-            requestsAwaitTurn = !isLast;
-            request.run();
-          });
-    }
+  private void admitBehindBacklog(Runnable request) {
+    requestAwaitsTurn = true;
+    backlog.add(
+        () -> {
+          requestAwaitsTurn = false;
+          request.run();
+        });
   }
 
   boolean isStopped() {
