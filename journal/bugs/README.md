@@ -338,6 +338,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [An upgrade never began where writes always took over 1 s](upgrade-waits-for-slow-disks.md)
 - [Another client's slow upload stalled writes in a move](slow-upload-stalls-moved-writes.md)
 - [At its groups' cut, Kafka 3.9 can say that a group has no offset](kafka-39-tells-of-no-offset.md)
+- [Baton went on allowing everything after Kafka had got an authorizer](allow-all-outlives-open-kafka.md)
 - [Before `retire`, Baton acknowledged a revocation and did not enforce it](revocation-waits-for-one-link.md)
 - [Before `retire`, a deletion that its client had given up destroyed the recreated topic](relayed-deletion-arrives-late.md)
 - [Before `retire`, writes to a recreated topic went to the deleted one](recreated-topic-writes-go-to-deleted-one.md)
@@ -482,6 +483,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Steady expiry stopped compaction](retention-starves-compaction.md)
 - [Stopping a node fails the sends of idempotent Sarama 1.45](W7-sarama-stop.md)
 - [Stopping every node at once doubles plain writes](realm-stop-doubles-plain-writes.md)
+- [Stories of overload pass only with their seed](overload-stories-passed-by-luck.md)
 - [The Go libraries could not commit in a topic that had once been recreated](recreated-topic-refuses-go-commits.md)
 - [The Kubernetes steps could not initialize the cluster](container-steps-cannot-init.md)
 - [The bench could not log in by token](bench-lacks-jose4j.md)
@@ -515,7 +517,6 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Two nodes swapped IP addresses, and their cluster stayed down](swapped-addresses.md)
 - [Two oversized records stalled idempotent librdkafka for 10 s](oversize-records-stall-producer.md)
 - [Two pipelined group requests halted any node](queued-group-request-halts-node.md)
-- [Two stories of overload passed only with their seed](overload-stories-passed-by-luck.md)
 - [Two wrong clocks expired new records](slow-clocks-expire-new-records.md)
 - [Under a leader of an earlier release, a stored retry was called too large](mixed-too-large-for-stored-retry.md)
 - [Valid P-521 and Ed25519 client certificates were refused](p521-client-certificate-refused.md)
