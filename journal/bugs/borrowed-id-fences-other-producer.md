@@ -17,7 +17,10 @@ A client with no login claims nothing and may use any id, so logins can be turne
 Nothing tells its next batch from an impostor's, so both now go on (`RowOwners`). A batch that exactly continues another user's row takes the row over. So does the first of a later epoch: without that, a model tester's
 librdkafka that had started one under its new name had a retry stored twice, and died when it changed back. The former owner's stand-in gets a copy, in which
 batches with that sequence and fingerprint are barred. A late copy from the producer's former self stops at that bar, and a true owner's other records pass it. A stand-in that has stored batches of its own takes no row over.
-A first batch whose sequence the row has long passed is searched for in the log before it goes to a stand-in, as it may be a late copy under the new name.
+
+**Until then a stand-in may be the row's own producer.** In a recreated topic a model tester got the log 1, 2, 4, 3, 5, 4, 5: batch 4 came early under the new name, and the stand-in, which had no row, let it resume there.
+After a recovery a copy of the row did the same. So only a stand-in with batches of its own may resume. Any other gets a batch only after a search of the log, if it is a first batch or the row has long passed its sequence:
+the bar alone let a retry through at its second try. A stand-in's batch is also compared with the row once more, as a copy under the other name can be stored between its two calls.
 
 | Option | Verdict |
 |---|---|
@@ -31,7 +34,10 @@ A first batch whose sequence the row has long passed is searched for in the log 
 **Cost.** With logins, 6 bytes in each entry, 4 in each row, and two more lookups in the table for a batch. A producer whose id was taken sends each batch twice inside the realm.
 
 **What remains.** If a producer's first batch under a new name also starts an epoch, that epoch does not shut out a late copy of the old one's next batch, which looks like a true owner's.
-An id that has no owner while its producer is in mid-epoch can be taken. The producer then waits 10 s, gets "perhaps stored" and must start a new epoch. That is possible until its first batch after an upgrade, an adoption or a recovery, or once its last batch is forgotten.
+An id that has no owner while its producer is in mid-epoch can be taken. The producer then waits 10 s, gets "perhaps stored" and must start a new epoch. That is possible until its first batch after an upgrade, an adoption or a recovery, or once its last batch is forgotten or its topic recreated.
+So must one that changes its user among batches that a recovery has lost. kafkajs never does, and needs a new producer, also if it changes its user in a lent epoch.
+A late copy under another name is stored if the search cannot show its first copy: retention has deleted that, or the copy begins an earlier epoch and was compacted or renumbered. To refuse those would let any user shut a producer out.
+A refusal bars only the copies that come under the same name, or that continue the row.
 Another's refused batch that comes first costs the owner a retry for each batch.
 
 **Tests.** In `TransactionFoldTest`, `aPlainBatchWithItsIdDoesNotFenceATransactionalProducer` and the five after it. `ProducerOwnersTest` and `RowOwnersTest`.

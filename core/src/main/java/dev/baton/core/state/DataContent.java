@@ -313,11 +313,13 @@ public final class DataContent implements Content {
       }
       long nowMs = producers.advance(sent.elapsedMs, sent.appendTimeMs);
       producers.recall(sent.producerId);
-      boolean afterLoss = sent.predecessor == Records.Predecessor.LOST_VALUE;
-      boolean resumes = afterLoss || sent.predecessor == Records.Predecessor.NONE_VALUE;
       RowOwners owners = producers.owners();
       Reply barred = owners.keepForOwner(sent, index);
       long id = owners.rowFor(sent);
+      int predecessor =
+          owners.mayResume(id, sent) ? sent.predecessor : Records.Predecessor.UNKNOWN_VALUE;
+      boolean afterLoss = predecessor == Records.Predecessor.LOST_VALUE;
+      boolean resumes = afterLoss || predecessor == Records.Predecessor.NONE_VALUE;
       if (barred == null) {
         barred =
             producers.bar(

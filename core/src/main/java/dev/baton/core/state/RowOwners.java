@@ -57,24 +57,31 @@ record RowOwners(
       refusals.remove(id);
       return null;
     }
-    Reply stored =
-        table.acknowledgement(
-            id,
-            ProducerOwners.NONE,
-            sent.producerEpoch,
-            sent.firstSequence,
-            sent.count,
-            sent.fingerprint);
-    if (stored == null || !stored.getPresumedRetry()) {
-      return stored == null ? OTHER_OWNER : stored;
+    Reply stored = acknowledgement(id, sent);
+    if (stored != null && !stored.getPresumedRetry()) {
+      return stored;
+    } else if (hasOwnBatches(ProducerOwners.standIn(id, sent.owner), sent.producerEpoch)) {
+      return OTHER_OWNER;
     }
-    // A new stand-in would store a first batch. Only the log can tell whether this is a late copy.
-    return sent.firstSequence == 0
-        ? OTHER_OWNER.toBuilder()
-            .setPresumedRetry(true)
-            .setStoredBefore(stored.getStoredBefore())
-            .build()
+    // The stand-in may store the batch, and only the log can tell whether it is a late copy.
+    Reply.Builder search = OTHER_OWNER.toBuilder().setPresumedRetry(true);
+    if (stored != null) {
+      return search.setStoredBefore(stored.getStoredBefore()).build();
+    }
+    return sent.firstSequence == 0 && !continuesAnothers(id, sent)
+        ? search.setSearchIsPrecaution(true).build()
         : OTHER_OWNER;
+  }
+
+  /**
+   * Whether a batch may skip the sequences that a deleted topic or a recovery has taken. A stand-in
+   * may only once it has stored batches of its own. Until then it may be the producer of the row
+   * that it stands for, which has those sequences or waits for them.
+   *
+   * @param id from {@link #rowFor}
+   */
+  boolean mayResume(long id, RecordsView sent) {
+    return !sent.hasStandsFor || id == sent.standsFor || hasOwnBatches(id, sent.producerEpoch);
   }
 
   /** A batch needs no stand-in once the row is its user's. */
@@ -94,7 +101,11 @@ record RowOwners(
   private @Nullable Reply passOnIfContinued(RecordsView sent, long index) {
     long id = sent.standsFor;
     table.recall(id);
-    if (!continuesAnothers(id, sent) || writesApart(sent)) {
+    Reply stored = hasOtherOwner(id, sent.owner) ? acknowledgement(id, sent) : null;
+    if (stored != null && !stored.getPresumedRetry()) {
+      // A copy under another name was stored after this one had been turned away.
+      return stored;
+    } else if (!continuesAnothers(id, sent) || writesApart(sent)) {
       return null;
     }
     Reply barred = bar(id, sent);
@@ -109,6 +120,16 @@ record RowOwners(
       claim(id, sent.owner);
     }
     return barred;
+  }
+
+  private @Nullable Reply acknowledgement(long id, RecordsView sent) {
+    return table.acknowledgement(
+        id,
+        ProducerOwners.NONE,
+        sent.producerEpoch,
+        sent.firstSequence,
+        sent.count,
+        sent.fingerprint);
   }
 
   private @Nullable Reply bar(long id, RecordsView sent) {
@@ -126,16 +147,20 @@ record RowOwners(
         : sent.firstSequence == table.nextSequence(id, sent.producerEpoch);
   }
 
-  /**
-   * Whether the stand-in has stored batches of its own in this epoch. The row's sequences are then
-   * another producer's, even where they fit. A mere copy of the row still has its bar.
-   */
+  /** The row's sequences are then another producer's, even where they fit. */
   private boolean writesApart(RecordsView sent) {
-    byte[] own = rows.get(sent.producerId);
-    if (own == null || Sequences.of(own).epoch() < sent.producerEpoch) {
-      return false;
-    }
-    return refusals.of(sent.producerId) == null || sent.firstSequence == Sequences.of(own).next();
+    return hasOwnBatches(sent.producerId, sent.producerEpoch)
+        || (hasReached(sent.producerId, sent.producerEpoch)
+            && sent.firstSequence == Sequences.of(row(sent.producerId)).next());
+  }
+
+  /** A mere copy of the row still has its bar. */
+  private boolean hasOwnBatches(long standIn, int epoch) {
+    return hasReached(standIn, epoch) && refusals.of(standIn) == null;
+  }
+
+  private boolean hasReached(long id, int epoch) {
+    return rows.containsKey(id) && Sequences.of(row(id)).epoch() >= epoch;
   }
 
   private int ownerOf(long id) {

@@ -6,6 +6,7 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.ProducerOwners;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Records.Predecessor;
 import dev.baton.core.proto.Refuse;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
@@ -13,6 +14,8 @@ import dev.baton.core.testing.Samples;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A producer goes on under another user's name, and an impostor stops none. */
 class RowOwnersTest {
@@ -106,7 +109,72 @@ class RowOwnersTest {
   }
 
   @Test
-  void norIsOneOfABatchThatWasRefusedUnderEitherName() {
+  void soIsARetryThatItsFormerNamesStandInWouldTake() {
+    send(own("ann", 0));
+    for (int sequence = 1; sequence < 20; sequence++) {
+      send(own("bob", sequence));
+    }
+
+    assertThat(write(own("ann", 1))).returns(true, Reply::getPresumedRetry);
+  }
+
+  @Test
+  void andTheFirstBatchOfAnEarlierEpoch() {
+    send(own("ann", 0));
+    send(inEpochOne("ann", 0));
+
+    assertThat(write(own("bob", 0)))
+        .returns(true, Reply::getPresumedRetry)
+        .returns(true, Reply::getSearchIsPrecaution);
+  }
+
+  @Test
+  void butNoBatchOfAStandInThatHasStoredItsOwn() {
+    for (int sequence = 0; sequence < 20; sequence++) {
+      send(forged(sequence));
+    }
+    send(own("ann", 0));
+
+    assertThat(write(own("ann", 1))).returns(false, Reply::getPresumedRetry);
+  }
+
+  @Test
+  void aCopyThatIsStoredBetweenABatchsTwoCallsIsKnown() {
+    send(own("ann", 0));
+    assertThat(write(inEpochOne("bob", 0)).getHasOtherOwner()).isTrue();
+    send(inEpochOne("ann", 0));
+
+    assertThat(write(asStandIn(inEpochOne("bob", 0)))).returns(1L, Reply::getOffset);
+    assertThat(stored).containsExactly("own0", "later0");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "LOST"})
+  void aProducerDoesNotResumeASecondTimeUnderAnotherName(Predecessor reason) {
+    send(own("ann", 1).setPredecessor(reason));
+
+    for (var early : List.of(own("bob", 3), inEpochOne("bob", 1))) {
+      assertThat(send(early.setPredecessor(reason))).returns(Status.SEQUENCE_GAP, Reply::getStatus);
+    }
+    send(own("bob", 2).setPredecessor(reason));
+    assertThat(send(own("ann", 4).setPredecessor(reason)))
+        .returns(Status.SEQUENCE_GAP, Reply::getStatus);
+    send(own("bob", 3));
+    send(own("ann", 4));
+
+    assertThat(stored).containsExactly("own1", "own2", "own3", "own4");
+  }
+
+  @Test
+  void aStandInThatHasStoredItsOwnBatchesResumesAfterALoss() {
+    send(forged(0));
+    send(own("ann", 0));
+
+    assertThat(send(own("ann", 5).setPredecessor(Predecessor.LOST))).returns(2L, Reply::getOffset);
+  }
+
+  @Test
+  void noCopyIsStoredOfABatchThatWasRefusedUnderEitherName() {
     send(own("ann", 0));
     refuse(ID, "ann", 1);
     assertThat(send(own("bob", 1)).getRefusedAtIndex()).isPositive();

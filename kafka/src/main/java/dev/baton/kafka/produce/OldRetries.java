@@ -45,7 +45,10 @@ final class OldRetries {
    * user's row the sequences prove nothing, so the verdict stands if the batch is absent.
    */
   static Reply ofPresumed(Reply verdict, Miss miss, boolean numbersRecordsOnce) {
-    boolean isAbsent = miss == Miss.ABSENT || miss == Miss.NEVER_STORED;
+    boolean isAbsent =
+        miss == Miss.ABSENT
+            || miss == Miss.NEVER_STORED
+            || (miss == Miss.UNKNOWN && verdict.getSearchIsPrecaution());
     if (!verdict.getPresumedRetry() || (verdict.getHasOtherOwner() && isAbsent)) {
       return verdict;
     }
