@@ -83,6 +83,11 @@ final class LoadPart implements Part {
     return words;
   }
 
+  /** A small move can end between two looks. Its storm then comes late, and the log says so. */
+  private boolean isMoveUnderWay() {
+    return cues.cutOver() >= STORM_AT_SHARE || cues.step().compareTo(Step.MOVE) > 0;
+  }
+
   private void followCues(Process load) throws IOException, InterruptedException {
     int storms = 0;
     while (load.isAlive() && !cues.isOver(Instant.now())) {
@@ -90,10 +95,10 @@ final class LoadPart implements Part {
       boolean stormIsDue =
           storms == 0
               ? !Instant.now().isBefore(timetable.controlStorm())
-              : storms == 1 && cues.step() == Step.MOVE && cues.cutOver() >= STORM_AT_SHARE;
+              : storms == 1 && isMoveUnderWay();
       if (stormIsDue) {
         storms++;
-        run.say("storm");
+        run.say("storm in the step " + cues.step());
         Files.write(run.file("storm"), new byte[0]);
       }
       Thread.sleep(CUE_INTERVAL.toMillis() - System.currentTimeMillis() % CUE_INTERVAL.toMillis());

@@ -161,18 +161,15 @@ public final class FleetCommand {
         description = "Give up waiting after this long. Default: 5m.")
     Duration timeout = Duration.ofMinutes(5);
 
-    @Option(
-        names = "--ca-file",
-        paramLabel = "FILE",
-        description = "Use TLS, and trust these PEM certificates.")
-    @Nullable Path caFile;
+    @Mixin final AdminTrust trust = new AdminTrust();
 
     @Override
     public Integer call() throws IOException, InterruptedException, AdminException {
       FleetPlan fleet = FleetPlan.existing(plan);
       List<Integer> ids = fleet.folder().cluster(cluster).stream().map(LocalNode::id).toList();
       List<String> firstSeed = fleet.addresses(cluster, "admin").subList(0, 1);
-      Admin admin = Admin.connect(firstSeed, AdminAccess.read(fleet.folder().secretFile(), caFile));
+      Admin admin =
+          Admin.connect(firstSeed, AdminAccess.read(fleet.folder().secretFile(), trust.caFile));
       new ClusterInit(admin.client(), ids, Deadline.after(timeout)).run();
       output.print(Map.of("initialized", true), "All " + ids.size() + " nodes serve.");
       return ExitCode.OK;

@@ -28,6 +28,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -56,11 +57,7 @@ final class FleetLoadCommands {
         description = "All that share the load, in the same order on each.")
     List<String> hosts = new ArrayList<>();
 
-    @Option(
-        names = "--ca-file",
-        paramLabel = "FILE",
-        description = "Use TLS to the admin ports, and trust these PEM certificates.")
-    @Nullable Path caFile;
+    @Mixin final AdminTrust trust = new AdminTrust();
 
     @Spec @Nullable CommandSpec command;
 
@@ -70,7 +67,7 @@ final class FleetLoadCommands {
       return Optional.of(
           new FleetAdminPorts(
               folder.nodes().stream().map(node -> node.setting("admin.advertise")).toList(),
-              AdminAccess.read(folder.secretFile(), caFile)));
+              AdminAccess.read(folder.secretFile(), trust.caFile)));
     }
 
     @Override
@@ -101,11 +98,7 @@ final class FleetLoadCommands {
     @Option(names = "--every", paramLabel = "TIME", description = "Default: 1s.")
     Duration interval = Duration.ofSeconds(1);
 
-    @Option(
-        names = "--ca-file",
-        paramLabel = "FILE",
-        description = "Use TLS to the admin ports, and trust these PEM certificates.")
-    @Nullable Path caFile;
+    @Mixin final AdminTrust trust = new AdminTrust();
 
     @Spec @Nullable CommandSpec command;
 
@@ -116,7 +109,9 @@ final class FleetLoadCommands {
       RealmFolder folder = RealmFolder.existing(dir);
       List<LocalNode> nodes = folder.nodes();
       AdminAccess access =
-          caFile == null ? folder.access() : AdminAccess.read(folder.secretFile(), caFile);
+          trust.caFile == null
+              ? folder.access()
+              : AdminAccess.read(folder.secretFile(), trust.caFile);
       try (var _ = new Recorder(nodes, access, interval, out::println)) {
         while (nodes.stream().anyMatch(node -> node.process().isRunning())) {
           Thread.sleep(interval);

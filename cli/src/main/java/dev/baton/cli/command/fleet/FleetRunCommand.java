@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -91,11 +92,7 @@ final class FleetRunCommand implements Callable<Integer> {
       description = "From one fault to the next. Default: 25s.")
   Duration faultGap = Duration.ofSeconds(25);
 
-  @Option(
-      names = "--ca-file",
-      paramLabel = "FILE",
-      description = "Use TLS to the admin ports, and trust these PEM certificates.")
-  @Nullable Path caFile;
+  @Mixin final AdminTrust trust = new AdminTrust();
 
   @Spec @Nullable CommandSpec command;
 
@@ -103,7 +100,7 @@ final class FleetRunCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     List<Step> chosen = steps.isEmpty() ? List.of(Step.values()) : steps;
     new HostRun(
-            Fleet.of(FleetPlan.existing(plan), caFile),
+            Fleet.of(FleetPlan.existing(plan), trust.caFile),
             new Timetable(chosen, begin.toInstant(), control, stepLimit, faultGap),
             host,
             loadHosts,
