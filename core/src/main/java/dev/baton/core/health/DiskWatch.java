@@ -19,6 +19,12 @@ public final class DiskWatch {
   private static final long CHECK_MS = 500;
   private static final int CHECKS_UNTIL_STALLED = 6;
 
+  /**
+   * A disk that still syncs gets longer, as its load would go to disks that may be as busy. This is
+   * half of a client's usual timeout.
+   */
+  private static final int MAX_CHECKS_IN_QUEUE = 30;
+
   private final Scheduler scheduler;
   private final Journal journal;
   private final NodeDirectory directory;
@@ -29,6 +35,7 @@ public final class DiskWatch {
   /** Counted in checks rather than time, so that a paused process does not blame its disk. */
   private int checksWaited;
 
+  private int checksWithoutSync;
   private long durableAtLastCheck;
   private boolean aside;
 
@@ -55,13 +62,11 @@ public final class DiskWatch {
   private void check() {
     boolean hasSynced = journal.durablePosition() > durableAtLastCheck;
     durableAtLastCheck = journal.durablePosition();
+    checksWithoutSync = hasSynced || checksWaited == 0 ? 1 : checksWithoutSync + 1;
     if (checksWaited++ == 0) {
       long position = journal.position();
       journal.whenDurable(() -> onAnswered(position));
-    } else if (hasSynced) {
-      // A long queue is no stall. Standing aside would give its load to disks that are as busy.
-      checksWaited = 1;
-    } else if (checksWaited > CHECKS_UNTIL_STALLED
+    } else if ((checksWithoutSync > CHECKS_UNTIL_STALLED || checksWaited > MAX_CHECKS_IN_QUEUE)
         && !aside
         && directory.budget().allowsStandingAside((checksWaited - 1) * CHECK_MS)) {
       aside = true;

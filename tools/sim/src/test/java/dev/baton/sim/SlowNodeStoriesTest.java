@@ -264,6 +264,20 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void butADiskThatOnlyTricklesStandsAsideInTheEnd() {
+    startBusy(5, 0, PARTITIONS);
+    Machine slow = leader();
+    Machine witness = realm.allBut(List.of(slow)).getFirst();
+
+    slow.drive().slowDownEvenly(2_000);
+
+    for (int second = 0; !statusOf(slow, witness).stage().equals("down"); second++) {
+      assertThat(second).isLessThan(60);
+      scenario.runFor(1_000);
+    }
+  }
+
+  @Test
   void norWhenNodesThatShareTheirCpuFallBehindByTurns() {
     startBusy(5, 0, PARTITIONS);
     realm.machines().forEach(machine -> machine.starve(10, 50));
