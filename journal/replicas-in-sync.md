@@ -62,7 +62,10 @@ A tool that looks only at the partitions that list the node, as Strimzi's roller
 
 ## Readiness
 
-`/readyz` waits while a partition is short of this node's copy, and the nodes that are up can mend that. Once none is, it never waits again: otherwise the target of a move would be unready for hours.
+`/readyz` waits while a partition is short of this node's copy. Once none is, it never waits again: otherwise the target of a move would be unready for hours.
+What the nodes that are up cannot mend was at first excused at once, lest a rollout wait for ever. But a node cannot tell its own cut from its peers' being down, and a cut of 5 s made it ready with a fifth of its records.
+Now the excuse needs a minute in which nothing can proceed and the node reaches a majority of its cluster. A node that restarts while another is down may so be ready a minute later.
+A node whose own disk is too low for the copy stays unready, as the next stop would cost a second copy and only room mends that.
 `baton_ready` still says only whether the node serves, as its alert is for that.
 
 ## What remains

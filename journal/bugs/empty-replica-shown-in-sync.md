@@ -12,6 +12,8 @@ A cancel looked complete after 0.4 s, while only the abandoned nodes had the new
 **Two later forms.** With a factor of 1, the members that still copied were not listed, and 647 of 3,000 records were left. Three nodes that no partition listed were switched off in turn, and 19 of 32 group shards stopped.
 [The in-sync set now counts both](../replicas-in-sync.md#copies-that-no-list-shows).
 
+**Readiness** also came for a moment when an emptied node was cut off, as it took its peers for down. [It now waits a minute for them](../replicas-in-sync.md#readiness).
+
 **Cost.** Such procedures now wait for the copy. Partitions count as under-replicated in a move until their new leader has the history.
 
 **Tests.** `InSyncStoriesTest`, `ReplicationFactorTest`, `UnderReplicationTest`, and `InSyncSets` at the end of each seed.

@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What every node tells Kafka's tools of a partition is held against the stores, at each step. */
@@ -143,6 +144,8 @@ class InSyncStoriesTest extends Stories {
     watchFor(10_000);
 
     assertEveryNodeShows(ids(members()), ids(realm.allBut(List.of(dead))));
+    // Some internal partitions have lost their quorum.
+    scenario.runFor(60_000);
     assertThat(restarted.process().whyNotCaughtUp()).isEmpty();
   }
 
@@ -190,6 +193,51 @@ class InSyncStoriesTest extends Stories {
     assertThat(emptied.process().whyNotCaughtUp()).isPresent();
     copying.mend();
     awaitAllInSync();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 5000", "3, 90000", "6, 5000"})
+  void anEmptiedNodeThatIsCutOffIsNotReady(int nodes, long cutMs) {
+    Machine emptied = emptyAFollower(nodes);
+
+    Wires.Mend cut = wires.cut(List.of(emptied), realm.allBut(List.of(emptied)));
+    assertUnreadyFor(emptied, cutMs);
+    cut.mend();
+    assertUnreadyFor(emptied, 10_000);
+
+    wires.heal();
+    awaitAllInSync();
+  }
+
+  /**
+   * The successor's zone has no other node that takes seats, so it keeps its seat while it is dead.
+   */
+  @Test
+  void aMemberThatIsDownIsWaitedForOnlyAMinute() {
+    Machine emptied = emptyAFollower(6);
+    Machine successor = members().stream().filter(it -> !hasAll(it.id())).findAny().orElseThrow();
+
+    successor.kill();
+    assertUnreadyFor(emptied, 55_000);
+    scenario.runFor(15_000);
+
+    assertThat(members()).contains(successor).doesNotContain(emptied);
+    assertThat(emptied.process().whyNotCaughtUp()).isEmpty();
+  }
+
+  @Test
+  void soIsTheLastHolderOfTheHistory() {
+    Machine emptied = emptyAFollower(3);
+    List<Machine> others = realm.allBut(List.of(emptied));
+    others.getFirst().wipe();
+    others.getFirst().start();
+    scenario.runFor(10_000);
+
+    others.getLast().kill();
+    assertUnreadyFor(emptied, 55_000);
+    scenario.runFor(15_000);
+
+    assertThat(emptied.process().whyNotCaughtUp()).isEmpty();
   }
 
   @Test
@@ -315,6 +363,31 @@ class InSyncStoriesTest extends Stories {
     start(Layout.roomy(oldNodes, newNodes), 1);
     write(5);
     scenario.runFor(6_000);
+  }
+
+  /** Its copy is held up. Among six nodes, another one has taken its seat before it is back. */
+  private Machine emptyAFollower(int nodes) {
+    begin(nodes, 0);
+    Machine emptied = follower(0);
+    drop(PeerMessage::hasHistoryRequest);
+    emptied.wipe();
+    if (nodes > 3) {
+      scenario.runUntil("it is replaced", () -> !members().contains(emptied) && route().getOpen());
+      // Otherwise the balancer would give it a seat again.
+      Incarnation server = leader().process();
+      server.run(() -> server.maintenance().drain(List.of(emptied.id()), _ -> {}));
+      scenario.runFor(2_000);
+    }
+    emptied.start();
+    scenario.runFor(10_000);
+    return emptied;
+  }
+
+  private void assertUnreadyFor(Machine machine, long ms) {
+    for (long passed = 0; passed < ms; passed += 50) {
+      scenario.runFor(50);
+      assertThat(machine.process().whyNotCaughtUp()).as("after %d ms", passed).isPresent();
+    }
   }
 
   private void write(int batches) {
