@@ -39,5 +39,7 @@ So must one that changes its user among batches that a recovery has lost. kafkaj
 A late copy under another name is stored if the search cannot show its first copy: retention has deleted that, or the copy begins an earlier epoch and was compacted or renumbered. To refuse those would let any user shut a producer out.
 A refusal bars only the copies that come under the same name, or that continue the row.
 Another's refused batch that comes first costs the owner a retry for each batch.
+By reading, a first batch can be doubled if its port pauses between its two calls while more than five of the producer's batches are stored. And the question whether a batch is stored does not search another user's row,
+so it can call a long-passed batch absent.
 
 **Tests.** In `TransactionFoldTest`, `aPlainBatchWithItsIdDoesNotFenceATransactionalProducer` and the five after it. `ProducerOwnersTest` and `RowOwnersTest`.
