@@ -8,5 +8,8 @@
 That node's reset then raised a doubt which the true leader, with nothing to send, never cleared.
 
 **Fix.** An append of an earlier leg or term says nothing of who feeds the replica, or whether it has caught up (`Follower`).
+That was not enough: about one seed in 1,200 then left a control partition short. A deposed leader of the same leg sends its facts with no term. So does a member that relayed round a broken link. No such sender now replaces the feeder of a replica that has caught up, if it is behind, or if that feeder is a member's leader.
 
-**Test.** `InSyncStoriesTest.aLateAppendOfAnEarlierLegLeavesAnIdleMemberInSync`.
+**Cost.** A member whose relay is heard before its link to the leader resets can be shown out of sync until the next write, or until that link is back.
+
+**Test.** `InSyncStoriesTest.aLateAppendLeavesAnIdleMemberInSync`.

@@ -36,6 +36,7 @@ final class Follower {
   private boolean leaderHasHistory;
   private boolean caughtUp;
   private int feeder;
+  private boolean feederLeads;
   private long foldDueMs;
   private long foldedInRound;
 
@@ -171,6 +172,7 @@ final class Follower {
     // Facts that were asked for have no round, and may come from a node that is behind too.
     if (append.round != 0 && !isOutdated(append)) {
       feeder = from.getNode();
+      feederLeads = isOfOwnLeg(append);
       if (!caughtUp && continues && persistent.commitIndex() >= append.commitIndex) {
         setCaughtUp(true);
       }
@@ -337,13 +339,18 @@ final class Follower {
     return ack;
   }
 
-  /** From an earlier leg or term, whose sender will feed this replica no more. */
+  /** From an earlier leg or term, or from a former leader or relay that another has replaced. */
   private boolean isOutdated(AppendMessage append) {
-    return append.leg < persistent.legNumber()
+    boolean isReplaced =
+        append.term == 0
+            && caughtUp
+            && (append.commitIndex < persistent.commitIndex()
+                || (feederLeads && persistent.isMember()));
+    return isReplaced
+        || append.leg < persistent.legNumber()
         || (isOfOwnLeg(append) && append.term < persistent.term());
   }
 
-  /** Whether its sender leads some term of the leg that the state shows. */
   private boolean isOfOwnLeg(AppendMessage append) {
     return append.term != 0 && append.leg == persistent.legNumber();
   }

@@ -149,15 +149,17 @@ class InSyncStoriesTest extends Stories {
     assertThat(restarted.process().whyNotCaughtUp()).isEmpty();
   }
 
-  @Test
-  void aLateAppendOfAnEarlierLegLeavesAnIdleMemberInSync() {
+  /** Of an earlier leg, or from a deposed leader of this one, which sends with no term. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aLateAppendLeavesAnIdleMemberInSync(int legsAgo) {
     begin(3, 3);
-    Append late = Append.newBuilder().setTerm(1).setRound(1).build();
+    Append late = Append.newBuilder().setTerm(legsAgo).setRound(1).build();
     var message = PeerMessage.newBuilder().setPartition(partition.packed()).setAppend(late);
-    message.setLeg(route().getLeg().getNumber());
     changeLeader(Change.HANDOFF);
     awaitAllInSync();
     scenario.runFor(30_000);
+    message.setLeg(route().getLeg().getNumber() - legsAgo);
 
     wires.slipIn(follower(1), follower(0), message.build());
     scenario.runFor(6_000);
