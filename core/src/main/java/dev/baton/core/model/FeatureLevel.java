@@ -90,7 +90,7 @@ public final class FeatureLevel {
   /** No node shows its zone to a librdkafka consumer. */
   public static final int STEADY_RACKS_IN_LIBRDKAFKA = 11;
 
-  public static final int LATEST = 11;
+  public static final int LATEST = 12;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
   public static final int OLDEST = CLUSTER_LEASES;
