@@ -47,6 +47,10 @@ record HoldingsPoll(Host host, Inquiries inquiries, List<Integer> survivors) {
     return Replies.of(Status.NOT_YET, "the nodes' clocks differ by over a minute: set them right");
   }
 
+  static Reply anotherRound() {
+    return Replies.of(Status.NOT_YET, "another abandon or recover is under way");
+  }
+
   static Reply waitFor(List<Integer> nodes) {
     return Replies.of(
         Status.NOT_YET,
@@ -91,7 +95,7 @@ record HoldingsPoll(Host host, Inquiries inquiries, List<Integer> survivors) {
       return waitFor(silent);
     }
     return findings.values().stream().anyMatch(it -> it.hasComplied() && !it.getComplied())
-        ? Replies.of(Status.NOT_YET, "another abandon or recover is under way")
+        ? anotherRound()
         : Replies.OK;
   }
 

@@ -43,6 +43,7 @@ public final class NodeOperator implements Operator {
   private final MoveWatch moveWatch;
   private final Inspections inspections;
   private final Retirement retirement;
+  private final RoundGate rounds;
 
   public NodeOperator(
       Host host,
@@ -65,11 +66,13 @@ public final class NodeOperator implements Operator {
     this.moveWatch = new MoveWatch(host, catalog, inquiries, adopter);
     this.inspections = new Inspections(host, catalog, calls, inquiries, adopter::side);
     this.retirement = new Retirement(host, catalog, inquiries);
+    this.rounds = new RoundGate();
   }
 
   /** The parts that keep state, or listen to the node, exist once. */
   private NodeOperator(NodeOperator shared, Sender sender) {
     this.lineage = shared.lineage;
+    this.rounds = shared.rounds;
     this.host = shared.host;
     this.replicas = shared.replicas;
     this.catalog = shared.catalog.onBehalfOf(sender);
@@ -187,21 +190,14 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void recover(RecoverRequest request, Consumer<RecoveryPlan> done, Consumer<Reply> failed) {
-    new CatalogReferral(host, catalog, inquiries)
-        .unlessBehind(
-            request.acceptLoss(),
-            failed,
-            () ->
-                new UncleanRecovery(
-                        host,
-                        replicas,
-                        catalog,
-                        calls,
-                        newRound(request.acceptLoss()),
-                        request.stopped(),
-                        done,
-                        failed)
-                    .run());
+    runRound(
+        request.acceptLoss(),
+        done,
+        failed,
+        (round, planned, refused) ->
+            new UncleanRecovery(
+                    host, replicas, catalog, calls, round, request.stopped(), planned, refused)
+                .run());
   }
 
   @Override
@@ -210,17 +206,18 @@ public final class NodeOperator implements Operator {
       new KafkaAbandonment(host, catalog, adopter, request).run(done, failed);
       return;
     }
-    new CatalogReferral(host, catalog, inquiries)
-        .unlessBehind(
-            request.acceptLoss(),
-            failed,
-            () ->
-                new Abandonment(
-                        host, replicas, catalog, calls, newRound(request.acceptLoss()), request)
-                    .run(done, failed));
+    runRound(
+        request.acceptLoss(),
+        done,
+        failed,
+        (round, listed, refused) ->
+            new Abandonment(host, replicas, catalog, calls, round, request).run(listed, refused));
   }
 
-  private RecoveryRound newRound(boolean acts) {
-    return new RecoveryRound(host, catalog, calls, inquiries, acts);
+  private <T> void runRound(
+      boolean acts, Consumer<T> done, Consumer<Reply> failed, RoundGate.Command<T> command) {
+    var round = new RecoveryRound(host, catalog, calls, inquiries, acts);
+    new CatalogReferral(host, catalog, inquiries)
+        .unlessBehind(acts, failed, () -> rounds.run(round, done, failed, command));
   }
 }

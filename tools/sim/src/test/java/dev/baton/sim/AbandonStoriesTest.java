@@ -616,6 +616,31 @@ class AbandonStoriesTest extends Stories {
     scenario.runUntil("some is copied", () -> count(Event.HISTORY_COPIED) > 0);
   }
 
+  @Test
+  void runsThatOverlapAtOneNodeEnd() {
+    start(3, 3);
+    scenario.write(partition, 10);
+    wires.drop((_, _, message) -> message.hasHistoryHeld());
+    scenario.startMove(OLD, NEW);
+    scenario.runFor(5_000);
+    realm.retired(NEW);
+    scenario.runFor(11_000);
+    var rounds = new ArrayList<Losses>();
+    Consumer<Losses> record =
+        losses -> {
+          rounds.add(losses);
+          allowLeapsIn(losses);
+        };
+
+    for (int ms = 0; rounds.stream().noneMatch(Losses::abandoned); ms++) {
+      assertThat(ms).as("simulated ms").isLessThan(10_000);
+      abandonOnce(realm.cluster(OLD).getFirst(), NEW, record);
+      scenario.runFor(1);
+    }
+
+    assertThat(scenario.readAll(partition)).hasSize(10);
+  }
+
   private void abandonOnce(Machine via, String lost, Consumer<Losses> done) {
     Incarnation server = via.process();
     server.run(() -> server.operator().abandon(scenario.abandonment(lost, true), done, _ -> {}));
