@@ -73,6 +73,7 @@ import dev.baton.core.lineage.OwnLineage;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.peer.OwnQueues;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.port.Cleaner;
 import dev.baton.core.port.DataFolder;
@@ -353,8 +354,10 @@ public final class Node {
       services.start();
       var writeWaits = new WriteWaits(host, calls::takeLongestWriteMs, pacer);
       writeWaits.start();
+      var queues = new OwnQueues(host.directory(), host.scheduler(), host.journal());
       probes.onInterval(
           () -> {
+            queues.sample();
             writeWaits.pace();
             historyReports.tick();
             restartWatch.tick();

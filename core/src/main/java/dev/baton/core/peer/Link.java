@@ -29,6 +29,7 @@ public final class Link {
   final HeartbeatTimer heartbeatTimer = new HeartbeatTimer();
   public final Throttle throttle = new Throttle();
   final SendPace pace = new SendPace();
+  public final LinkDelay delay = new LinkDelay();
   final PeerClock clock = new PeerClock();
   final JournalWitness witness = new JournalWitness();
 

@@ -5,6 +5,7 @@ import dev.baton.core.codec.WriterPool;
 import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.Headroom;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Room;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Duty;
@@ -336,6 +337,18 @@ public final class NodeDirectory {
   public Headroom headroom(int node) {
     NodeState stands = nodeState(node);
     return stands == null ? Headroom.NONE : Headroom.of(stands);
+  }
+
+  /** What the node has to spare at this moment. */
+  public Room room(int node) {
+    NodeState stands = nodeState(node);
+    return stands == null ? Room.NONE : Room.of(stands);
+  }
+
+  /** What it has had to spare over the last few seconds. */
+  public Room usualRoom(int node) {
+    NodeState stands = nodeState(node);
+    return stands == null ? Room.NONE : Room.usualOf(stands);
   }
 
   public AverageHeadroom averageHeadroom() {

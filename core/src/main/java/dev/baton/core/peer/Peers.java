@@ -283,6 +283,7 @@ public final class Peers {
     link.peerResets = envelope.getResets();
     link.hearsUs = envelope.getHearsYou();
     link.pace.onReceived(envelope, scheduler.nowMs());
+    link.delay.onReceived(envelope, link.up && !lost, scheduler.nowMs());
     link.clock.onTold(envelope.getWallClockMs(), scheduler);
     directory.setNodeState(link, envelope.getNodeState());
     link.witness.note(from, envelope.getNodeState());
@@ -564,6 +565,7 @@ public final class Peers {
             .setHearsYou(link.isHeard() && !aside)
             .setWantsIntroductions(introductions.areWantedFrom(link));
     link.pace.onSending(envelope, scheduler.nowMs(), busyLinks);
+    link.delay.onSending(link.sentSequence, scheduler.nowMs());
     link.heartbeatTimer.sending(envelope, link.isHeard() && !link.up ? 0 : restBeats(link));
     return link.up ? envelope : envelope.setHello(directory.selfInfo());
   }

@@ -1,0 +1,99 @@
+package dev.baton.core.peer;
+
+import dev.baton.core.model.Room;
+import dev.baton.core.port.Journal;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Queues;
+
+/**
+ * Measures the queues in front of this node's resources, and publishes them as its {@link Room}.
+ */
+public final class OwnQueues {
+  /** Longer than a storm of reconnects, or a store's write of its buffer. */
+  private static final double USUAL_OVER_MS = 3_000;
+
+  /** A loop that is this late with no work of its own waits for a core. */
+  private static final int IDLE_LAG_MS = 10;
+
+  private static final long SYNC_LIMIT_MS = 25;
+
+  /** A store writes its buffer in a burst, which is no standing queue. */
+  private static final long SYNC_SLICE_MS = 300;
+
+  /** Any backlog is beyond normal work, and a little more of it slows live writes. */
+  private static final double BACKLOG_LIMIT = 0.05;
+
+  private final NodeDirectory directory;
+  private final Scheduler scheduler;
+  private final Journal journal;
+  private final QueueDelay syncs = new QueueDelay(SYNC_SLICE_MS, SYNC_LIMIT_MS);
+  private long sampledAtMs;
+  private double usualLoop;
+  private double usualDisk;
+  private double usualLink;
+
+  public OwnQueues(NodeDirectory directory, Scheduler scheduler, Journal journal) {
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.journal = journal;
+    sampledAtMs = scheduler.nowMs();
+  }
+
+  /** To be called several times a second, when the node's state has a fresh time of a sync. */
+  public void sample() {
+    long nowMs = scheduler.nowMs();
+    NodeState state = directory.nodeState();
+    int loop = loopPercent(state);
+    int disk = diskPercent(state, nowMs);
+    int link = linkPercent(nowMs);
+    double weight = 1 - USUAL_OVER_MS / (USUAL_OVER_MS + (double) (nowMs - sampledAtMs));
+    sampledAtMs = nowMs;
+    // One long stall says no more of the usual room than a short queue does.
+    usualLoop += weight * (Math.min(loop, 200) - usualLoop);
+    usualDisk += weight * (Math.min(disk, 200) - usualDisk);
+    usualLink += weight * (Math.min(link, 200) - usualLink);
+    directory.setNodeState(
+        state.toBuilder()
+            .setQueues(queues(loop, disk, link))
+            .setUsualQueues(queues((int) usualLoop, (int) usualDisk, (int) usualLink)));
+  }
+
+  /**
+   * A loop that must wait to be woken may seem idle, and only its lateness shows that it is full. A
+   * busy loop's own turns also make it somewhat late.
+   */
+  private static int loopPercent(NodeState state) {
+    return Math.max(
+        Math.max(state.getBusyPercent(), state.getOccupiedPercent()),
+        100 * state.getLagMs() / (IDLE_LAG_MS + state.getBusyPercent() / 3));
+  }
+
+  private int diskPercent(NodeState state, long nowMs) {
+    // The loop times a sync, which adds up to two of its turns. It is late by half a turn.
+    int loopPercent = 100 * 4 * state.getLagMs() / (int) SYNC_LIMIT_MS;
+    syncs.add(state.getSyncMs(), nowMs);
+    return Math.max(syncs.percent() - loopPercent, (int) (100 * journal.backlog() / BACKLOG_LIMIT));
+  }
+
+  /** The queue that the ways to all peers have in common. A single one may be the peer's. */
+  private int linkPercent(long nowMs) {
+    int least = Integer.MAX_VALUE;
+    int links = 0;
+    for (Link link : directory.links()) {
+      if (link.up && link.delay.isFresh(nowMs) && directory.isInOwnCluster(link)) {
+        least = Math.min(least, link.delay.percent());
+        links++;
+      }
+    }
+    return links > 1 ? least : 0;
+  }
+
+  private static Queues queues(int loop, int disk, int link) {
+    return Queues.newBuilder()
+        .setLoopPercent(loop)
+        .setDiskPercent(disk)
+        .setLinkPercent(link)
+        .build();
+  }
+}
