@@ -96,6 +96,12 @@ longest_turns() {
   all_metrics | sed -n 's/^baton_loop_longest_turn_seconds{.*loop="\([^"]*\)".*} /turn \1 /p'
 }
 
+# Lines of "written KIND BYTES", for all nodes together.
+written_bytes() {
+  all_metrics | awk -F'kind="' '/^baton_disk_written_bytes_total/ {sub(/".*} /, " ", $2); split($2, words, " "); sum[words[1]] += words[2]}
+    END {for (kind in sum) printf "written %s %.0f\n", kind, sum[kind]}'
+}
+
 all_metrics() {
   local config
   for config in "$work"/realm/*/*/node.properties; do admin /metrics "$config"; done

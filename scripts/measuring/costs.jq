@@ -33,6 +33,9 @@ def costs($before; $after; $other; $hz):
         | sort_by(-.userUs - .systemUs)),
       allocated: rate("allocated"),
       packets: rate("packets"),
+      diskReads: rate("read_bytes"),
+      diskWrites: rate("write_bytes"),
+      written: (gains("written") | map_values(. / $seconds)),
       stolen: rate("stolen"),
       calls: ($other | numbers_of("calls").all),
       pauses: ($other.pause.all // [] | map(tonumber)),
@@ -42,12 +45,19 @@ def costs($before; $after; $other; $hz):
 
 def digits($n): pow(10; $n) as $scale | . * $scale | round / $scale;
 
+# The bytes for each of so many things in a second. Linux counts no write to memory.
+def disk_costs($rate; $digits):
+  def each: . / $rate | digits($digits);
+  "Linux counts \(.diskWrites | each) bytes written and \(.diskReads | each) read"
+    + (.written // {} | to_entries | sort_by(-.value) | if length > 0 then "; the nodes count \(map(.value) | add | each): \(map("\(.key) \(.value | each)") | join(", "))" else "" end);
+
 def message_costs:
   .report as $report | ([$report.traffic.achievedPerSecond, 1] | max) as $rate
   | def each($n): . / $rate | digits($n);
     def counted: (. // 0) / $report.timedSeconds | each(2);
   "For a message: server CPU \(.cpuUs | each(1)) µs (\(.cpuUs / 1e6 | digits(2)) cores), \(.allocated | each(0)) bytes allocated, \(if .calls then .calls | each(2) else "uncounted" end) system calls, \(.packets | each(2)) packets, \($report.counts.produceRequests | counted) produce requests, \($report.counts.fetches | counted) fetches, \($report.latency.commit.count | counted) commits",
   "  Threads, user + system µs (busiest's share of a core): \([.threads[:9][] | select(.userUs + .systemUs >= $rate / 10) | "\(.name[:24]) \(.userUs | each(1)) + \(.systemUs | each(1)) (\(.busiest * 100 | round)%)"] | join(", "))",
+  "  \(disk_costs($rate; 0))",
   "  Longest pause \(.pauses | max // 0 | ms) ms, of \(.pauses | length)"
     + (.turns | to_entries | if length > 0 then "; longest turn in ms: \(map("\(.key) \(.value * 1000 | ms)") | join(", "))" else "" end)
     + "; largest node \(.residentKb / 1000 | round) MB resident; \(.stolen | digits(2)) cores stolen",
@@ -59,7 +69,8 @@ def byte_costs($message_bytes):
   | ([.threads[] | select(.name == "compilers") | .userUs + .systemUs] | add // 0) as $compilers
   | def cores: . / 1e6 | digits(2);
   "Servers: \(.cpuUs | cores) cores for \($mb | round) MB a second, \($mb * 1e6 / .cpuUs | round) MB a second for a core, or \($mb * 1e6 / (.cpuUs - $compilers) | round) without the compilers",
-  "  Threads, user + system cores: \([.threads[:6][] | "\(.name[:24]) \(.userUs | cores) + \(.systemUs | cores)"] | join(", "))";
+  "  Threads, user + system cores: \([.threads[:6][] | "\(.name[:24]) \(.userUs | cores) + \(.systemUs | cores)"] | join(", "))",
+  "  For a byte, \(disk_costs($mb * 1e6; 2))";
 
 # From the costs of two runs that differ only in their commits.
 def commit_costs:

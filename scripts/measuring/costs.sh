@@ -10,10 +10,12 @@ run_costed() {
   each_server VM.log output="file=$files.%p.pauses" what=gc decorators=timemillis >/dev/null
   allocations >"$files.before"
   longest_turns >/dev/null
+  written_bytes >>"$files.before"
   counters >>"$files.before"
   begin "$1"
   fill_time
   counters >"$files.after"
+  written_bytes >>"$files.after"
   longest_turns >>"$files.other"
   touch "$files.stop"
   allocations >>"$files.after"
@@ -56,6 +58,7 @@ counters() {
   awk '/^Tcp: [0-9]/ {print "packets all", $12}' /proc/net/snmp
   for pid in $(server_pids); do
     echo "resident $pid $(resident_kb "$pid")"
+    awk -v pid="$pid" '/^(read|write)_bytes/ {print substr($1, 1, length($1) - 1), pid, $2}' "/proc/$pid/io"
     sed 's/ (.*)//' "/proc/$pid/stat" | awk '{print "process", $1, $13 + $14}'
     { cat "/proc/$pid"/task/*/stat 2>/dev/null || true; } | sed 's/ (.*)//' |
       awk '{print "user", $1, $13; print "system", $1, $14}'

@@ -54,3 +54,5 @@ restart_node() {
 check_move() { :; }
 
 longest_turns() { :; }
+
+written_bytes() { :; }

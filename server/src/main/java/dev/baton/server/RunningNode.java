@@ -216,6 +216,7 @@ final class RunningNode implements AutoCloseable {
           NodeStorage.open(
               config.dataDir(), config.nodeId(), config.cluster(), format, loop, loop::fail);
       storage.onJournalSync(meters::journalSynced);
+      meters.setWritten(storage.written());
       core =
           recover(
               new Recovery(

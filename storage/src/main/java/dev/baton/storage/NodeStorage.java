@@ -8,6 +8,7 @@ import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.disk.DamagedFileException;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.LocalDisk;
+import dev.baton.storage.disk.WrittenBytes;
 import dev.baton.storage.host.StorageHost;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
@@ -217,6 +218,10 @@ public final class NodeStorage implements AutoCloseable {
     if (resources instanceof LocalResources local) {
       local.onJournalSync(nanos);
     }
+  }
+
+  public WrittenBytes written() {
+    return disk.written();
   }
 
   public Journal journal() {

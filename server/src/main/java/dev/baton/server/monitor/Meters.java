@@ -4,6 +4,7 @@ import dev.baton.core.port.Observer.Event;
 import dev.baton.core.port.Observer.Timing;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.kafka.metrics.PortCounts;
+import dev.baton.storage.disk.WrittenBytes;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -24,6 +25,8 @@ public final class Meters {
 
   private final Map<String, LongSupplier> longestTurnNanos = new LinkedHashMap<>();
   private Supplier<PortCounts> kafkaPort = () -> PortCounts.NONE;
+
+  private WrittenBytes written = new WrittenBytes();
 
   public Meters() {
     for (Timing timing : Timing.values()) {
@@ -46,6 +49,15 @@ public final class Meters {
   /** Call it before the metrics are set up. */
   public void setKafkaPort(Supplier<PortCounts> counts) {
     kafkaPort = counts;
+  }
+
+  /** Call it before the metrics are set up. */
+  public void setWritten(WrittenBytes counts) {
+    written = counts;
+  }
+
+  long written(WrittenBytes.Kind kind) {
+    return written.of(kind);
   }
 
   PortCounts kafkaPort() {

@@ -8,6 +8,7 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.kafka.metrics.PortCounts;
+import dev.baton.storage.disk.WrittenBytes;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
@@ -114,6 +116,12 @@ final class Metrics {
       FunctionCounter.builder("baton.events", meters, each -> each.of(event))
           .description("Steps of the protocol")
           .tag("event", NodeLog.label(event))
+          .register(registry);
+    }
+    for (WrittenBytes.Kind kind : WrittenBytes.Kind.values()) {
+      FunctionCounter.builder("baton.disk.written.bytes", meters, each -> each.written(kind))
+          .description("What this node has written to its disks")
+          .tag("kind", kind.name().toLowerCase(Locale.ROOT))
           .register(registry);
     }
     FunctionCounter.builder("process.cpu.seconds", meters, _ -> cpuSeconds())

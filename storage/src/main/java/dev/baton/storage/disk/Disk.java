@@ -77,4 +77,7 @@ public interface Disk {
   boolean syncAllInPlaceOf(int files) throws IOException;
 
   DiskSpace space() throws IOException;
+
+  /** The node's one count, to which writers add. */
+  WrittenBytes written();
 }

@@ -32,8 +32,10 @@ public final class LocalDisk implements Disk {
   private final Path path;
   private final FileStore store;
   private final @Nullable LinuxFolder linux;
+  private final WrittenBytes written;
 
-  private LocalDisk(Path path) throws IOException {
+  private LocalDisk(Path path, WrittenBytes written) throws IOException {
+    this.written = written;
     store = Files.getFileStore(path);
     linux = LinuxFolder.supports(store) ? new LinuxFolder(path, store) : null;
     this.path = path;
@@ -41,6 +43,11 @@ public final class LocalDisk implements Disk {
 
   /** Creates the folder and its parents, durably, where they are missing. */
   public static LocalDisk at(Path folder) throws IOException {
+    return at(folder, new WrittenBytes());
+  }
+
+  /** The same for another disk of one node. */
+  public static LocalDisk at(Path folder, WrittenBytes written) throws IOException {
     Path path = folder.toAbsolutePath();
     Path parent = path.getParent();
     if (parent != null && !Files.isDirectory(path)) {
@@ -48,12 +55,12 @@ public final class LocalDisk implements Disk {
       Files.createDirectories(path);
       above.syncNames();
     }
-    return new LocalDisk(path);
+    return new LocalDisk(path, written);
   }
 
   @Override
   public Disk folder(String name) throws IOException {
-    return at(path.resolve(name));
+    return at(path.resolve(name), written);
   }
 
   @Override
@@ -147,6 +154,11 @@ public final class LocalDisk implements Disk {
     long used = store.getTotalSpace() - store.getUnallocatedSpace();
     long free = store.getUsableSpace();
     return new DiskSpace(free, used + free);
+  }
+
+  @Override
+  public WrittenBytes written() {
+    return written;
   }
 
   @Override

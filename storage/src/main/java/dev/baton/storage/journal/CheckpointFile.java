@@ -1,18 +1,17 @@
 package dev.baton.storage.journal;
 
-import dev.baton.storage.disk.Checksums;
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.FileKind;
 import dev.baton.storage.disk.ReadAhead;
-import dev.baton.storage.journal.FrameScan.Records;
+import dev.baton.storage.disk.WrittenBytes.Kind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 
 /**
  * A copy of the latest checkpoint in the store's folder, which only a restore reads.
@@ -25,12 +24,8 @@ public final class CheckpointFile {
   public static final String NAME = "checkpoint";
   public static final String DRAFT = FileKind.draftOf(NAME);
 
-  /**
-   * The positions of some of a checkpoint's records.
-   *
-   * @param after a place in the journal's files that none of them precedes
-   */
-  record Part(long from, long to, JournalWriter.Place after) {}
+  /** Some of a checkpoint's records, which lie together in one frame. */
+  record Part(long from, int bytes, int checksum) {}
 
   private final Disk store;
   private final JournalFolder journal;
@@ -58,56 +53,33 @@ public final class CheckpointFile {
     }
   }
 
-  /** Reads the parts back, as the heap has no room for two copies. It leaves out damaged frames. */
+  /** Reads the parts back, as the heap has no room for two copies. It leaves out damaged ones. */
   void replace(List<Part> parts) throws IOException {
-    Part first = parts.getFirst();
-    var target = new JournalFile(diskId, first.from(), 0);
-    var left = new ArrayDeque<>(parts);
+    var target = new JournalFile(diskId, parts.getFirst().from(), 0);
     try (DiskFile draft = store.openOrCreate(DRAFT)) {
       draft.truncate(0);
       draft.write(0, FileKind.CHECKPOINT.header(diskId, target.number()));
-      long lastFile = journal.manifest().lastFile();
-      long from = first.after().filePosition();
-      for (long number = first.after().file(); number <= lastFile && !left.isEmpty(); number++) {
-        try (DiskFile file = journal.openDirect(number)) {
-          var source = new JournalFile(diskId, number, 0);
-          copy(new FrameScan(new ReadAhead(file, file.size()), source, from), left, draft, target);
-        } catch (NoSuchFileException _) {
-          // It was deleted from outside.
+      for (Part part : parts) {
+        var frame = new Frame(part.from(), part.bytes(), part.checksum());
+        ByteBuffer body = read(part);
+        if (frame.matches(body)) {
+          frame.write(body, draft, target, draft.size());
         }
-        from = JournalFile.HEADER_BYTES;
       }
       draft.sync();
+      store.written().add(Kind.CHECKPOINTS, draft.size());
     }
     store.rename(DRAFT, NAME);
     store.syncNames();
   }
 
-  private static void copy(FrameScan frames, Queue<Part> left, DiskFile draft, JournalFile target)
-      throws IOException {
-    while (!left.isEmpty()) {
-      Records records = frames.next();
-      if (records == null) {
-        return;
-      }
-      for (Part part : left) {
-        if (part.from() >= records.end()) {
-          break;
-        }
-        append(records.between(part.from(), part.to()), draft, target);
-      }
-      while (!left.isEmpty() && left.element().to() <= records.end()) {
-        left.remove();
-      }
-    }
-  }
-
-  private static void append(Records records, DiskFile draft, JournalFile target)
-      throws IOException {
-    ByteBuffer body = records.body();
-    if (body.hasRemaining()) {
-      new Frame(records.position(), body.limit(), Checksums.of(body))
-          .write(body, draft, target, draft.size());
+  private ByteBuffer read(Part part) throws IOException {
+    FramePlaces.Place place = requireNonNull(journal.places().find(part.from(), part.bytes()));
+    try (DiskFile file = journal.openDirect(place.file().number())) {
+      long at = place.filePosition();
+      return new ReadAhead(file, at + part.bytes()).read(at, part.bytes());
+    } catch (NoSuchFileException deletedFromOutside) {
+      return ByteBuffer.allocate(0);
     }
   }
 }

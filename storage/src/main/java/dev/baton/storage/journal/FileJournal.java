@@ -5,13 +5,16 @@ import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.port.Journal;
 import dev.baton.core.proto.JournalRecord;
+import dev.baton.storage.disk.Checksums;
 import dev.baton.storage.disk.DamagedFileException;
 import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.WrittenBytes.Kind;
 import dev.baton.storage.host.Backlog;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +53,12 @@ public final class FileJournal implements Journal, Closeable {
 
   /** Of the checkpoint that is under way. */
   private final List<CheckpointFile.Part> checkpointParts = new ArrayList<>();
+
+  /** Where the part that is being appended begins, or -1 outside a checkpoint's appends. */
+  private long partFrom = -1;
+
+  /** How much of what lingers is of checkpoints. */
+  private int lingeringPartBytes;
 
   // The actions that wait, and for each twice its position, plus one if it may be held back.
   private final Queue<Runnable> waiters = new ArrayDeque<>();
@@ -107,7 +116,8 @@ public final class FileJournal implements Journal, Closeable {
 
   /** Makes an empty journal in an empty folder. */
   public static void create(Disk folder, long diskId, StorageSettings settings) throws IOException {
-    new JournalFolder(folder, diskId, settings.journalFileBytes()).prepareNext();
+    new JournalFolder(folder, diskId, settings.journalFileBytes())
+        .prepareNext(/* withZeros= */ true);
   }
 
   /**
@@ -143,10 +153,10 @@ public final class FileJournal implements Journal, Closeable {
 
   @Override
   public void appendCheckpoint(Runnable appends) {
-    long from = position;
-    JournalWriter.Place after = Objects.requireNonNull(writer).place();
+    partFrom = position;
     appends.run();
-    checkpointParts.add(new CheckpointFile.Part(from, position, after));
+    endPart();
+    partFrom = -1;
   }
 
   @Override
@@ -302,8 +312,25 @@ public final class FileJournal implements Journal, Closeable {
     submit();
   }
 
+  /** A part ends before each submission, so that it lies in one frame. */
+  private void endPart() {
+    if (partFrom >= 0 && partFrom < position) {
+      int bytes = (int) (position - partFrom);
+      int checksum =
+          Checksums.of(ByteBuffer.wrap(lingering.array(), lingering.size() - bytes, bytes).slice());
+      checkpointParts.add(new CheckpointFile.Part(partFrom, bytes, checksum));
+      folder.places().want(partFrom);
+      lingeringPartBytes += bytes;
+      partFrom = position;
+    }
+  }
+
   private void submit() {
     if (position > submittedPosition) {
+      endPart();
+      folder.written().add(Kind.CHECKPOINTS, lingeringPartBytes);
+      folder.written().add(Kind.JOURNAL, lingering.size() - lingeringPartBytes);
+      lingeringPartBytes = 0;
       lingering = Objects.requireNonNull(writer).exchange(lingering, lingeringRecords);
       lingeringRecords = 0;
       submittedPosition = position;

@@ -3,6 +3,8 @@ package dev.baton.storage.journal;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.Scratch;
+import dev.baton.storage.disk.WrittenBytes;
+import dev.baton.storage.disk.WrittenBytes.Kind;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,6 +20,7 @@ final class FrameWriter implements Closeable {
   private final JournalFile target;
   private final DiskFile file;
   private final Scratch scratch;
+  private final WrittenBytes written;
 
   /** Starts with the bytes from the last boundary of a sector up to the file position. */
   private final byte[] lastSector;
@@ -30,6 +33,7 @@ final class FrameWriter implements Closeable {
     this.target = target;
     this.filePosition = filePosition;
     this.scratch = scratch;
+    written = folder.written();
     file = folder.openDirect(target.number());
     lastSector = new byte[file.alignment()];
     zeros = new byte[file.alignment()];
@@ -60,6 +64,7 @@ final class FrameWriter implements Closeable {
     Frame.encode(sectors.slice(start, end - start), position, parts, target.salt(filePosition));
     file.write(filePosition - start, sectors);
     file.sync();
+    written.add(Kind.PADDING, end + padding - bodyBytes);
     filePosition += Frame.HEADER_BYTES + bodyBytes;
     sectors.get(sectors.limit() - lastSector.length, lastSector);
     return bodyBytes;

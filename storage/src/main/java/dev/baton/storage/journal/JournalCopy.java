@@ -110,7 +110,7 @@ public final class JournalCopy {
 
   private void append(ByteBuffer body) throws IOException {
     if (files.isEmpty() || filePosition >= files.getLast().preparedBytes()) {
-      files.add(target.prepareNext());
+      files.add(target.prepareNext(/* withZeros= */ false));
       filePosition = JournalFile.HEADER_BYTES;
     }
     var frame = new Frame(writtenPosition, body.limit(), Checksums.of(body));
@@ -123,7 +123,7 @@ public final class JournalCopy {
 
   private void finish() throws IOException {
     if (files.isEmpty()) {
-      files.add(target.prepareNext());
+      files.add(target.prepareNext(/* withZeros= */ false));
     }
     for (JournalFile written : files) {
       try (DiskFile file = target.open(written)) {

@@ -4,6 +4,8 @@ import dev.baton.storage.disk.DamagedFileException;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.FileKind;
+import dev.baton.storage.disk.WrittenBytes;
+import dev.baton.storage.disk.WrittenBytes.Kind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -53,6 +55,7 @@ final class JournalFolder {
   private final long diskId;
   private final int fullFileBytes;
   private final ConcurrentNavigableMap<Long, Long> fileByPosition = new ConcurrentSkipListMap<>();
+  private final FramePlaces places = new FramePlaces();
   private final Queue<String> recycled = new ArrayDeque<>();
   private Manifest manifest = new Manifest(0, -1, 0, 0);
 
@@ -102,6 +105,18 @@ final class JournalFolder {
     return fullFileBytes / 8;
   }
 
+  int fullFileBytes() {
+    return fullFileBytes;
+  }
+
+  FramePlaces places() {
+    return places;
+  }
+
+  WrittenBytes written() {
+    return folder.written();
+  }
+
   DiskFile open(JournalFile file) throws IOException {
     return folder.open(file.name());
   }
@@ -123,26 +138,31 @@ final class JournalFolder {
     fileByPosition.put(position, file.number());
   }
 
-  /** Adds a file whose space is allocated, so that syncs need not update the file system's maps. */
-  synchronized JournalFile prepareNext() throws IOException {
+  /**
+   * Adds a file of its final size.
+   *
+   * @param withZeros whether a new one gets its space now, so that syncs need not update the file
+   *     system's maps. Otherwise it has a hole, until it has been written once
+   */
+  synchronized JournalFile prepareNext(boolean withZeros) throws IOException {
     long number = manifest.lastFile() + 1;
     long size = fullFileBytes >> Math.max(0, DOUBLINGS - number);
     var next = new JournalFile(diskId, number, size);
     if (!recycled.isEmpty()) {
       folder.rename(recycled.remove(), next.name());
     }
-    prepare(next);
+    prepare(next, withZeros);
     save(
         new Manifest(
             manifest.firstFile(), number, manifest.firstFilePosition(), manifest.startPosition()));
     return next;
   }
 
-  void prepare(JournalFile next) throws IOException {
+  private void prepare(JournalFile next, boolean withZeros) throws IOException {
     long size = next.preparedBytes();
     try (DiskFile file = folder.openOrCreate(next.name())) {
       file.truncate(size);
-      fillWithZeros(file, size);
+      fillWithZeros(file, withZeros ? file.size() : Math.max(file.size(), size - 1), size);
       file.write(0, FileKind.JOURNAL.header(diskId, next.number(), size));
       file.sync();
     }
@@ -152,8 +172,7 @@ final class JournalFolder {
   /**
    * Moves the start of replay to a durable position, and frees the files wholly before it.
    *
-   * @param extraKeptBytes how much more than usual may be kept for reuse, as a new file must first
-   *     be filled with zeros
+   * @param extraKeptBytes how much more than usual may be kept for reuse, as a new file costs more
    */
   synchronized void discardBefore(long position, long extraKeptBytes) throws IOException {
     var first = fileByPosition.floorEntry(position);
@@ -163,6 +182,7 @@ final class JournalFolder {
     long oldFirstFile = manifest.firstFile();
     save(new Manifest(first.getValue(), manifest.lastFile(), first.getKey(), position));
     fileByPosition.headMap(first.getKey()).clear();
+    places.forgetBefore(position);
     long filesInUse = manifest.lastFile() - manifest.firstFile() + 1;
     for (long number = oldFirstFile; number < manifest.firstFile(); number++) {
       if (recycled.size() + filesInUse < MAX_KEPT_FILES + extraKeptBytes / fullFileBytes) {
@@ -200,9 +220,10 @@ final class JournalFolder {
     }
   }
 
-  private static void fillWithZeros(DiskFile file, long size) throws IOException {
-    var zeros = ByteBuffer.allocate((int) Math.min(size, ZEROS_BYTES));
-    long synced = file.size();
+  private void fillWithZeros(DiskFile file, long from, long size) throws IOException {
+    var zeros = ByteBuffer.allocate((int) Math.min(size - from, ZEROS_BYTES));
+    written().add(Kind.ZEROS, size - from);
+    long synced = from;
     for (long position = synced; position < size; position += zeros.limit()) {
       file.write(position, zeros.limit((int) Math.min(size - position, zeros.capacity())));
       if (position - synced >= ZEROS_SYNC_BYTES) {

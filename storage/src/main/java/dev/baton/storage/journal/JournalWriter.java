@@ -25,7 +25,12 @@ final class JournalWriter implements Closeable {
   /** So many in one sync come from many producers, and not from a few that each await an answer. */
   private static final int BUSY_RECORDS = 16;
 
-  record Place(long file, long filePosition) {}
+  /**
+   * Each sync into a hole also commits the file system's own log, which writes about a thousandth
+   * of a full file. So zeros pay only where a file takes more syncs than this. They never do on a
+   * disk that is behind, whose frames are large.
+   */
+  private static final int MIN_FRAMES_FOR_ZEROS = 1024;
 
   private final JournalFolder folder;
   private final Workers workers;
@@ -41,7 +46,6 @@ final class JournalWriter implements Closeable {
   private boolean awaitingFile;
 
   private volatile long lastFileToLeave = -1;
-  private volatile Place place;
 
   // Used by one task of the journal writer at a time.
   private final Scratch scratch = new Scratch();
@@ -49,6 +53,8 @@ final class JournalWriter implements Closeable {
   private FrameWriter file;
   private long position;
   private boolean nextFileOrdered;
+  private long framesInFile;
+  private long bodyBytesInFile;
 
   /**
    * @param onDurable told, on the protocol loop, of a position below which all is durable
@@ -62,7 +68,6 @@ final class JournalWriter implements Closeable {
     file = new FrameWriter(folder, prepared.remove(), tail.filePosition(), scratch);
     nextFileOrdered = !prepared.isEmpty();
     position = tail.position();
-    place = new Place(file.target().number(), file.filePosition());
     endMark = folder.openEndMark();
     endMark.set(position);
   }
@@ -87,11 +92,6 @@ final class JournalWriter implements Closeable {
     return next;
   }
 
-  /** No frame that is yet to be written will lie before it. */
-  Place place() {
-    return place;
-  }
-
   /** Has later frames go to a later file than this, as soon as one is ready. */
   void leaveFilesThrough(long number) {
     lastFileToLeave = number;
@@ -112,8 +112,12 @@ final class JournalWriter implements Closeable {
     if (file.filePosition() == JournalFile.HEADER_BYTES) {
       folder.started(file.target(), position);
     }
-    place = new Place(file.target().number(), file.filePosition());
-    position += file.append(position, parts);
+    long bodyAt = file.filePosition() + Frame.HEADER_BYTES;
+    int bodyBytes = file.append(position, parts);
+    folder.places().written(position, bodyBytes, file.target(), bodyAt);
+    position += bodyBytes;
+    framesInFile++;
+    bodyBytesInFile += bodyBytes;
     endMark.set(position);
     long durable = position;
     workers.onLoop(() -> onDurable.accept(durable));
@@ -135,6 +139,8 @@ final class JournalWriter implements Closeable {
         && !prepared.isEmpty()) {
       file.close();
       file = new FrameWriter(folder, prepared.remove(), JournalFile.HEADER_BYTES, scratch);
+      framesInFile = 0;
+      bodyBytesInFile = 0;
       nextFileOrdered = !prepared.isEmpty();
     }
   }
@@ -147,7 +153,9 @@ final class JournalWriter implements Closeable {
     if (!nextFileOrdered
         && (isToBeLeft() || file.filePosition() >= file.target().preparedBytes() / 2)) {
       nextFileOrdered = true;
-      workers.inBackground(() -> onPrepared(folder.prepareNext()));
+      boolean withZeros =
+          framesInFile * folder.fullFileBytes() > MIN_FRAMES_FOR_ZEROS * bodyBytesInFile;
+      workers.inBackground(() -> onPrepared(folder.prepareNext(withZeros)));
     }
   }
 

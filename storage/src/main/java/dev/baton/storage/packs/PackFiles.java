@@ -3,6 +3,7 @@ package dev.baton.storage.packs;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.WrittenBytes.Kind;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.DamagedRecordsException;
@@ -78,7 +79,7 @@ public final class PackFiles extends RecordFiles {
 
   @Override
   public void write(List<Unwritten> batches, IntConsumer progress) throws IOException {
-    try (var writer = writerOf(Pack.file(nextNumber.getAndIncrement()))) {
+    try (var writer = writerOf(Pack.file(nextNumber.getAndIncrement()), Kind.STORE)) {
       writer.addAll(batches, progress);
       use(writer.commit());
     }
@@ -185,9 +186,9 @@ public final class PackFiles extends RecordFiles {
     sizes.remove(unused.pack());
   }
 
-  private PackWriter writerOf(RunFile pack) throws IOException {
+  private PackWriter writerOf(RunFile pack, Kind kind) throws IOException {
     return new PackWriter(
-        folder, pack, settings, CompressionPolicy.ofBlocksNear(settings.blockBytes()));
+        folder, pack, settings, CompressionPolicy.ofBlocksNear(settings.blockBytes()), kind);
   }
 
   private void recover() throws IOException {
@@ -225,7 +226,7 @@ public final class PackFiles extends RecordFiles {
       MergePace pace,
       List<Unreadable> unreadable)
       throws IOException {
-    try (var writer = writerOf(pack)) {
+    try (var writer = writerOf(pack, Kind.MERGES)) {
       for (Range<Run> source : sources.stream().sorted(BY_PLACE).toList()) {
         if (!copy(source, writer, pace, unreadable)) {
           return false;

@@ -6,6 +6,7 @@ import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.FileKind;
 import dev.baton.storage.disk.Writeback;
+import dev.baton.storage.disk.WrittenBytes.Kind;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.Block;
 import dev.baton.storage.run.BlockPart;
@@ -35,10 +36,13 @@ public final class PackWriter implements Closeable {
   private long runPosition = Pack.HEADER_BYTES;
   private long sentPosition;
   private boolean committed;
+  private final Kind kind;
+  private long historyBytes;
 
   public PackWriter(
-      Disk folder, RunFile pack, StorageSettings settings, CompressionPolicy compression)
+      Disk folder, RunFile pack, StorageSettings settings, CompressionPolicy compression, Kind kind)
       throws IOException {
+    this.kind = kind;
     this.folder = folder;
     this.pack = pack;
     this.settings = settings;
@@ -50,6 +54,7 @@ public final class PackWriter implements Closeable {
   /** Adds batches in the order of their partitions and offsets, and tells of the bytes of each. */
   public void addAll(List<Unwritten> batches, IntConsumer progress) throws IOException {
     for (Unwritten unwritten : batches) {
+      long from = position();
       for (BatchCursor batch = unwritten.batches(); batch.hasBatch(); batch.next()) {
         add(batch);
         progress.accept(batch.bytes());
@@ -62,6 +67,7 @@ public final class PackWriter implements Closeable {
         }
         progress.accept(part.blockBytes());
       }
+      historyBytes += unwritten.isHistory() ? position() - from : 0;
     }
   }
 
@@ -105,6 +111,8 @@ public final class PackWriter implements Closeable {
 
   @Override
   public void close() throws IOException {
+    folder.written().add(Kind.HISTORY, historyBytes);
+    folder.written().add(kind, Math.max(0, file.size() - historyBytes));
     writeback.close();
     file.close();
     if (!committed) {
@@ -139,6 +147,11 @@ public final class PackWriter implements Closeable {
       runPosition = runs.getLast().indexEndPosition();
       openRun = null;
     }
+  }
+
+  /** It counts an open block as it is before any compression. */
+  private long position() {
+    return runPosition + (openRun == null ? 0 : openRun.runBytes());
   }
 
   private String draftName() {

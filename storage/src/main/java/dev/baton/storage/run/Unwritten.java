@@ -9,10 +9,12 @@ import java.util.List;
  *
  * @param bytes an estimate, which is too high if some of their neighbours have been removed
  * @param blocks follow the cursor's batches, in a store that {@link RecordFiles#takesBlocks}
+ * @param isHistory whether they were copied or cleaned, and did not come from the fold
  */
-public record Unwritten(BatchCursor batches, long bytes, List<BlockPart> blocks) {
+public record Unwritten(
+    BatchCursor batches, long bytes, List<BlockPart> blocks, boolean isHistory) {
   public Unwritten(BatchCursor batches, long bytes) {
-    this(batches, bytes, List.of());
+    this(batches, bytes, List.of(), false);
   }
 
   public PartitionId partition() {

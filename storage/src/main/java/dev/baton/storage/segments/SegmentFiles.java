@@ -4,6 +4,7 @@ import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.Writeback;
+import dev.baton.storage.disk.WrittenBytes.Kind;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import dev.baton.storage.packs.Pack;
@@ -100,7 +101,12 @@ public final class SegmentFiles extends Segments {
         send(moveTail(partition.getKey()), writeback);
         for (Unwritten unwritten : partition.getValue()) {
           while (unwritten.batches().hasBatch()) {
-            send(appendSome(unwritten.batches(), progress), writeback);
+            send(
+                appendSome(
+                    unwritten.batches(),
+                    unwritten.isHistory() ? Kind.HISTORY : Kind.STORE,
+                    progress),
+                writeback);
           }
         }
       }
@@ -171,7 +177,8 @@ public final class SegmentFiles extends Segments {
       shutOut.run();
     }
     RunFile file = Tails.file(nextNumber.getAndIncrement(), shutOut != null);
-    try (var writer = new PackWriter(folder, file, settings, CompressionPolicy.never())) {
+    try (var writer =
+        new PackWriter(folder, file, settings, CompressionPolicy.never(), Kind.TAIL_FILES)) {
       writer.addAll(batches, progress);
       useTails(writer.commit());
     }
@@ -205,7 +212,7 @@ public final class SegmentFiles extends Segments {
     if (!runs.isEmpty()) {
       for (BatchCursor batch : readWhatIsUsed(runs)) {
         while (batch.hasBatch()) {
-          appended.addAll(appendSome(batch, _ -> {}));
+          appended.addAll(appendSome(batch, Kind.MERGES, _ -> {}));
         }
       }
     }

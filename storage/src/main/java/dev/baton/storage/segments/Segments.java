@@ -5,6 +5,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.Writeback;
+import dev.baton.storage.disk.WrittenBytes.Kind;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
@@ -162,7 +163,7 @@ abstract class Segments extends RecordFiles {
     }
   }
 
-  final synchronized List<Appended> appendSome(BatchCursor batch, IntConsumer progress)
+  final synchronized List<Appended> appendSome(BatchCursor batch, Kind kind, IntConsumer progress)
       throws IOException {
     Segment segment = extensible(batch.partition(), batch.offset(), batch.limitOffset());
     if (segment == null) {
@@ -174,6 +175,7 @@ abstract class Segments extends RecordFiles {
     long from = segment.run().end().position();
     if (segment.append(batch, Writeback.STEP_BYTES, progress)) {
       use(segment);
+      folder.written().add(kind, segment.run().end().position() - from);
       return List.of(
           new Appended(segment.run().file().name(), from, segment.run().end().position()));
     }

@@ -30,6 +30,8 @@ final class BatchSpan {
   /** Whether each entry is a block from another store's files, in place of a batch. */
   boolean holdsBlocks;
 
+  boolean isHistory;
+
   /** For each batch, how far its offset is from the first, and below that its address. */
   private long[] entries;
 
@@ -105,7 +107,7 @@ final class BatchSpan {
       pieces.add(
           holdsBlocks
               ? blocks(index, Math.max(from, offsetAt(index)), end, share)
-              : new Unwritten(new Cursor(index, end), share));
+              : new Unwritten(new Cursor(index, end), share, List.of(), isHistory));
     }
     return pieces;
   }
@@ -116,7 +118,7 @@ final class BatchSpan {
       blocks.add(blockAt(index, from, to));
     }
     return new Unwritten(
-        BatchCursor.over(partition.id, from, from, ByteBuffer.allocate(0), 0), share, blocks);
+        BatchCursor.over(partition.id, from, from, ByteBuffer.allocate(0), 0), share, blocks, true);
   }
 
   private BlockPart blockAt(int index, long from, long to) {

@@ -219,6 +219,7 @@ public final class BufferedStore implements RecordStore {
       }
       long holeEnd = firstHeld(state.id, from);
       BatchSpan span = buffer.spanAt(state, from);
+      span.isHistory = true;
       do {
         long address = span.add((int) (batch.endOffset() - batch.offset()), batch.bytes());
         batch.copyTo(span.arena.slab(address), Arena.position(address));

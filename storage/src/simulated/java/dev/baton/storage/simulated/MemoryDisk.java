@@ -4,6 +4,7 @@ import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.disk.Birth;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.WrittenBytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryNotEmptyException;
@@ -47,6 +48,7 @@ public final class MemoryDisk implements Disk {
   /** What all the folders of one disk share. */
   private final class Device {
     final SplittableRandom random;
+    final WrittenBytes written = new WrittenBytes();
     long changesLeft = Long.MAX_VALUE;
     long capacityBytes = Long.MAX_VALUE;
     long totalBytes = Long.MAX_VALUE;
@@ -297,6 +299,11 @@ public final class MemoryDisk implements Disk {
   @Override
   public DiskSpace space() {
     return new DiskSpace(device.freeBytes(), device.totalBytes);
+  }
+
+  @Override
+  public WrittenBytes written() {
+    return device.written;
   }
 
   @Override
