@@ -3,6 +3,7 @@ package dev.baton.server;
 import dev.baton.adopt.survey.KafkaCheck;
 import dev.baton.core.api.KafkaFitness;
 import dev.baton.groups.Coordinators;
+import dev.baton.server.net.ThreadPriorities;
 import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -32,6 +33,7 @@ public final class BatonServer {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
     Thread.ofPlatform().daemon().name("warm-up").start(Coordinators::warmUp);
     try (var node = RunningNode.start(config, BatonServer::halt)) {
+      ThreadPriorities.start();
       // A JVM takes a while to exit. Closing the sockets first lets peers take over at once.
       Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndStop, "stop"));
       node.serve();
