@@ -12,6 +12,7 @@ import dev.baton.kafka.login.Credentials;
 import dev.baton.kafka.memory.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -122,6 +123,37 @@ class LoginTest extends OnSecuredRealm {
 
       assertThat(idle.isClosedByBroker()).isTrue();
       assertThat(loggedIn.call(metadata(), 9, MetadataResponseData.class).brokers()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aWaitForTheNodeDoesNotCountAgainstALogin() throws IOException {
+    var login =
+        new SaslAuthenticateRequestData().setAuthBytes(("\0root\0" + PASSWORD).getBytes(UTF_8));
+    var queued = new ArrayList<RawClient>();
+    try (var loggedIn = logIn("root")) {
+      // Each password takes milliseconds to hash, so these outlast the next sweep.
+      for (int i = 0; i < 200; i++) {
+        queued.add(new RawClient(realm.old));
+        var handshake = new SaslHandshakeRequestData().setMechanism("PLAIN");
+        queued.getLast().call(handshake, 1, SaslHandshakeResponseData.class);
+      }
+      for (RawClient client : queued) {
+        client.send(login, 1);
+      }
+      for (int i = 0; i < 5; i++) {
+        loggedIn.call(metadata(), 9, MetadataResponseData.class);
+      }
+
+      realm.skipMs(Limits.LOGIN_MS);
+
+      for (RawClient client : queued) {
+        assertThat(client.receive(SaslAuthenticateResponseData.class).errorCode()).isZero();
+      }
+    } finally {
+      for (RawClient client : queued) {
+        client.close();
+      }
     }
   }
 

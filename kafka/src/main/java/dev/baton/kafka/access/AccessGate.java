@@ -157,7 +157,7 @@ public final class AccessGate implements AutoCloseable {
     mirror.setLeaseLapsed(!lease.isHeld());
     for (Client client : clients.all()) {
       if (client.login() != null
-          || (client.phase() != ConnectionPhase.OPEN && client.ageMs() >= Limits.LOGIN_MS)) {
+          || (client.phase() != ConnectionPhase.OPEN && client.loginMs() >= Limits.LOGIN_MS)) {
         check(client);
       }
     }

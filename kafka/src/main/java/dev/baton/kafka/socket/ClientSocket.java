@@ -18,8 +18,6 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.NotYetConnectedException;
 import java.util.List;
-import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -43,7 +41,6 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   private static final int READS_IN_A_ROW = 4;
 
   private static final int WRITABLE_BACKLOG_BYTES = 64 << 10;
-  private static final int HANDSHAKE_MS = 10_000;
   private static final int TCP_ESTABLISHED = 1;
   private static final int TCP_QUICKACK = 12;
   private static final int TCP_THIN_LINEAR_TIMEOUTS = 16;
@@ -57,7 +54,9 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   private @Nullable TlsStream tls;
   private TlsPort.@Nullable Side tlsSide;
   private @Nullable Consumer<SSLException> tlsFailures;
-  private @Nullable Future<?> handshakeLimit;
+  private @Nullable Handshake handshake;
+  private long handshakeWaitMs;
+  private boolean bytesWereHeld;
   private @Nullable SendQueue sendQueue;
   private volatile List<InetAddress> introduced = List.of();
   private boolean pastIntroductions;
@@ -93,14 +92,12 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
       setIntOpt(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
       if (port != null) {
         tlsFailures = cause -> port.failed(client, cause);
-        tlsSide = port.newSide();
-        tls = new TlsStream(tlsSide.engine(), loop.tlsBuffers(), this::sendOrKeep);
-        handshakeLimit = loop.events.schedule(this::checkHandshake, HANDSHAKE_MS, MILLISECONDS);
+        handshake = new Handshake(loop, port, this::continueHandshake);
       }
       registration = loop.events.register(this).syncUninterruptibly().getNow();
       registration.submit(EDGES);
     } catch (IOException | RuntimeException | Error e) {
-      later(() -> fail(e));
+      loop.later(() -> fail(e));
     }
   }
 
@@ -111,7 +108,7 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
       try {
         setSoLinger(0);
       } catch (IOException e) {
-        later(() -> fail(e));
+        loop.later(() -> fail(e));
       }
     }
   }
@@ -141,6 +138,16 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   @Override
   public TlsPort.@Nullable ClientCertificate certificate() {
     return tlsSide == null ? null : tlsSide.certificate().get();
+  }
+
+  @Override
+  public long handshakeWaitMs() {
+    return handshake == null ? handshakeWaitMs : handshake.nodeMs();
+  }
+
+  @Override
+  public boolean wereBytesHeld() {
+    return bytesWereHeld;
   }
 
   @Override
@@ -201,7 +208,9 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
       if (!out.bytes().flip().hasRemaining() || mute) {
         return;
       }
-      if (tls != null) {
+      if (handshake != null) {
+        throw new SSLException("an answer came before the end of the handshake");
+      } else if (tls != null) {
         tls.encrypt(out.bytes());
       } else if (!trySend(out)) {
         loop.outgoing.moveRestTo(sendQueue());
@@ -209,7 +218,7 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
     } catch (SSLException | RuntimeException | Error e) {
       // Nothing may follow bytes that were lost.
       dropOutput();
-      later(() -> fail(e));
+      loop.later(() -> fail(e));
     } finally {
       loop.outgoing.clear();
     }
@@ -217,9 +226,7 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
 
   @Override
   public void finishOutput() {
-    if (tls != null && !mute) {
-      tls.sendCloseNotify();
-    }
+    sendCloseNotify();
     mute = true;
     if (sendQueue == null) {
       sendBacklog();
@@ -231,8 +238,13 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
     if (!loop.open.remove(this)) {
       return;
     }
-    if (tls != null) {
-      closeTls(tls);
+    if (sendQueue == null) {
+      sendCloseNotify();
+    }
+    if (handshake != null) {
+      handshake.abandon();
+    } else if (tls != null) {
+      tls.release();
     }
     dropOutput();
     try {
@@ -243,7 +255,7 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
     if (registration != null) {
       registration.cancel();
     }
-    later(owner::closed);
+    loop.later(owner::closed);
   }
 
   @Override
@@ -271,7 +283,10 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
       for (int reads = 0; reads < READS_IN_A_ROW && mayRead(); reads++) {
         read();
       }
-      if (mayRead()) {
+      if (hungUp && handshake != null && !handshake.hasReplied()) {
+        // It has given up waiting, and a signature for it would only delay the others.
+        close();
+      } else if (mayRead()) {
         readLater();
       }
     } catch (IOException | RuntimeException | Error e) {
@@ -280,7 +295,10 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   }
 
   private boolean mayRead() {
-    return readable && (reading || (hungUp && !pausesPastClose)) && isOpen();
+    return readable
+        && (reading || (hungUp && !pausesPastClose))
+        && isOpen()
+        && (handshake == null || !handshake.isInStep());
   }
 
   private void read() throws IOException {
@@ -288,18 +306,21 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
       close();
       return;
     }
-    int count = recvAddress(loop.incoming.address(), 0, SocketLoop.READ_BYTES);
-    readable = count == SocketLoop.READ_BYTES || (hungUp && count > 0);
+    int wanted = handshake == null ? SocketLoop.READ_BYTES : Handshake.STEP_BYTES;
+    int count = recvAddress(loop.incoming.address(), 0, wanted);
+    readable = count == wanted || (hungUp && count > 0);
     if (count > 0) {
       unansweredSinceNanos = unansweredSinceNanos == 0 ? System.nanoTime() : unansweredSinceNanos;
       ByteBuffer bytes = loop.incoming.bytes().limit(count).position(0);
       if (!pastIntroductions && takeIntroduction(bytes)) {
         return;
       }
-      if (tls == null) {
+      if (handshake != null) {
+        handshake.take(bytes);
+      } else if (tls == null) {
         owner.received(bytes);
       } else {
-        readTls(tls, bytes);
+        deliver(tls, tls.decrypt(bytes));
       }
     } else if (count < 0) {
       close();
@@ -318,10 +339,47 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
     return client != null;
   }
 
-  private void readTls(TlsStream stream, ByteBuffer bytes) throws SSLException {
-    ByteBuffer plain = stream.decrypt(bytes);
+  private void continueHandshake(Handshake.Outcome outcome) {
+    Handshake stepped = requireNonNull(handshake);
+    TlsStream stream = stepped.stream();
+    try {
+      if (outcome.reply().length > 0 && !mute) {
+        sendQueue().copy(ByteBuffer.wrap(outcome.reply()));
+        sendBacklog();
+      }
+      if (outcome.failure() != null) {
+        fail(outcome.failure());
+        return;
+      }
+      requireNonNull(stream).use(loop.tlsBuffers(), this::sendOrKeep);
+      if (stream.isEstablished()) {
+        tls = stream;
+        tlsSide = stepped.finish();
+        handshakeWaitMs = stepped.nodeMs();
+        handshake = null;
+        bytesWereHeld = readable || outcome.plain().length > 0;
+      } else if (outcome.plain().length > 0) {
+        throw new SSLException("a request came before the end of the handshake");
+      }
+      deliver(stream, ByteBuffer.wrap(outcome.plain()));
+    } catch (SSLException | RuntimeException | Error e) {
+      fail(e);
+    }
+    serve(false);
+  }
+
+  private void sendCloseNotify() {
+    TlsStream stream = handshake == null ? tls : handshake.stream();
+    if (stream != null && !mute) {
+      stream.use(loop.tlsBuffers(), this::sendOrKeep);
+      stream.sendCloseNotify();
+    }
+  }
+
+  private void deliver(TlsStream stream, ByteBuffer plain) {
     if (plain.hasRemaining()) {
       owner.received(plain);
+      bytesWereHeld = false;
     }
     if (stream.isEndedByClient() && pausesPastClose) {
       hungUp = true;
@@ -334,7 +392,7 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   private void readLater() {
     if (!readIsDue) {
       readIsDue = true;
-      later(
+      loop.later(
           () -> {
             readIsDue = false;
             serve(false);
@@ -412,23 +470,6 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
     }
   }
 
-  private void checkHandshake() {
-    handshakeLimit = null;
-    if (!requireNonNull(tls).isEstablished()) {
-      fail(new SSLException("the handshake took over " + HANDSHAKE_MS + " ms"));
-    }
-  }
-
-  private void closeTls(TlsStream stream) {
-    if (handshakeLimit != null) {
-      handshakeLimit.cancel(false);
-    }
-    if (!mute && sendQueue == null) {
-      stream.sendCloseNotify();
-    }
-    stream.release();
-  }
-
   private void fail(Throwable cause) {
     try {
       if (cause instanceof SSLException inTls) {
@@ -438,14 +479,6 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
       }
     } finally {
       close();
-    }
-  }
-
-  private void later(Runnable task) {
-    try {
-      loop.events.execute(task);
-    } catch (RejectedExecutionException stopping) {
-      // Only a loop that has shut down refuses work, and then no client is left to serve.
     }
   }
 }

@@ -48,6 +48,16 @@ public interface ClientStream extends TcpState {
     return null;
   }
 
+  /** How long its TLS handshake has waited for this node. */
+  default long handshakeWaitMs() {
+    return 0;
+  }
+
+  /** Ask it while bytes are being received. Whether they came during a handshake's wait. */
+  default boolean wereBytesHeld() {
+    return false;
+  }
+
   /** Whether the kernel may hold bytes that have been announced, and not read. */
   boolean hasUnread();
 

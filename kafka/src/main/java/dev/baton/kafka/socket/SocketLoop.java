@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public final class SocketLoop {
   final NativeBuffer incoming = NativeBuffer.allocate(READ_BYTES);
   final Outgoing outgoing = new Outgoing();
   private TlsStream.@Nullable Buffers tlsBuffers;
+  private @Nullable HandshakeQueue handshakes;
 
   public SocketLoop(IoEventLoop events) {
     this.events = events;
@@ -30,6 +32,22 @@ public final class SocketLoop {
 
   public void closeAll() {
     List.copyOf(open).forEach(ClientSocket::close);
+  }
+
+  /** Any thread may call it. */
+  void later(Runnable task) {
+    try {
+      events.execute(task);
+    } catch (RejectedExecutionException stopping) {
+      // Only a loop that has shut down refuses work, and then no client is left to serve.
+    }
+  }
+
+  HandshakeQueue handshakes() {
+    if (handshakes == null) {
+      handshakes = new HandshakeQueue();
+    }
+    return handshakes;
   }
 
   TlsStream.Buffers tlsBuffers() {

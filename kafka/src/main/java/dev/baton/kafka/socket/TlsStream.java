@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One socket's TLS. Between calls it keeps only the start of a record that has not all come. */
 final class TlsStream {
-  /** What the streams of one loop use in turn. */
+  /** What the streams of one thread use in turn. */
   static final class Buffers {
     private final ByteBuffer joined = ByteBuffer.allocateDirect(BUFFER_BYTES);
     private final ByteBuffer decrypted = ByteBuffer.allocateDirect(BUFFER_BYTES);
@@ -30,14 +30,20 @@ final class TlsStream {
   private static final ByteBuffer NOTHING = ByteBuffer.allocateDirect(0).asReadOnlyBuffer();
 
   private final SSLEngine engine;
-  private final Buffers buffers;
-  private final Consumer<NativeBuffer> send;
+  private Buffers buffers;
+  private Consumer<NativeBuffer> send;
   private byte @Nullable [] partialRecord;
   private boolean established;
   private boolean endedByClient;
 
   TlsStream(SSLEngine engine, Buffers buffers, Consumer<NativeBuffer> send) {
     this.engine = engine;
+    this.buffers = buffers;
+    this.send = send;
+  }
+
+  /** For the thread that takes the stream over. */
+  void use(Buffers buffers, Consumer<NativeBuffer> send) {
     this.buffers = buffers;
     this.send = send;
   }

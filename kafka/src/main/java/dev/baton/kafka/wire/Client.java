@@ -67,6 +67,12 @@ public final class Client {
   private long connectedAtWallMs;
   private Moment accepted = Moment.EARLIEST;
   private long lastBusyMs;
+
+  /** When it was opened, plus the time for which its login has waited for this node. */
+  private long loginSinceMs;
+
+  private long loginPausedAtMs = Long.MAX_VALUE;
+
   private long throttledUntilMs = Long.MIN_VALUE;
   private long requestsSeen;
   private long finishedBytes;
@@ -241,6 +247,18 @@ public final class Client {
     return clients.nowMs() - accepted.ms();
   }
 
+  /** How long this node has waited for it to log in. Its own waits for the node do not count. */
+  public long loginMs() {
+    return Math.min(clients.nowMs(), loginPausedAtMs) - loginSinceMs - connection.handshakeWaitMs();
+  }
+
+  /** Stops {@link #loginMs} until its present request has ended. */
+  void pauseLoginTime() {
+    if (phase != ConnectionPhase.OPEN) {
+      loginPausedAtMs = Math.min(clients.nowMs(), loginPausedAtMs);
+    }
+  }
+
   /** The time since a request last began or ended, or zero while one is in flight. */
   public long quietMs() {
     return requestsInFlight > 0 ? 0 : clients.nowMs() - lastBusyMs;
@@ -367,6 +385,7 @@ public final class Client {
     connectedAtWallMs = wallClockMs;
     this.accepted = accepted;
     lastBusyMs = accepted.ms();
+    loginSinceMs = clients.nowMs();
     profile.commits().connected(accepted.ms());
   }
 
@@ -390,6 +409,10 @@ public final class Client {
     prompts = 0;
     requestsInFlight++;
     ApiKeys key = exchange.header().apiKey();
+    // A login has only a few of these, so it cannot gain time without end.
+    if (key == ApiKeys.SASL_HANDSHAKE || key == ApiKeys.SASL_AUTHENTICATE) {
+      pauseLoginTime();
+    }
     if (key != ApiKeys.API_VERSIONS) {
       profile.sent(key, exchange.version(), exchange.header().clientId());
       noteSighting();
@@ -468,6 +491,10 @@ public final class Client {
     requestsInFlight--;
     finishedBytes += exchange.wireBytes;
     lastBusyMs = clients.nowMs();
+    if (loginPausedAtMs != Long.MAX_VALUE) {
+      loginSinceMs += lastBusyMs - loginPausedAtMs;
+      loginPausedAtMs = Long.MAX_VALUE;
+    }
     toSocket.execute(writeAnswers);
   }
 

@@ -154,7 +154,8 @@ final class Connection implements ClientStream.Owner {
       client.certificate = socket.certificate();
       clients.implicitLogin.accept(client);
     }
-    arrivals.received(/* behindOthers= */ unread != null, socket.hasUnread());
+    arrivals.received(
+        /* behindOthers= */ unread != null || socket.wereBytesHeld(), socket.hasUnread());
     while (unread != null && bytes.hasRemaining()) {
       // A large request is completed by itself, so that its buffer need not grow for the next.
       int missing = reservedBytes > 0 ? Math.max(missingBytes(), 0) : 0;
@@ -222,6 +223,10 @@ final class Connection implements ClientStream.Owner {
 
   List<InetAddress> introduced() {
     return socket.introduced();
+  }
+
+  long handshakeWaitMs() {
+    return socket.handshakeWaitMs();
   }
 
   int queueDelayMicros() {
@@ -364,6 +369,7 @@ final class Connection implements ClientStream.Owner {
       } else if (!budget.hasRoomForAnswer(apiKey)
           || (takesTurns(apiKey) && !admission.admits(flow, Kind.of(apiKey)))) {
         endArrival();
+        client.pauseLoginTime();
         wantsBytes = socket.isOpen() && bytes.remaining() < READ_AHEAD_BYTES;
         break;
       } else {

@@ -27,12 +27,16 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
@@ -59,6 +63,7 @@ class ClientSocketTest implements ClientStream.Owner {
   @TempDir Path dir;
   private SSLContext clientTls;
   private ClientSocket server;
+  private volatile Runnable beforeEngine = () -> {};
 
   @AfterEach
   void nothingFailed() {
@@ -221,6 +226,60 @@ class ClientSocketTest implements ClientStream.Owner {
     }
   }
 
+  @Test
+  void handshakesTakeTurnsBesideTheLoopAndThoseThatLeftCostNothing() throws Exception {
+    int port = listen(true);
+    var turns = new Semaphore(0);
+    var engines = new AtomicInteger();
+    var waiting = new ArrayList<Socket>();
+    try (Socket connected = shakeHands(Loopback.connect(port), "TLSv1.3");
+        Socket _ = Loopback.connect(port)) {
+      server = next(accepted);
+      exchangeAByte(connected);
+      ClientSocket silent = next(accepted);
+      beforeEngine =
+          () -> {
+            turns.acquireUninterruptibly();
+            engines.incrementAndGet();
+          };
+      for (int i = 0; i < 4; i++) {
+        waiting.add(sayHello(port));
+      }
+
+      exchangeAByte(connected);
+      waiting.remove(1).close();
+      assertThat(next(events)).isEqualTo("closed");
+      for (Socket client : waiting) {
+        assertThat(client.getInputStream().available()).isZero();
+        turns.release();
+        assertThat(client.getInputStream().read()).isNotNegative();
+      }
+      assertThat(engines).hasValue(3);
+      onLoop(() -> assertThat(silent.handshakeWaitMs()).isZero());
+    } finally {
+      turns.release(100);
+      for (Socket client : waiting) {
+        client.close();
+      }
+    }
+  }
+
+  /** Returns once the node counts the hello as waiting for it. */
+  private Socket sayHello(int port) throws Exception {
+    SSLEngine engine = clientTls.createSSLEngine();
+    engine.setUseClientMode(true);
+    ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+    engine.wrap(ByteBuffer.allocate(0), hello);
+    Socket client = Loopback.connect(port);
+    client.setSoTimeout(Loopback.PATIENCE_SECONDS * 1000);
+    client.getOutputStream().write(hello.array(), 0, hello.position());
+    ClientSocket socket = next(accepted);
+    while (loop.submit(socket::handshakeWaitMs).get() == 0) {
+      assertThat(socket.isOpen()).isTrue();
+    }
+    return client;
+  }
+
   @Override
   public void received(ByteBuffer bytes) {
     var copy = new byte[bytes.remaining()];
@@ -299,6 +358,7 @@ class ClientSocketTest implements ClientStream.Owner {
     return new TlsPort() {
       @Override
       public Side newSide() {
+        beforeEngine.run();
         return tls.newSide();
       }
 
