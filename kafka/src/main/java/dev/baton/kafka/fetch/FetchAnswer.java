@@ -43,12 +43,13 @@ final class FetchAnswer {
   }
 
   private final List<Share> shares = new ArrayList<>(4);
-  private final List<Loan> loans = new ArrayList<>(0);
+  private List<Loan> loans = List.of();
   private int batches;
   private int bytes;
 
   /** Keeps the loan until the answer has been written. */
   void hold(Loan loan) {
+    loans = loans.isEmpty() ? new ArrayList<>() : loans;
     loans.add(loan);
   }
 

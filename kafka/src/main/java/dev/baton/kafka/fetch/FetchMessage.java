@@ -72,7 +72,7 @@ public final class FetchMessage {
   private static Cursor.TopicKey readTopic(RequestReader in, short version) {
     return version >= FetchReply.FIRST_VERSION_WITH_TOPIC_IDS
         ? new Cursor.TopicKey("", in.readUuid())
-        : new Cursor.TopicKey(in.readString(), Uuid.ZERO_UUID);
+        : new Cursor.TopicKey(in.readTopicName(), Uuid.ZERO_UUID);
   }
 
   private static Position readPosition(RequestReader in, short version, Cursor.TopicKey topic) {

@@ -51,18 +51,25 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
       out.writeShort(Errors.NONE.code());
       out.writeInt(sessionId);
     }
-    Collection<List<Share>> topics = byTopic();
-    out.writeLength(topics.size());
-    for (List<Share> partitions : topics) {
-      Cursor.TopicKey topic = partitions.getFirst().cursor.key.topic();
-      out.writeTopic(topic.name(), topic.id(), version >= FIRST_VERSION_WITH_TOPIC_IDS);
-      out.writeLength(partitions.size());
-      for (int i = 0; i < partitions.size(); i++) {
-        writePartition(out, version, partitions.get(i));
-      }
-      out.endStruct();
+    if (hasOneTopic()) {
+      out.writeLength(1);
+      writeTopic(out, version, shares);
+    } else {
+      Collection<List<Share>> topics = byTopic();
+      out.writeLength(topics.size());
+      topics.forEach(partitions -> writeTopic(out, version, partitions));
     }
     out.endWithEndpoints(otherNodes());
+  }
+
+  private static void writeTopic(ResponseWriter out, short version, List<Share> partitions) {
+    Cursor.TopicKey topic = partitions.getFirst().cursor.key.topic();
+    out.writeTopic(topic.name(), topic.id(), version >= FIRST_VERSION_WITH_TOPIC_IDS);
+    out.writeLength(partitions.size());
+    for (int i = 0; i < partitions.size(); i++) {
+      writePartition(out, version, partitions.get(i));
+    }
+    out.endStruct();
   }
 
   private List<Endpoint> otherNodes() {
@@ -88,21 +95,27 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
 
   @Override
   public void release() {
-    loans.forEach(Loan::release);
+    for (int i = 0; i < loans.size(); i++) {
+      loans.get(i).release();
+    }
+  }
+
+  private boolean hasOneTopic() {
+    for (int i = 1; i < shares.size(); i++) {
+      if (!haveOneTopic(shares.get(i), shares.getFirst())) {
+        return false;
+      }
+    }
+    return !shares.isEmpty();
   }
 
   /** Each topic must come once: Sarama keeps only the last of its mentions. */
   private Collection<List<Share>> byTopic() {
-    for (int i = 1; i < shares.size(); i++) {
-      if (!haveOneTopic(shares.get(i), shares.getFirst())) {
-        return shares.stream()
-            .collect(
-                Collectors.groupingBy(
-                    share -> share.cursor.key.topic(), LinkedHashMap::new, Collectors.toList()))
-            .values();
-      }
-    }
-    return shares.isEmpty() ? List.of() : List.of(shares);
+    return shares.stream()
+        .collect(
+            Collectors.groupingBy(
+                share -> share.cursor.key.topic(), LinkedHashMap::new, Collectors.toList()))
+        .values();
   }
 
   private static boolean haveOneTopic(Share one, Share other) {

@@ -47,7 +47,7 @@ final class FetchRouting {
   private final boolean readCommitted;
   private final String zone;
   private final boolean followsStall;
-  private final Set<Cursor> awaitingLeases = new HashSet<>(0);
+  private Set<Cursor> awaitingLeases = Set.of();
   private int referrals;
 
   FetchRouting(
@@ -66,7 +66,7 @@ final class FetchRouting {
     this.exchange = exchange;
     this.session = session;
     this.epochHints = epochHints;
-    this.followsStall = hasStalledWithin(DOUBT_AFTER_STALL_MS);
+    this.followsStall = context.stalls().anyWithin(DOUBT_AFTER_STALL_MS);
   }
 
   /** False if there is no news, or if the partition has been refused or put off. */
@@ -74,7 +74,9 @@ final class FetchRouting {
     Route route = requireNonNull(tail.route());
     PartitionId partition = tail.partition;
     long endOffset = tail.endOffset();
-    awaitingLeases.remove(cursor);
+    if (!awaitingLeases.isEmpty()) {
+      awaitingLeases.remove(cursor);
+    }
     if (redirects.isLedHere(route) && mirror.lostLeads().contains(partition)) {
       poll.refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return false;
@@ -216,6 +218,7 @@ final class FetchRouting {
 
   private void awaitLease(Cursor cursor, Tail tail) {
     tail.lease().want();
+    awaitingLeases = awaitingLeases.isEmpty() ? new HashSet<>() : awaitingLeases;
     awaitingLeases.add(cursor);
     session.revisit(cursor, RETRY_MS);
   }
@@ -224,11 +227,7 @@ final class FetchRouting {
   private boolean mayHaveMissedDeletion(Tail tail) {
     return followsStall
         && tail.startOffset() >= 0
-        && hasStalledWithin(Math.min(tail.lease().ageMs(), DOUBT_AFTER_STALL_MS));
-  }
-
-  private boolean hasStalledWithin(long ms) {
-    return context.stalls().anySince(context.stalls().nowMs() - ms);
+        && context.stalls().anyWithin(Math.min(tail.lease().ageMs(), DOUBT_AFTER_STALL_MS));
   }
 
   /** librdkafka drops records that come with a referral, so a share that has begun goes on. */

@@ -75,14 +75,16 @@ final class LongPoll {
   private final Consumer<LongPoll> whenAnswered;
   private final ReadTurn turn;
   private final FetchRouting routing;
-  private final Consumer<Loan> onGranted = this::onGranted;
   private final FetchAnswer answer = new FetchAnswer();
-  private final List<PendingRead> reads = new ArrayList<>(0);
+  private List<PendingRead> reads = List.of();
   private final boolean readCommitted;
   private final int maxWaitMs;
   private final long startedAtMs;
   private int minBytes;
   private int maxBytes;
+
+  /** Made when it first waits for room. */
+  private @Nullable Consumer<Loan> onGranted;
 
   private Scheduler.@Nullable Timer deadline;
   private Scheduler.@Nullable Timer nextCheck;
@@ -284,6 +286,7 @@ final class LongPoll {
     if (leftMs > 0) {
       checkAgainIn(leftMs);
     }
+    onGranted = onGranted == null ? this::onGranted : onGranted;
     turn.await(wantedBytes, onGranted);
     return true;
   }
@@ -388,6 +391,7 @@ final class LongPoll {
         new PendingRead(
             share, tail, Math.max(limit, tail.batchCost / 2), atLeader, mirror.scheduler().nowMs());
     share.reading = true;
+    reads = reads.isEmpty() ? new ArrayList<>() : reads;
     reads.add(pending);
     bytesBeingRead += pending.bytes();
     Read read =
@@ -564,7 +568,9 @@ final class LongPoll {
     if (nextCheck != null) {
       nextCheck.cancel();
     }
-    turn.stopWaiting(onGranted);
+    if (onGranted != null) {
+      turn.stopWaiting(onGranted);
+    }
     session.setPoll(null);
     // A consumer that asks for the same offset again does not say so, and must get the same answer.
     // Those that were crowded out go first, since only a first batch may be oversized.

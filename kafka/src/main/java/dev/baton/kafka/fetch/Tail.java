@@ -235,8 +235,9 @@ final class Tail implements Broker.Watcher {
     if (batches.getLast().getBaseOffset() <= offset) {
       return List.of(batches.getLast());
     }
-    var run = new ArrayList<Batch>();
-    for (Batch batch : batches.reversed()) {
+    var run = new ArrayList<Batch>(4);
+    for (var older = batches.descendingIterator(); older.hasNext(); ) {
+      Batch batch = older.next();
       if (batch.getBaseOffset() < until) {
         run.add(batch);
       }
@@ -245,14 +246,14 @@ final class Tail implements Broker.Watcher {
       }
     }
     Collections.reverse(run);
-    int count = 0;
-    for (long bytes = 0; count < run.size(); count++) {
-      bytes += run.get(count).getPayload().size();
-      if (bytes > maxBytes && count > 0) {
-        break;
+    long bytes = 0;
+    for (int i = 0; i < run.size(); i++) {
+      bytes += run.get(i).getPayload().size();
+      if (bytes > maxBytes && i > 0) {
+        return run.subList(0, i);
       }
     }
-    return run.subList(0, count);
+    return run;
   }
 
   void wakeCursors() {

@@ -27,7 +27,6 @@ import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.RefusedBatches;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
@@ -48,7 +47,7 @@ public final class ProduceApi {
   private final TopicRulesCache topicRules;
   private final StoredAppendTimes appendTimes;
   private final Enrolments enrolments;
-  private final LongSupplier wallClockMs;
+  private final RequestCheck check;
 
   public ProduceApi(
       Mirror mirror,
@@ -58,7 +57,7 @@ public final class ProduceApi {
       ForcedRefresh refresh,
       Enrolments enrolments) {
     this.enrolments = enrolments;
-    this.wallClockMs = mirror.scheduler()::wallClockMs;
+    this.check = new RequestCheck(mirror, this::isToBeRecompressed);
     this.refresh = refresh;
     this.mirror = mirror;
     this.metadataCache = metadataCache;
@@ -72,15 +71,8 @@ public final class ProduceApi {
 
   /** Checks the batches, and gives the step that writes them. */
   public Runnable prepare(Exchange exchange, ProduceMessage message) {
-    var check =
-        new RequestCheck(
-            exchange,
-            message,
-            owned.ownerOf(exchange.client()),
-            wallClockMs,
-            this::isToBeRecompressed);
-    check.tryOnLoop();
-    return new Production(exchange, message, check);
+    int owner = owned.ownerOf(exchange.client());
+    return new Production(exchange, message, owner, check.tryOnLoop(exchange, message, owner));
   }
 
   private boolean isToBeRecompressed(PartitionWrite write) {
@@ -123,8 +115,8 @@ public final class ProduceApi {
   private final class Production implements Api.TopicStep {
     final Exchange exchange;
     final ProduceMessage message;
-    final RequestCheck check;
-    final SequenceGaps gaps;
+    final int owner;
+    boolean isChecked;
 
     /** The writes that await their outcome, and one more until all have started. */
     int unfinished = 1;
@@ -138,19 +130,26 @@ public final class ProduceApi {
     /** Null unless a transaction's batch has been sent on. */
     @Nullable Vouching vouching;
 
-    Production(Exchange exchange, ProduceMessage message, RequestCheck check) {
-      this.check = check;
+    Production(Exchange exchange, ProduceMessage message, int owner, boolean isChecked) {
+      this.owner = owner;
+      this.isChecked = isChecked;
       this.exchange = exchange;
       this.message = message;
-      gaps = new SequenceGaps(mirror, redirects, exchange);
+    }
+
+    private SequenceGaps gaps() {
+      return new SequenceGaps(mirror, redirects, exchange);
     }
 
     @Override
     public void run() {
       List<PartitionWrite> writes = message.writes;
-      if (check.await(mirror)
-          || awaitTransactionGate()
-          || (ruled ? awaitCatalogToRefuse() : awaitRules())) {
+      if (!isChecked) {
+        isChecked = true;
+        check.onWorker(exchange, message, owner);
+        return;
+      }
+      if (awaitTransactionGate() || (ruled ? awaitCatalogToRefuse() : awaitRules())) {
         return;
       }
       traffic.received(exchange.client());
@@ -287,8 +286,12 @@ public final class ProduceApi {
       } else if (!shed(write, partition)) {
         unfinished++;
         noteEarlierRefusal(write, partition);
-        Request request = write.after(gaps.onSent(topic, partition, write.records()));
-        whenEnrolled(write, partition, () -> call(write, partition, request));
+        Request request = write.after(gaps().onSent(topic, partition, write.records()));
+        if (needsEnrolment(write, partition)) {
+          enrol(write, partition, () -> call(write, partition, request));
+        } else {
+          call(write, partition, request);
+        }
       }
     }
 
@@ -320,11 +323,15 @@ public final class ProduceApi {
     private void refuseUnlessStored(
         PartitionWrite write, PartitionId partition, Errors error, @Nullable String cause) {
       // A producer that gives the batch up will not fill the gap behind it.
-      if (!gaps.leavesGaps(write.records())) {
+      if (!gaps().leavesGaps(write.records())) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
       }
       unfinished++;
-      whenEnrolled(write, partition, () -> askLeaderToRefuse(write, partition, error, cause));
+      if (needsEnrolment(write, partition)) {
+        enrol(write, partition, () -> askLeaderToRefuse(write, partition, error, cause));
+      } else {
+        askLeaderToRefuse(write, partition, error, cause);
+      }
     }
 
     private void askLeaderToRefuse(
@@ -367,11 +374,11 @@ public final class ProduceApi {
       }
     }
 
-    private void whenEnrolled(PartitionWrite write, PartitionId partition, Runnable step) {
-      if (!opensTransaction(write.records()) || enrolments.remembers(write.records(), partition)) {
-        step.run();
-        return;
-      }
+    private boolean needsEnrolment(PartitionWrite write, PartitionId partition) {
+      return opensTransaction(write.records()) && !enrolments.remembers(write.records(), partition);
+    }
+
+    private void enrol(PartitionWrite write, PartitionId partition, Runnable step) {
       enrolment = enrolment == null ? enrolments.begin(write.records()) : enrolment;
       enrolment.add(partition, error -> onEnrolled(write, partition, error, step));
     }
@@ -420,13 +427,15 @@ public final class ProduceApi {
     }
 
     private void onGap(PartitionWrite write, PartitionId partition, Records sent, Reply gap) {
-      switch (gaps.remedyFor(write.topic(), partition, sent, gap)) {
+      switch (gaps().remedyFor(write.topic(), partition, sent, gap)) {
         case RETRY -> written(write, partition, gap);
         case WAIT ->
             mirror.scheduler().after(TURN_CHECK_MS, () -> onGap(write, partition, sent, gap));
         case RESUME ->
             call(
-                write, partition, write.after(gaps.reasonToResume(write.topic(), partition, sent)));
+                write,
+                partition,
+                write.after(gaps().reasonToResume(write.topic(), partition, sent)));
         case REFUSE -> refuseForGap(write, partition, sent);
       }
     }
@@ -438,7 +447,7 @@ public final class ProduceApi {
 
     /** The producer will renumber the batch, so the leader must first bar its other copies. */
     private void refuseForGap(PartitionWrite write, PartitionId partition, Records sent) {
-      if (!gaps.failsTransaction(sent)) {
+      if (!gaps().failsTransaction(sent)) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
       }
       owned.findRetry(
@@ -469,7 +478,11 @@ public final class ProduceApi {
     }
 
     private void written(PartitionWrite write, PartitionId partition, Reply reply) {
-      searchIfTooOld(write, partition, reply, better -> answer(write, partition, better));
+      if (OldRetries.needsSearch(reply)) {
+        searchIfTooOld(write, partition, reply, better -> answer(write, partition, better));
+      } else {
+        answer(write, partition, reply);
+      }
     }
 
     private void searchIfTooOld(
@@ -565,11 +578,11 @@ public final class ProduceApi {
         write.baseOffset = noOffset(write.records());
         write.fail(errorOf(reply.getStatus()), reply.getReason());
       } else if (reply.getStatus() == Status.OUT_OF_SEQUENCE
-          && gaps.failsTransaction(write.records())) {
+          && gaps().failsTransaction(write.records())) {
         // At Kafka's code for this, librdkafka queues the batch again, or ends its producer.
         write.fail(Errors.UNKNOWN_PRODUCER_ID, reply.getReason());
       } else if (reply.getTooLarge()) {
-        if (!gaps.leavesGaps(write.records())) {
+        if (!gaps().leavesGaps(write.records())) {
           refused.onRefused(partition, write.records());
         }
         write.fail(Errors.MESSAGE_TOO_LARGE, reply.getReason());
@@ -594,7 +607,7 @@ public final class ProduceApi {
     }
 
     private Errors errorFor(Records batch, Reply reply) {
-      if (reply.getStatus() == Status.STALE_PRODUCER_EPOCH && gaps.renumbersInFlight(batch)) {
+      if (reply.getStatus() == Status.STALE_PRODUCER_EPOCH && gaps().renumbersInFlight(batch)) {
         // Only this copy is stale: its producer has the batch under new numbers, and must send it.
         return Errors.NOT_LEADER_OR_FOLLOWER;
       }

@@ -54,7 +54,7 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Api.WithBatches,
     in.readInt();
     boolean byId = version >= FIRST_VERSION_WITH_TOPIC_IDS;
     for (int topics = in.readCount(); topics > 0; topics--) {
-      String name = byId ? "" : in.readString();
+      String name = byId ? "" : in.readTopicName();
       Uuid id = byId ? in.readUuid() : Uuid.ZERO_UUID;
       for (int partitions = in.readCount(); partitions > 0; partitions--) {
         writes.add(new PartitionWrite(name, id, in.readInt(), in.readNullableBytes(BUFFERS.get())));
@@ -117,7 +117,8 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Api.WithBatches,
   @Override
   public int quotaBytes() {
     int bytes = 0;
-    for (PartitionWrite write : writes) {
+    for (int i = 0; i < writes.size(); i++) {
+      PartitionWrite write = writes.get(i);
       if (write.error == Errors.NOT_LEADER_OR_FOLLOWER && write.sent != null) {
         bytes -= write.sent.size();
       }

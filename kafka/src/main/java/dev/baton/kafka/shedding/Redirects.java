@@ -35,8 +35,8 @@ public final class Redirects {
     /** For an answer with these parts, of which any redirect will do. */
     public static <T> List<Endpoint> othersOf(
         List<T> parts, Function<T, @Nullable Redirect> redirectOf) {
-      for (T part : parts) {
-        Redirect redirect = redirectOf.apply(part);
+      for (int i = 0; i < parts.size(); i++) {
+        Redirect redirect = redirectOf.apply(parts.get(i));
         if (redirect != null) {
           return redirect.others;
         }

@@ -34,8 +34,7 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   private static final int IN = EpollIoOps.EPOLLIN.value();
   private static final int OUT = EpollIoOps.EPOLLOUT.value();
   private static final int HUNG_UP = EpollIoOps.EPOLLRDHUP.with(EpollIoOps.EPOLLERR).value();
-  private static final EpollIoOps EDGES =
-      EpollIoOps.valueOf(IN | OUT | HUNG_UP).with(EpollIoOps.EPOLLET);
+  private static final EpollIoOps EDGES = EpollIoOps.valueOf(IN | HUNG_UP).with(EpollIoOps.EPOLLET);
 
   /** Then the loop's other sockets come first. */
   private static final int READS_IN_A_ROW = 4;
@@ -73,6 +72,9 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   private boolean mute;
 
   private boolean resetsOnClose;
+
+  /** Few sockets are ever full, and for an event of both kinds Netty makes two objects. */
+  private boolean hearsOfRoom;
 
   /** When it first read after its last send, or zero. */
   private long unansweredSinceNanos;
@@ -214,6 +216,7 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
         tls.encrypt(out.bytes());
       } else if (!trySend(out)) {
         loop.outgoing.moveRestTo(sendQueue());
+        awaitRoom();
       }
     } catch (SSLException | RuntimeException | Error e) {
       // Nothing may follow bytes that were lost.
@@ -403,6 +406,7 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   private void sendOrKeep(NativeBuffer out) {
     if (!mute && !trySend(out)) {
       sendQueue().copy(out.bytes());
+      awaitRoom();
     }
   }
 
@@ -439,11 +443,21 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
         sendQueue.sendTo(this);
         sendQueue = sendQueue.bytes() == 0 ? null : sendQueue;
       }
-      if (sendQueue == null && mute) {
+      if (sendQueue != null) {
+        awaitRoom();
+      } else if (mute) {
         shutdown(/* read= */ false, /* write= */ true);
       }
     } catch (IOException | NotYetConnectedException _) {
       cannotSend();
+    }
+  }
+
+  /** If there is room by now, that counts as an edge too. */
+  private void awaitRoom() {
+    if (!hearsOfRoom) {
+      hearsOfRoom = true;
+      requireNonNull(registration).submit(EDGES.with(EpollIoOps.EPOLLOUT));
     }
   }
 

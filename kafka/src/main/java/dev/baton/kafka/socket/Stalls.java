@@ -62,9 +62,22 @@ public final class Stalls implements AutoCloseable {
 
   /** Whether a loop has stood still since that time, even one that has yet to run again. */
   public boolean anySince(long timeMs) {
+    return anySince(timeMs, nowMs());
+  }
+
+  /** The same, for the last so many milliseconds. */
+  public boolean anyWithin(long ms) {
     long nowMs = nowMs();
-    return pulses.stream().anyMatch(pulse -> nowMs - pulse.beatAtMs > STALL_MS)
-        || lastWokeAtMs.get() > timeMs;
+    return anySince(nowMs - ms, nowMs);
+  }
+
+  private boolean anySince(long timeMs, long nowMs) {
+    for (int i = 0; i < pulses.size(); i++) {
+      if (nowMs - pulses.get(i).beatAtMs > STALL_MS) {
+        return true;
+      }
+    }
+    return lastWokeAtMs.get() > timeMs;
   }
 
   /**

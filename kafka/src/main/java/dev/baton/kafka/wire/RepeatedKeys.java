@@ -51,7 +51,7 @@ final class RepeatedKeys {
   /** Leaves the body's position as it is. */
   static void check(ApiKeys api, short version, boolean flexible, ByteBuffer body) {
     if (CHECKED.contains(api)) {
-      new RepeatedKeys(api, new RequestReader(body.duplicate(), api, flexible))
+      new RepeatedKeys(api, RequestReader.of(body.duplicate(), api, flexible))
           .keyOf(api.messageType.requestSchemas()[version]);
     }
   }

@@ -50,7 +50,7 @@ final class RequestCodec {
     }
     ApiKeys key = ApiKeys.forId(frame.getShort());
     short version = frame.getShort();
-    var reader = new RequestReader(frame, key, isFlexible(key, version));
+    var reader = RequestReader.of(frame, key, isFlexible(key, version));
     var header = new Header(key, version, reader.readInt(), reader.readClientId(lastClientId));
     reader.endStruct();
     if (phase != ConnectionPhase.OPEN && !ConnectionPhase.LOGIN_APIS.contains(key)) {
@@ -95,7 +95,7 @@ final class RequestCodec {
     ApiKeys key = request.apiKey();
     short version = request.version();
     int start = bytes.position();
-    var out = new ResponseWriter(bytes.position(start + PREFIX_BYTES), isFlexible(key, version));
+    var out = ResponseWriter.of(bytes.position(start + PREFIX_BYTES), isFlexible(key, version));
     if (!isBareToken(request)) {
       out.writeInt(request.correlationId());
       // ApiVersions has the old header in every version, so that any client can read it.

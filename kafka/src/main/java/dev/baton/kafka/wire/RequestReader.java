@@ -3,6 +3,7 @@ package dev.baton.kafka.wire;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.kafka.memory.Limits;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -20,14 +21,35 @@ public final class RequestReader extends ByteBufferAccessor {
   /** Names end up in hash tables, and Kafka's own get slow with many that are alike. */
   private static final int NAME_FIELDS = 10;
 
-  private final ApiKeys key;
-  private final boolean flexible;
-  private final int maxFields;
-  private final int stringFields;
+  private static final FastThreadLocal<RequestReader> LAST = new FastThreadLocal<>();
+
+  private final KnownTopics topics;
+  private ApiKeys key;
+  private boolean flexible;
+  private int maxFields;
+  private int stringFields;
   private int fields;
 
-  RequestReader(ByteBuffer frame, ApiKeys key, boolean flexible) {
+  private RequestReader(ByteBuffer frame, ApiKeys key, KnownTopics topics) {
     super(frame);
+    this.key = key;
+    this.topics = topics;
+  }
+
+  /** A loop reads nearly all requests from one buffer. It must be done with that one's last. */
+  @SuppressWarnings("ReferenceEquality") // Buffers are equal by their contents.
+  static RequestReader of(ByteBuffer frame, ApiKeys key, boolean flexible) {
+    RequestReader reader = LAST.get();
+    if (reader == null || reader.buffer() != frame) {
+      reader = new RequestReader(frame, key, reader == null ? new KnownTopics() : reader.topics);
+      LAST.set(reader);
+    }
+    reader.begin(key, flexible);
+    return reader;
+  }
+
+  private void begin(ApiKeys key, boolean flexible) {
+    fields = 0;
     this.flexible = flexible;
     this.key = key;
     maxFields = Math.max(Limits.REQUEST_FIELDS, Limits.CONSUMER_PARTITIONS * partitionFields(key));
@@ -63,13 +85,34 @@ public final class RequestReader extends ByteBufferAccessor {
     return text;
   }
 
+  /** As {@link #readString()}, for a name that is likely to come again. */
+  public String readTopicName() {
+    int start = buffer().position();
+    int fieldsBefore = fields;
+    int length = readStringLength();
+    String known = length < 0 ? null : topics.name(buffer(), length);
+    if (known == null) {
+      buffer().position(start);
+      fields = fieldsBefore;
+      return topics.remember(readString());
+    }
+    count(stringFields);
+    buffer().position(buffer().position() + length);
+    return known;
+  }
+
   public @Nullable String readNullableString() {
+    int length = readStringLength();
+    return length < 0 ? null : readString(length);
+  }
+
+  private int readStringLength() {
     int length = flexible ? readUnsignedVarint() - 1 : readShort();
     if (length > Short.MAX_VALUE) {
       throw new InvalidRequestException(
           "its " + key.name + " has a string of " + length + " bytes");
     }
-    return length < 0 ? null : readString(length);
+    return length;
   }
 
   /** Copies a field of bytes into a buffer from the pool. */
@@ -107,11 +150,7 @@ public final class RequestReader extends ByteBufferAccessor {
   String readClientId(String last) {
     int length = Math.max(readShort(), 0);
     ByteBuffer frame = buffer();
-    boolean same = length == last.length() && length <= frame.remaining();
-    for (int i = 0; same && i < length; i++) {
-      same = frame.get(frame.position() + i) == last.charAt(i);
-    }
-    if (!same) {
+    if (!KnownTopics.spells(frame, length, last)) {
       return readString(length);
     }
     frame.position(frame.position() + length);
@@ -124,6 +163,10 @@ public final class RequestReader extends ByteBufferAccessor {
    */
   @Override
   public String readString(int length) {
+    if (length == 0) {
+      count(stringFields);
+      return "";
+    }
     String text = super.readString(length);
     if (length > Short.MAX_VALUE / 3 && Utils.utf8Length(text) > Short.MAX_VALUE) {
       throw new InvalidRequestException(
@@ -152,7 +195,7 @@ public final class RequestReader extends ByteBufferAccessor {
 
   @Override
   public Uuid readUuid() {
-    Uuid id = super.readUuid();
+    Uuid id = topics.id(readLong(), readLong());
     // There an id stands for a name in the answer's table.
     boolean isName = key == ApiKeys.METADATA || key == ApiKeys.DELETE_TOPICS;
     count(isName && !id.equals(Uuid.ZERO_UUID) ? NAME_FIELDS : 0);

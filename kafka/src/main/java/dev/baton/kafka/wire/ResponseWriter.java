@@ -3,6 +3,7 @@ package dev.baton.kafka.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.baton.kafka.routing.Endpoint;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -19,12 +20,29 @@ public final class ResponseWriter extends ByteBufferAccessor {
 
   private static final int MAX_BYTES_PER_CHAR = 3;
 
-  private final boolean flexible;
+  private static final FastThreadLocal<ResponseWriter> LAST = new FastThreadLocal<>();
+
+  private boolean flexible;
   private Set<Endpoint> namedLeaders = Set.of();
 
-  ResponseWriter(ByteBuffer out, boolean flexible) {
+  private ResponseWriter(ByteBuffer out, boolean flexible) {
     super(out);
     this.flexible = flexible;
+  }
+
+  /** A loop writes nearly all answers to one buffer. It must be done with that one's last. */
+  @SuppressWarnings("ReferenceEquality") // Buffers are equal by their contents.
+  static ResponseWriter of(ByteBuffer out, boolean flexible) {
+    ResponseWriter writer = LAST.get();
+    if (writer == null || writer.buffer() != out) {
+      writer = new ResponseWriter(out, flexible);
+      LAST.set(writer);
+    }
+    writer.flexible = flexible;
+    if (!writer.namedLeaders.isEmpty()) {
+      writer.namedLeaders = Set.of();
+    }
+    return writer;
   }
 
   public static int maxBytes(@Nullable String text) {
@@ -49,8 +67,9 @@ public final class ResponseWriter extends ByteBufferAccessor {
   }
 
   public void writeString(@Nullable String text) {
-    byte[] bytes = text == null ? null : text.getBytes(UTF_8);
-    int length = bytes == null ? -1 : bytes.length;
+    int length = text == null ? -1 : text.length();
+    byte[] bytes = text == null || isAscii(text) ? null : text.getBytes(UTF_8);
+    length = bytes == null ? length : bytes.length;
     if (length > Short.MAX_VALUE) {
       throw new IllegalArgumentException("a string has " + length + " bytes");
     }
@@ -61,7 +80,19 @@ public final class ResponseWriter extends ByteBufferAccessor {
     }
     if (bytes != null) {
       writeByteArray(bytes);
+    } else if (text != null) {
+      for (int i = 0; i < length; i++) {
+        writeByte((byte) text.charAt(i));
+      }
     }
+  }
+
+  private static boolean isAscii(String text) {
+    int bits = 0;
+    for (int i = 0; i < text.length(); i++) {
+      bits |= text.charAt(i);
+    }
+    return bits <= Byte.MAX_VALUE;
   }
 
   public void writeTopic(String name, Uuid id, boolean byId) {

@@ -16,7 +16,7 @@ public final class Layouts {
   public static RequestReader reader(ApiMessage request, short version) {
     ApiKeys key = ApiKeys.forId(request.apiKey());
     var bytes = MessageUtil.toByteBufferAccessor(request, version).buffer();
-    return new RequestReader(bytes, key, key.requestHeaderVersion(version) >= 2);
+    return RequestReader.of(bytes, key, key.requestHeaderVersion(version) >= 2);
   }
 
   /** With its header, as a client gets it. */

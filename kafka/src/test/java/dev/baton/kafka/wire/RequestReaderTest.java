@@ -69,7 +69,7 @@ class RequestReaderTest {
     IntStream.range(0, topics).forEach(i -> asked.add(new CreatableTopic().setName(name.apply(i))));
     var body =
         MessageUtil.toByteBufferAccessor(new CreateTopicsRequestData().setTopics(asked), (short) 7);
-    var reader = new RequestReader(body.buffer(), ApiKeys.CREATE_TOPICS, true);
+    var reader = RequestReader.of(body.buffer(), ApiKeys.CREATE_TOPICS, true);
     return (CreateTopicsRequestData) reader.readGenerated((short) 7);
   }
 
@@ -77,7 +77,7 @@ class RequestReaderTest {
     byte[] group = new byte[length];
     Arrays.fill(group, (byte) filler);
     var body = ByteBuffer.allocate(length + 8).putShort((short) length).put(group).rewind();
-    var reader = new RequestReader(body, ApiKeys.HEARTBEAT, false);
+    var reader = RequestReader.of(body, ApiKeys.HEARTBEAT, false);
     return ((HeartbeatRequestData) reader.readGenerated((short) 0)).groupId();
   }
 }
