@@ -45,7 +45,6 @@ final class LocalResources implements Closeable {
 
   private final ExecutorService readers = pool("reader", 4);
 
-  private final JournalStrain strain = new JournalStrain(System.nanoTime());
   private volatile LongConsumer journalSyncNanos = _ -> {};
 
   /** Belongs to the journal's writer. */
@@ -72,7 +71,6 @@ final class LocalResources implements Closeable {
         protocolLoop,
         this::writeJournal,
         () -> journalIsBusy = true,
-        () -> strain.isStrained(System.nanoTime()),
         background,
         readers,
         delay,
@@ -112,7 +110,6 @@ final class LocalResources implements Closeable {
           task.run();
           long endNanos = System.nanoTime();
           journalSyncNanos.accept(endNanos - startNanos);
-          strain.onSync(startNanos, endNanos);
           if (journalIsBusy) {
             journalIsBusy = false;
             LockSupport.parkNanos(startNanos + BUSY_SYNC_PERIOD_NANOS - System.nanoTime());

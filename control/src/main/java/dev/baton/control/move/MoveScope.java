@@ -31,7 +31,7 @@ public final class MoveScope {
   /** What estimates take a node to copy until it has been measured. */
   public static final long ASSUMED_COPY_BYTES_PER_SECOND = 200_000_000;
 
-  /** Nodes copy more slowly than this whenever live writes would wait. */
+  /** Nodes copy more slowly than this whenever they have less to spare. */
   private static final long DEFAULT_COPY_BYTES_PER_SECOND = 1_000_000_000;
 
   private final Move move;

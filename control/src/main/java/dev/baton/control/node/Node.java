@@ -16,7 +16,7 @@ import dev.baton.control.lifecycle.Lifecycle;
 import dev.baton.control.lifecycle.LinkCheck;
 import dev.baton.control.maintenance.NodeMaintenance;
 import dev.baton.control.metrics.NodeMetrics;
-import dev.baton.control.move.MoveScope;
+import dev.baton.control.move.MoveCopyLimits;
 import dev.baton.control.operator.NodeAudit;
 import dev.baton.control.operator.NodeOperator;
 import dev.baton.control.placement.Drainer;
@@ -50,6 +50,7 @@ import dev.baton.core.history.HistoryPeers;
 import dev.baton.core.history.HistoryRepair;
 import dev.baton.core.history.HistoryReports;
 import dev.baton.core.history.Leftovers;
+import dev.baton.core.history.NodePace;
 import dev.baton.core.history.PacedQueue;
 import dev.baton.core.history.ReadLeases;
 import dev.baton.core.history.Reader;
@@ -226,6 +227,7 @@ public final class Node {
     shared = new SharedState(host, replicas, calls);
     catalog = new CatalogCopy(replicas, shared);
     pacer = new BackgroundPacer(scheduler);
+    var copyLimits = new MoveCopyLimits(catalog::content);
     historyPeers = new HistoryPeers(host, ports.transfers(), pacer, config.heapBytes());
     releases = new Releases(host, calls);
     historyReports = new HistoryReports(host);
@@ -239,7 +241,7 @@ public final class Node {
             historyReports,
             ports.folder(),
             pacer,
-            this::pacedCopyBytesPerSecond);
+            copyLimits);
     scrubber =
         new Scrubber(
             host, replicas, historyRepair, ports.folder(), pacer, config.scrubPeriodHours());
@@ -311,7 +313,7 @@ public final class Node {
             reader,
             compactions,
             new PacedQueue(
-                pacer, BackgroundPacer.Work.COPY, this::pacedCopyBytesPerSecond, IMPORTS_AT_ONCE),
+                pacer, BackgroundPacer.Work.COPY, copyLimits::bytesPerSecond, IMPORTS_AT_ONCE),
             calls,
             catalog,
             broker,
@@ -352,13 +354,14 @@ public final class Node {
       probes.start();
       staleRoutes.start();
       services.start();
-      var writeWaits = new WriteWaits(host, calls::takeLongestWriteMs, pacer);
-      writeWaits.start();
-      var queues = new OwnQueues(host.directory(), host.scheduler(), host.journal());
+      new WriteWaits(host, calls::takeLongestWriteMs).start();
+      var pace = new NodePace(host, pacer);
+      var queues = new OwnQueues(host.directory(), host.scheduler(), host.journal(), host.store());
       probes.onInterval(
           () -> {
             queues.sample();
-            writeWaits.pace();
+            pace.onInterval();
+            historyRepair.onInterval();
             historyReports.tick();
             restartWatch.tick();
           });
@@ -448,10 +451,6 @@ public final class Node {
     counter.setDiskSpace(space);
     historyRepair.setDiskSpace(space);
     compaction.setDiskSpace(space);
-  }
-
-  private long pacedCopyBytesPerSecond() {
-    return MoveScope.copyBytesPerSecond(catalog.content());
   }
 
   public Audit audit() {

@@ -1,6 +1,5 @@
 package dev.baton.control.node;
 
-import dev.baton.core.history.BackgroundPacer;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Headroom;
 import dev.baton.core.proto.NodeState;
@@ -10,8 +9,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Puts the longest recent wait of this node's producers in its state, to steer moves by, and
- * whether it has lacked {@link Headroom} for long enough to give some leaders away. The same waits
- * pace its background work.
+ * whether it has lacked {@link Headroom} for long enough to give some leaders away.
  */
 final class WriteWaits {
   private static final long INTERVAL_MS = 250;
@@ -28,14 +26,10 @@ final class WriteWaits {
 
   private final Host host;
   private final LongSupplier takeLongestWriteMs;
-  private final BackgroundPacer pacer;
   private final List<Sample> samples = new ArrayList<>();
-  private long longestSinceStateMs;
-  private long longestSincePaceMs;
   private long copedAtMs;
 
-  WriteWaits(Host host, LongSupplier takeLongestWriteMs, BackgroundPacer pacer) {
-    this.pacer = pacer;
+  WriteWaits(Host host, LongSupplier takeLongestWriteMs) {
     this.host = host;
     this.takeLongestWriteMs = takeLongestWriteMs;
     this.copedAtMs = host.scheduler().nowMs();
@@ -45,10 +39,8 @@ final class WriteWaits {
     host.scheduler().after(INTERVAL_MS, this::start);
     NodeState nodeState = host.directory().nodeState();
     host.directory().averageHeadroom().sample(INTERVAL_MS);
-    takeWaits();
     // A request has waited for the loop before it is timed.
-    long latestMs = longestSinceStateMs + nodeState.getLagMs();
-    longestSinceStateMs = 0;
+    long latestMs = takeLongestWriteMs.getAsLong() + nodeState.getLagMs();
     long nowMs = host.scheduler().nowMs();
     samples.removeIf(it -> it.keptUntilMs() <= nowMs);
     samples.add(new Sample(latestMs, nowMs + Math.clamp(2 * latestMs, MIN_KEPT_MS, MAX_KEPT_MS)));
@@ -68,20 +60,6 @@ final class WriteWaits {
         !host.directory().isSlow(host.node())
             && host.directory().nearPeers().anyMatch(host.directory()::isUp);
     noteOverload(inCharge && (pushesBack || (room.cpu() <= Headroom.RESERVE && waitsLong)));
-  }
-
-  /** To be called once in each of the pacer's intervals. */
-  void pace() {
-    takeWaits();
-    Headroom room = Headroom.of(host.directory().nodeState());
-    pacer.onInterval(longestSincePaceMs, room.cpu() > 0 && room.disk() > 0 && room.link() > 0);
-    longestSincePaceMs = 0;
-  }
-
-  private void takeWaits() {
-    long waitMs = takeLongestWriteMs.getAsLong();
-    longestSinceStateMs = Math.max(longestSinceStateMs, waitMs);
-    longestSincePaceMs = Math.max(longestSincePaceMs, waitMs);
   }
 
   private void noteOverload(boolean struggles) {

@@ -2,7 +2,6 @@ package dev.baton.control.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.history.BackgroundPacer;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
 import java.util.Set;
@@ -21,7 +20,7 @@ class WriteWaitsTest {
     realm.settle();
     node.host.directory().setNeighbours(Set.of(2, 3));
 
-    new WriteWaits(node.host, () -> waitMs, new BackgroundPacer(node.host.scheduler())).start();
+    new WriteWaits(node.host, () -> waitMs).start();
     for (int turn = 0; turn < 200; turn++) {
       realm.scheduler.stall(turnMs);
       realm.scheduler.runFor(0);

@@ -6,6 +6,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.TransferRequest;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -53,8 +54,7 @@ record ChunkCopy(
             peers.fetchPacked(
                 replica,
                 key(),
-                from,
-                bytes,
+                TransferRequest.newBuilder().setOffset(from).setMaxBytes(bytes),
                 0,
                 batches -> {
                   long got = batches.payloadBytes();

@@ -5,9 +5,9 @@ import dev.baton.core.port.Scheduler;
 import java.util.function.LongSupplier;
 
 /**
- * Paces all of a node's bulk work on history together, since it shares the disk, the network and
- * the cores with live writes. {@link BackgroundRate} finds how much those writes can bear, and this
- * class divides that among the flows that have work.
+ * Gives background work what a resource has to spare. {@link SpareRate} finds how much that is, and
+ * this class divides it among the flows that have work. A node has one for its loop, its disk and
+ * its own connection to the network, and {@link CopyLinks} has one for each way beyond that.
  *
  * <pre>
  * while (hasWork() && flow.allows()) { flow.spend(bytes); startStep(); }
@@ -23,16 +23,19 @@ public final class BackgroundPacer {
   /** How long unused allowance is kept. */
   private static final long BURST_MS = 50;
 
+  private static final double LEAST_OF_A_NODE = 1e6;
+  private static final double FIRST_OF_A_NODE = 20e6;
+
   /** What a flow is for. Flows that have work share the node's rate by these weights. */
   public enum Work {
-    /** Copying history that has too few copies. */
-    REPAIR(32),
     /** Reading back what has been copied, which a move's release waits for. */
     CHECKING_COPY(32),
     /** Reading history for another node's repair or copy. */
     SERVING(16),
     COPY(16),
     COMPACTION(16),
+    /** The store's merges and deletions. */
+    TIDYING(16),
     VERIFY(4),
     SCRUB(2);
 
@@ -44,19 +47,27 @@ public final class BackgroundPacer {
   }
 
   private final Scheduler scheduler;
-  private final BackgroundRate rate = new BackgroundRate();
+  private final SpareRate rate;
   private long interval;
+  private long intervalStartMs;
   private int weightAsking;
   private int weightAskingBefore;
   private long spentBytes;
   private boolean heldBack;
 
+  /** The pacer of a node. */
   public BackgroundPacer(Scheduler scheduler) {
+    this(scheduler, new SpareRate(LEAST_OF_A_NODE, FIRST_OF_A_NODE));
+  }
+
+  BackgroundPacer(Scheduler scheduler, SpareRate rate) {
     this.scheduler = scheduler;
+    this.rate = rate;
+    intervalStartMs = scheduler.nowMs();
   }
 
   /**
-   * A flow that goes as fast as live writes allow. One that is no longer used needs no closing.
+   * A flow that takes its share of what is spare. One that is no longer used needs no closing.
    *
    * @param wake runs some time after {@link Flow#allows} has said no
    */
@@ -72,16 +83,16 @@ public final class BackgroundPacer {
   /**
    * Ends an interval.
    *
-   * @param longestWriteMs the longest wait of a producer's batch in it, or zero if there was none
-   * @param hasRoom whether the node's loop, disk and links have room to spare
+   * @param queuePercent the queue in front of the resource, which is short at 100
+   * @param feedbackMs how long a change of the rate takes to show in that queue
+   * @param liveBytes what the resource has carried for live work in the interval
    */
-  public void onInterval(long longestWriteMs, boolean hasRoom) {
-    rate.onInterval(
-        scheduler.wallClockMs(),
-        longestWriteMs,
-        hasRoom,
-        spentBytes * scheduler.scale().traffic() * 1000 / INTERVAL_MS,
-        heldBack);
+  public void onInterval(int queuePercent, long feedbackMs, long liveBytes) {
+    long elapsedMs = Math.max(scheduler.nowMs() - intervalStartMs, INTERVAL_MS);
+    intervalStartMs = scheduler.nowMs();
+    double perSecond = scheduler.scale().traffic() * 1000.0 / elapsedMs;
+    rate.onCarried(spentBytes * perSecond, liveBytes * perSecond);
+    rate.onInterval(queuePercent, feedbackMs, heldBack);
     interval++;
     weightAskingBefore = weightAsking;
     weightAsking = 0;
@@ -117,7 +128,7 @@ public final class BackgroundPacer {
       if (allowance > 0) {
         return true;
       }
-      heldBack |= share() < (double) maxBytesPerSecond.getAsLong();
+      heldBack |= share() < ownLimit();
       if (!wakeDue) {
         wakeDue = true;
         scheduler.after(
@@ -141,13 +152,18 @@ public final class BackgroundPacer {
       spentBytes += bytes;
     }
 
+    private double ownLimit() {
+      return (double) maxBytesPerSecond.getAsLong() / scheduler.scale().traffic();
+    }
+
     private double share() {
       int weights = Math.max(work.weight, Math.max(weightAsking, weightAskingBefore));
       return rate.bytesPerSecond() * work.weight / weights / scheduler.scale().traffic();
     }
 
-    private double bytesIn(long ms) {
-      return Math.min(share(), (double) maxBytesPerSecond.getAsLong()) / 1000 * ms;
+    /** What the flow may use in so long a time, at its present rate. */
+    double bytesIn(long ms) {
+      return Math.min(share(), ownLimit()) / 1000 * ms;
     }
   }
 }

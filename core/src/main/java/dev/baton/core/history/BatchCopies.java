@@ -6,6 +6,7 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.TransferRequest;
 import dev.baton.core.state.History;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -109,8 +110,10 @@ public final class BatchCopies {
       peers.fetchPacked(
           replica,
           key,
-          hole.offset(),
-          question.offset() < 0 ? READ_BYTES : 1,
+          TransferRequest.newBuilder()
+              .setOffset(hole.offset())
+              .setMaxBytes(question.offset() < 0 ? READ_BYTES : 1)
+              .setUrgent(true),
           0,
           batches -> {
             // The state may have changed meanwhile, and no longer list those offsets.

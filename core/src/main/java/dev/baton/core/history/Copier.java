@@ -1,5 +1,7 @@
 package dev.baton.core.history;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
@@ -7,12 +9,14 @@ import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.TransferRequest;
 import dev.baton.core.state.History;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,9 +26,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +35,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The reads are spread over the holders, as each has a disk and a network of its own. Reads that
  * no partition waits for go to those under way, so that a large one is not left to one connection.
+ *
+ * <p>A read needs room at this node, on the way ({@link CopyLinks}) and at the holder, which
+ * answers when it has some. Only history that is down to its last copy waits for none of them.
  */
 final class Copier {
   private static final int READ_BYTES = 1 << 20;
   private static final int READS_AT_ONCE = 12;
   private static final long RETRY_MS = 500;
+
+  /** A holder that has not answered for this long has reads enough. */
+  private static final long LATE_MS = 1_000;
 
   /** One pass over a replica's holes. {@code passedOver} marks those that no holder could fill. */
   private record Job(
@@ -53,19 +61,23 @@ final class Copier {
   private final Host host;
   private final HistoryPeers peers;
   private final Verifier verifier;
-  private final BackgroundPacer.Flow repairs;
+  private final CopyLimits limits;
   private final BackgroundPacer.Flow copies;
-  private final CongestedCopies congested;
+  private final CopyLinks links;
   private final Shortfalls shortfalls;
   private final Runnable onNoRoom;
   private final Meter copied = new Meter();
+  private final Map<CopyNeed, JobsBySource> waiting = new EnumMap<>(CopyNeed.class);
+  private final List<Job> paused = new ArrayList<>();
 
-  /** History that has too few copies goes first, and no move's limit applies to it. */
-  private final JobsBySource urgent = new JobsBySource();
+  /** When each of the reads under way began, by the holder that it asks first. */
+  private final Map<Integer, Deque<Long>> readsBySource = new HashMap<>();
 
-  private final JobsBySource paced = new JobsBySource();
-  private final Int2IntCounterMap readsBySource = new Int2IntCounterMap(0);
   private final Deque<Waiting> sideCopies = new ArrayDeque<>();
+
+  /** An answer has a whole batch at least, so it may be far larger than what was asked for. */
+  private long largeAnswerBytes;
+
   private int reading;
   private boolean retryDue;
   private boolean wasLow;
@@ -75,16 +87,24 @@ final class Copier {
       HistoryPeers peers,
       Verifier verifier,
       BackgroundPacer pacer,
-      LongSupplier pacedBytesPerSecond,
+      CopyLimits limits,
       Runnable onNoRoom) {
     this.onNoRoom = onNoRoom;
     this.host = host;
     this.peers = peers;
     this.verifier = verifier;
-    this.repairs = pacer.flow(BackgroundPacer.Work.REPAIR, this::next);
-    this.copies = pacer.flow(BackgroundPacer.Work.COPY, pacedBytesPerSecond, this::next);
-    this.congested = new CongestedCopies(host.directory(), host.scheduler());
+    this.limits = limits;
+    this.copies = pacer.flow(BackgroundPacer.Work.COPY, limits::bytesPerSecond, this::next);
+    this.links = new CopyLinks(host, this::next);
     this.shortfalls = new Shortfalls(host);
+    largeAnswerBytes = host.scheduler().scale().ofTraffic(READ_BYTES);
+    for (CopyNeed need : CopyNeed.values()) {
+      waiting.put(need, new JobsBySource());
+    }
+  }
+
+  void onInterval() {
+    links.onInterval();
   }
 
   Meter copied() {
@@ -100,14 +120,15 @@ final class Copier {
 
   /** A holder may have gone, and left some history short of copies. */
   void onReset() {
-    paced.removeIf(job -> isUrgent(job.replica())).forEach(job -> enqueue(job, false));
+    var changed = new ArrayList<Job>();
+    waiting.forEach((need, jobs) -> changed.addAll(jobs.removeIf(job -> needOf(job) != need)));
+    changed.forEach(job -> enqueue(job, false));
     next();
   }
 
   /** Scheduled messages go ahead of records, since some may soon be due. */
   private void enqueue(Job job, boolean underWay) {
-    Deque<Job> queue =
-        (isUrgent(job.replica()) ? urgent : paced).of(peers.firstHolder(job.replica(), job.skip()));
+    Deque<Job> queue = requireNonNull(waiting.get(needOf(job))).of(sourceOf(job));
     Verifier.Hole hole = nextHole(job);
     if (underWay || (hole != null && !hole.history().key().equals(job.replica().id()))) {
       queue.addFirst(job);
@@ -116,40 +137,73 @@ final class Copier {
     }
   }
 
-  private boolean isUrgent(Replica replica) {
-    return replica.mayTakePart() && !host.routes().formerHoldersAreUp(replica.route());
+  private CopyNeed needOf(Job job) {
+    return CopyNeed.of(host, job.replica());
+  }
+
+  private int sourceOf(Job job) {
+    return peers.firstHolder(job.replica(), job.skip());
+  }
+
+  private boolean isPaused(Job job) {
+    return limits.isPaused(job.replica().route())
+        && needOf(job) == CopyNeed.PLANNED
+        && nextHole(job) != null;
   }
 
   private void next() {
     while (reading < Math.min(READS_AT_ONCE, peers.roomForTransfers()) && hasRoom()) {
-      if (urgent.isEmpty() && paced.isEmpty()) {
-        if (!readAside()) {
-          return;
-        }
-        continue;
-      }
-      JobsBySource jobs = urgent.isEmpty() ? paced : urgent;
-      BackgroundPacer.Flow flow = urgent.isEmpty() ? copies : repairs;
-      Job job = flow.allows() ? jobs.poll(it -> !urgent.isEmpty() || mayReadFrom(it)) : null;
-      if (job == null) {
+      if (!startJob() && !readAside()) {
         return;
-      }
-      Verifier.Hole hole = nextHole(job);
-      if (hole == null) {
-        job.sideCopies().endAll();
-        job.passedOver().forEach((key, end) -> shortfalls.onFailedTry(job.replica(), key, end));
-        if (!job.passedOver().isEmpty() && !job.copiedTo().isEmpty()) {
-          // The flush that follows the last hole may never come.
-          host.store().flush(List.copyOf(job.copiedTo()), () -> {});
-        }
-        host.scheduler().after(job.passedOver().isEmpty() ? 0 : RETRY_MS, job.done());
-      } else {
-        read(job, hole, flow);
       }
     }
   }
 
-  /** Even urgent history waits, as a full disk would stop all of the node's partitions. */
+  /** Takes the next step of the most pressing job that may take one, and says if there was one. */
+  private boolean startJob() {
+    for (Map.Entry<CopyNeed, JobsBySource> jobs : waiting.entrySet()) {
+      CopyNeed need = jobs.getKey();
+      Job job = jobs.getValue().poll(source -> mayRead(need, source));
+      if (job != null) {
+        step(job, need);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void step(Job job, CopyNeed queuedAs) {
+    Verifier.Hole hole = nextHole(job);
+    if (hole == null) {
+      job.sideCopies().endAll();
+      job.passedOver().forEach((key, end) -> shortfalls.onFailedTry(job.replica(), key, end));
+      if (!job.passedOver().isEmpty() && !job.copiedTo().isEmpty()) {
+        // The flush that follows the last hole may never come.
+        host.store().flush(List.copyOf(job.copiedTo()), () -> {});
+      }
+      host.scheduler().after(job.passedOver().isEmpty() ? 0 : RETRY_MS, job.done());
+    } else if (needOf(job) != queuedAs) {
+      enqueue(job, true);
+    } else if (isPaused(job)) {
+      paused.add(job);
+      retryLater();
+    } else {
+      read(job, hole);
+    }
+  }
+
+  /** If not, {@link #next} runs again when that may have changed. */
+  private boolean mayRead(CopyNeed need, int source) {
+    if (need == CopyNeed.LAST_COPY) {
+      return true;
+    }
+    Deque<Long> reads = readsBySource.get(source);
+    return (reads == null || host.scheduler().nowMs() - reads.getFirst() < LATE_MS)
+        && links.from(source).allows()
+        && copies.allows();
+  }
+
+  /** Even the last copy waits, as a full disk would stop all of the node's partitions. */
   private boolean hasRoom() {
     boolean low = host.directory().nodeState().getDiskLow();
     if (low && !wasLow) {
@@ -162,14 +216,6 @@ final class Copier {
     return !low;
   }
 
-  private boolean mayReadFrom(int source) {
-    boolean may = congested.mayReadFrom(source);
-    if (!may) {
-      retryLater();
-    }
-    return may;
-  }
-
   private void retryLater() {
     if (!retryDue) {
       retryDue = true;
@@ -178,34 +224,38 @@ final class Copier {
               RETRY_MS,
               () -> {
                 retryDue = false;
+                resume();
                 next();
               });
     }
   }
 
-  private void read(Job job, Verifier.Hole hole, BackgroundPacer.Flow flow) {
+  private void resume() {
+    var resumed = new ArrayList<Job>();
+    paused.removeIf(job -> !isPaused(job) && resumed.add(job));
+    resumed.forEach(job -> enqueue(job, false));
+    if (!paused.isEmpty()) {
+      retryLater();
+    }
+  }
+
+  private void read(Job job, Verifier.Hole hole) {
     job.sideCopies()
         .beforeRead(hole, host.store())
         .ifPresent(copy -> sideCopies.add(new Waiting(job, copy)));
     // Finishing one partition before starting another releases the source sooner.
-    fetch(job, hole, flow, batches -> store(job, hole, batches), () -> enqueue(job, true));
+    fetch(job, hole, batches -> store(job, hole, batches), () -> enqueue(job, true));
   }
 
   /** Returns whether it is worth calling again. */
   private boolean readAside() {
-    sideCopies.removeIf(it -> it.copy().hasEnded());
+    sideCopies.removeIf(it -> it.copy().hasEnded() || isPaused(it.job()));
     Waiting first = sideCopies.peek();
-    if (first == null) {
-      return false;
-    }
-    Job job = first.job();
-    boolean isUrgent = isUrgent(job.replica());
-    BackgroundPacer.Flow flow = isUrgent ? repairs : copies;
-    if (!flow.allows()
-        || !(isUrgent || mayReadFrom(peers.firstHolder(job.replica(), job.skip())))) {
+    if (first == null || !mayRead(needOf(first.job()), sourceOf(first.job()))) {
       return false;
     }
     sideCopies.remove();
+    Job job = first.job();
     Verifier.Hole hole = first.copy().nextHole(host.store());
     // A snapshot may have replaced the state that the hole was found in.
     if (hole != null
@@ -214,7 +264,6 @@ final class Copier {
       fetch(
           job,
           hole,
-          flow,
           batches -> {
             if (!first.copy().hasEnded()) {
               add(job, hole, batches);
@@ -226,29 +275,38 @@ final class Copier {
   }
 
   /** A read is paid for in advance, or one allowance would let all the reads go at once. */
-  private void fetch(
-      Job job,
-      Verifier.Hole hole,
-      BackgroundPacer.Flow flow,
-      Consumer<PackedBatches> store,
-      Runnable requeue) {
-    int deposit = flow.stepBytes(READ_BYTES);
-    flow.spend(deposit);
-    int source = peers.firstHolder(job.replica(), job.skip());
-    congested.spend(source, deposit);
+  private void fetch(Job job, Verifier.Hole hole, Consumer<PackedBatches> store, Runnable requeue) {
+    int source = sourceOf(job);
+    boolean isUrgent = needOf(job) == CopyNeed.LAST_COPY;
+    List<BackgroundPacer.Flow> flows = isUrgent ? List.of() : List.of(copies, links.from(source));
+    int askedBytes =
+        flows.stream()
+            .mapToInt(flow -> flow.stepBytes(READ_BYTES))
+            .min()
+            .orElse(host.scheduler().scale().ofTraffic(READ_BYTES));
+    long deposit = Math.min(Math.max(askedBytes, largeAnswerBytes), hole.history().bytes());
+    flows.forEach(flow -> flow.spend(deposit));
     reading++;
-    readsBySource.incrementAndGet(source);
+    Long beganAtMs = host.scheduler().nowMs();
+    Deque<Long> reads = readsBySource.computeIfAbsent(source, _ -> new ArrayDeque<>());
+    reads.add(beganAtMs);
     peers.fetchPacked(
         job.replica(),
         hole.history().key(),
-        hole.offset(),
-        deposit,
+        TransferRequest.newBuilder()
+            .setOffset(hole.offset())
+            .setMaxBytes(askedBytes)
+            .setTakesBlocks(host.store().takesBlocks())
+            .setUrgent(isUrgent),
         job.skip(),
-        host.store().takesBlocks(),
         batches -> {
-          readsBySource.decrementAndGet(source);
-          flow.spend(batches.payloadBytes() - deposit);
-          congested.spend(source, batches.payloadBytes() - deposit);
+          reads.remove(beganAtMs);
+          if (reads.isEmpty()) {
+            readsBySource.remove(source);
+          }
+          long bytes = batches.payloadBytes();
+          flows.forEach(flow -> flow.spend(bytes - deposit));
+          largeAnswerBytes = Math.max(bytes > askedBytes ? bytes : 0, largeAnswerBytes / 2);
           store.accept(batches);
           host.store()
               .whenRoom(
@@ -258,6 +316,11 @@ final class Copier {
                     next();
                   });
         });
+  }
+
+  private int readsFrom(int source) {
+    Deque<Long> reads = readsBySource.get(source);
+    return reads == null ? 0 : reads.size();
   }
 
   private Verifier.@Nullable Hole nextHole(Job job) {
@@ -310,10 +373,6 @@ final class Copier {
   private final class JobsBySource {
     private final SortedMap<Integer, Deque<Job>> queues = new TreeMap<>();
 
-    boolean isEmpty() {
-      return queues.isEmpty();
-    }
-
     /** The queue to add a job to. */
     Deque<Job> of(int source) {
       return queues.computeIfAbsent(source, _ -> new ArrayDeque<>());
@@ -325,7 +384,7 @@ final class Copier {
       if (sources.isEmpty()) {
         return null;
       }
-      int source = Collections.min(sources, Comparator.comparingInt(readsBySource::get));
+      int source = Collections.min(sources, Comparator.comparingInt(Copier.this::readsFrom));
       Deque<Job> queue = of(source);
       if (queue.size() == 1) {
         queues.remove(source);

@@ -38,6 +38,9 @@ public final class HistoryPeers {
   /** The part of the heap for what is read for other nodes. */
   private static final int HEAP_DIVISOR = 32;
 
+  private static final long SERVED_WITHIN_MS = 500;
+  private static final int LEAST_SERVED_BYTES = 32 << 10;
+
   private static final HistoryReply NOTHING = HistoryReply.getDefaultInstance();
 
   private static final PackedBatches NO_BATCHES = PackedBatches.of(List.of());
@@ -143,30 +146,19 @@ public final class HistoryPeers {
   /**
    * The same for a copy. The batches are lent for the call.
    *
+   * @param request has the offset and the size. With blocks, the answer is good only for {@link
+   *     RecordStore#addCopied}
    * @param skip how many holders to pass over at first, because their copies failed a check
    */
   public void fetchPacked(
       Replica replica,
       PartitionId key,
-      long offset,
-      int maxBytes,
+      TransferRequest.Builder request,
       int skip,
-      Consumer<PackedBatches> done) {
-    fetchPacked(replica, key, offset, maxBytes, skip, /* takesBlocks= */ false, done);
-  }
-
-  /** With blocks, the answer is good only for {@link RecordStore#addCopied}. */
-  void fetchPacked(
-      Replica replica,
-      PartitionId key,
-      long offset,
-      int maxBytes,
-      int skip,
-      boolean takesBlocks,
       Consumer<PackedBatches> done) {
     askInTurn(
         holders(replica, skip).iterator(),
-        (node, answer) -> transfer(node, key, offset, maxBytes, takesBlocks, answer),
+        (node, answer) -> transfer(node, key, request, answer),
         batches -> !batches.isEmpty(),
         NO_BATCHES,
         done);
@@ -292,25 +284,36 @@ public final class HistoryPeers {
   }
 
   public void onTransfer(TransferRequest request, PackedBatches answer, Runnable done) {
-    if (request.getToIncarnation() == host.self().getIncarnation()) {
-      var key = PartitionId.unpack(request.getPartition());
-      answer.setTakesBlocks(request.getTakesBlocks());
-      served.add(
-          request.getMaxBytes(),
-          read ->
-              host.store()
-                  .read(
-                      key,
-                      request.getOffset(),
-                      request.getMaxBytes(),
-                      answer,
-                      () -> {
-                        read.accept(answer.payloadBytes());
-                        done.run();
-                      }));
-    } else {
+    if (request.getToIncarnation() != host.self().getIncarnation()) {
       done.run();
+      return;
     }
+    var key = PartitionId.unpack(request.getPartition());
+    answer.setTakesBlocks(request.getTakesBlocks());
+    if (request.getUrgent()) {
+      host.store().read(key, request.getOffset(), request.getMaxBytes(), answer, done);
+      return;
+    }
+    int bytes = bytesToServe(request.getMaxBytes());
+    served.add(
+        bytes,
+        spent ->
+            host.store()
+                .read(
+                    key,
+                    request.getOffset(),
+                    bytes,
+                    answer,
+                    () -> {
+                      spent.accept(answer.payloadBytes());
+                      done.run();
+                    }));
+  }
+
+  /** A node with little to spare gives small answers, as late ones would time out. */
+  private int bytesToServe(int askedBytes) {
+    long least = host.scheduler().scale().ofTraffic(LEAST_SERVED_BYTES);
+    return (int) Math.min(askedBytes, Math.max(served.fairBytes(SERVED_WITHIN_MS), least));
   }
 
   public void onRequest(Member from, PartitionId key, HistoryRequest request) {
@@ -336,6 +339,14 @@ public final class HistoryPeers {
                   send(from, reply.setDigest(digest));
                 }
               });
+    } else if (request.getBackground()) {
+      int bytes = bytesToServe(request.getMaxBytes());
+      served.add(
+          bytes,
+          spent -> {
+            reads.add(from, key, request.toBuilder().setMaxBytes(bytes).build());
+            spent.accept(bytes);
+          });
     } else {
       boolean needsState =
           request.hasTimestamp()
@@ -431,29 +442,25 @@ public final class HistoryPeers {
 
   /** The link serves in its place if the transfer's connection fails. */
   private void transfer(
-      int node,
-      PartitionId key,
-      long offset,
-      int maxBytes,
-      boolean takesBlocks,
-      Consumer<PackedBatches> done) {
+      int node, PartitionId key, TransferRequest.Builder asked, Consumer<PackedBatches> done) {
     long id = transferred.expect(node, done);
+    NodeInfo info = requireNonNull(host.directory().info(node));
+    TransferRequest request =
+        asked
+            .setToIncarnation(requireNonNull(host.directory().incarnation(node)).getIncarnation())
+            .setPartition(key.packed())
+            .build();
     Runnable useLink =
         () ->
             askOnLink(
                 node,
                 key,
-                HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes).setUrgent(true),
+                HistoryRequest.newBuilder()
+                    .setOffset(request.getOffset())
+                    .setMaxBytes(request.getMaxBytes())
+                    .setUrgent(true)
+                    .setBackground(!request.getUrgent()),
                 reply -> transferred.onAnswer(node, id, PackedBatches.of(reply.getBatchesList())));
-    NodeInfo info = requireNonNull(host.directory().info(node));
-    TransferRequest request =
-        TransferRequest.newBuilder()
-            .setToIncarnation(requireNonNull(host.directory().incarnation(node)).getIncarnation())
-            .setPartition(key.packed())
-            .setOffset(offset)
-            .setMaxBytes(maxBytes)
-            .setTakesBlocks(takesBlocks)
-            .build();
     transfers.fetch(
         info.getPeerAddress(),
         request,

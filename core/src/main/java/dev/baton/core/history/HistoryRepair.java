@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -107,13 +106,13 @@ public final class HistoryRepair {
       HistoryReports reports,
       DataFolder folder,
       BackgroundPacer pacer,
-      LongSupplier moveBytesPerSecond) {
+      CopyLimits limits) {
     this.host = host;
     this.replicas = replicas;
     this.releases = releases;
     this.reports = reports;
     this.verifier = new Verifier(host, peers, pacer);
-    this.copier = new Copier(host, peers, verifier, pacer, moveBytesPerSecond, this::onNoRoom);
+    this.copier = new Copier(host, peers, verifier, pacer, limits, this::onNoRoom);
     this.standIns = new StandIns(host, peers);
     peers.onAskedIfWhole(this::isWhole);
     this.reclaimer = new Reclaimer(host, folder);
@@ -123,6 +122,11 @@ public final class HistoryRepair {
   /** The bytes that this node has copied from others. */
   public Meter copied() {
     return copier.copied();
+  }
+
+  /** To be called once in each of the pacer's intervals. */
+  public void onInterval() {
+    copier.onInterval();
   }
 
   public void onReset() {

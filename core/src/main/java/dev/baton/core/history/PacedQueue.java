@@ -41,6 +41,11 @@ public final class PacedQueue {
     startSome();
   }
 
+  /** A size for the next read at which all that wait would have their turn within the time. */
+  long fairBytes(long withinMs) {
+    return (long) (flow.bytesIn(withinMs) / (waiting.size() + 1));
+  }
+
   private void startSome() {
     if (starting) {
       return;

@@ -26,7 +26,7 @@ public final class Scrubber {
   private static final long MIN_BYTES_PER_SECOND = 8_000_000;
 
   /** A small chunk costs the disk as much as one of this size. */
-  private static final long MIN_CHUNK_BYTES = 160_000;
+  private static final int MIN_CHUNK_BYTES = 160_000;
 
   private static final long SAVE_MARK_MS = 5_000;
 
@@ -119,7 +119,9 @@ public final class Scrubber {
       return;
     }
     Piece piece = pieces.next();
-    flow.spend(Math.max(piece.chunk().getBytes(), MIN_CHUNK_BYTES));
+    flow.spend(
+        Math.max(
+            piece.chunk().getBytes(), host.scheduler().scale().ofOnePartition(MIN_CHUNK_BYTES)));
     historyRepair.scrub(
         replica,
         piece,

@@ -2,6 +2,7 @@ package dev.baton.core.peer;
 
 import dev.baton.core.model.Room;
 import dev.baton.core.port.Journal;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Queues;
@@ -24,19 +25,33 @@ public final class OwnQueues {
   /** Any backlog is beyond normal work, and a little more of it slows live writes. */
   private static final double BACKLOG_LIMIT = 0.05;
 
+  /**
+   * A store that always writes falls behind. Its share of the time shows a disk that fills up long
+   * before a backlog does, whoever fills it.
+   */
+  private static final double WRITING_LIMIT = 0.85;
+
+  /** A store fills its buffer and writes it about once in this time, at a load that matters. */
+  private static final double WRITING_OVER_MS = 2_000;
+
   private final NodeDirectory directory;
   private final Scheduler scheduler;
   private final Journal journal;
+  private final RecordStore store;
   private final QueueDelay syncs = new QueueDelay(SYNC_SLICE_MS, SYNC_LIMIT_MS);
   private long sampledAtMs;
+  private long journalPosition;
+  private double writingShare;
   private double usualLoop;
   private double usualDisk;
   private double usualLink;
 
-  public OwnQueues(NodeDirectory directory, Scheduler scheduler, Journal journal) {
+  public OwnQueues(
+      NodeDirectory directory, Scheduler scheduler, Journal journal, RecordStore store) {
     this.directory = directory;
     this.scheduler = scheduler;
     this.journal = journal;
+    this.store = store;
     sampledAtMs = scheduler.nowMs();
   }
 
@@ -47,7 +62,7 @@ public final class OwnQueues {
     int loop = loopPercent(state);
     int disk = diskPercent(state, nowMs);
     int link = linkPercent(nowMs);
-    double weight = 1 - USUAL_OVER_MS / (USUAL_OVER_MS + (double) (nowMs - sampledAtMs));
+    double weight = weight(nowMs, USUAL_OVER_MS);
     sampledAtMs = nowMs;
     // One long stall says no more of the usual room than a short queue does.
     usualLoop += weight * (Math.min(loop, 200) - usualLoop);
@@ -73,7 +88,17 @@ public final class OwnQueues {
     // The loop times a sync, which adds up to two of its turns. It is late by half a turn.
     int loopPercent = 100 * 4 * state.getLagMs() / (int) SYNC_LIMIT_MS;
     syncs.add(state.getSyncMs(), nowMs);
-    return Math.max(syncs.percent() - loopPercent, (int) (100 * journal.backlog() / BACKLOG_LIMIT));
+    // With no live writes, nothing waits for a store that is always busy.
+    boolean competes = store.isWriting() && journal.position() != journalPosition;
+    journalPosition = journal.position();
+    writingShare += weight(nowMs, WRITING_OVER_MS) * ((competes ? 1 : 0) - writingShare);
+    double behind = Math.max(writingShare / WRITING_LIMIT, journal.backlog() / BACKLOG_LIMIT);
+    return Math.max(syncs.percent() - loopPercent, (int) (100 * behind));
+  }
+
+  /** That of the latest sample in a moving average. */
+  private double weight(long nowMs, double overMs) {
+    return 1 - overMs / (overMs + (double) (nowMs - sampledAtMs));
   }
 
   /** The queue that the ways to all peers have in common. A single one may be the peer's. */

@@ -129,5 +129,18 @@ public interface RecordStore extends BatchSink {
    */
   void whenRoom(Runnable action);
 
+  /** Whether the store is waiting for the disk to take or to sync its records. */
+  default boolean isWriting() {
+    return false;
+  }
+
+  /**
+   * Says what the node has to spare for merges and deletions, at full {@link Scale}. Gives the
+   * bytes that they have spent since the last call.
+   */
+  default long paceTidying(long bytesPerSecond) {
+    return 0;
+  }
+
   void onDamage(Consumer<PartitionId> listener);
 }

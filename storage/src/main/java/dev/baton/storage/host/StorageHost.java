@@ -2,7 +2,6 @@ package dev.baton.storage.host;
 
 import dev.baton.core.port.Scale;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -16,7 +15,6 @@ import java.util.random.RandomGenerator;
  * @param journalWriter writes and syncs the journal
  * @param onJournalBusy told by that writer of a sync that many records shared. The host may then
  *     put off its next task a little, so that more share the next
- * @param isJournalStrained whether it is mostly in a sync, so that work which can wait should
  * @param background writes and merges the store's files, and prepares the journal's
  * @param readers read the store's files
  * @param sleep holds a background thread for some milliseconds, or returns at once
@@ -27,7 +25,6 @@ public record StorageHost(
     Executor protocolLoop,
     Executor journalWriter,
     Runnable onJournalBusy,
-    BooleanSupplier isJournalStrained,
     Executor background,
     Executor readers,
     Delay delay,
@@ -49,7 +46,6 @@ public record StorageHost(
         protocolLoop,
         journalWriter,
         () -> {},
-        () -> false,
         background,
         readers,
         delay,

@@ -46,10 +46,6 @@ public final class Workers {
     host.onJournalBusy().run();
   }
 
-  public boolean isJournalStrained() {
-    return host.isJournalStrained().getAsBoolean();
-  }
-
   public Scale scale() {
     return host.scale();
   }

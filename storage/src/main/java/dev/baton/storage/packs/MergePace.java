@@ -8,11 +8,17 @@ final class MergePace {
   private static final long STEP_BYTES = 1 << 20;
   private static final int STEPS_AT_ONE_RATE = 16;
 
-  /** What a merge takes beyond the rate that it needs, if the journal leaves room for that. */
-  private static final long SPARE_BYTES_PER_SECOND = 16 << 20;
+  /** What a merge takes beyond the rate that it needs, if the node has that to spare. */
+  private static final long EXTRA_BYTES_PER_SECOND = 16 << 20;
 
-  /** The same if it does not. No dead pack is deleted during a merge, so each must end. */
-  private static final long STRAINED_BYTES_PER_SECOND = 2 << 20;
+  /**
+   * So much of the need may wait for room. More is not background work, as unmerged runs fill the
+   * heap and dead bytes the disk.
+   */
+  private static final long PUT_OFF_BYTES_PER_SECOND = 64 << 20;
+
+  /** No dead pack is deleted during a merge, and a stop waits for its step, so each must end. */
+  private static final long LEAST_BYTES_PER_SECOND = 2 << 20;
 
   /** The rate that merges need to keep up. */
   interface Rate {
@@ -38,6 +44,7 @@ final class MergePace {
 
   /** Rests if it is time to, and returns whether to go on. */
   boolean after(int bytes) throws IOException {
+    rest.spend(bytes);
     bytesInStep += (long) bytes * rest.scale().traffic();
     if (bytesInStep < STEP_BYTES) {
       return rest.take(0);
@@ -46,8 +53,10 @@ final class MergePace {
       bytesPerSecond = rate.bytesPerSecond() * rest.scale().partitions();
     }
     bytesInStep -= STEP_BYTES;
-    double extra = rest.isJournalStrained() ? STRAINED_BYTES_PER_SECOND : SPARE_BYTES_PER_SECOND;
-    long restMs = (long) (STEP_BYTES * 1000 / (bytesPerSecond + extra));
+    double wanted = (double) bytesPerSecond + EXTRA_BYTES_PER_SECOND;
+    long least = Math.max(LEAST_BYTES_PER_SECOND, bytesPerSecond - PUT_OFF_BYTES_PER_SECOND);
+    long allowed = Math.max(rest.spareBytesPerSecond(), least);
+    long restMs = (long) (STEP_BYTES * 1000 / Math.min(wanted, (double) allowed));
     return room.isLeft() && rest.take(restMs) && after(0);
   }
 }

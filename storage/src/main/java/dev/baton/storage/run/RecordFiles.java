@@ -31,6 +31,9 @@ public abstract class RecordFiles {
 
   private static final int SHRINK_REST_MS = 4;
 
+  /** One such step costs the disk about as much as a write of this size. */
+  private static final int SHRINK_COST_BYTES = SHRINK_BYTES / 32;
+
   protected final Disk folder;
   protected final Extents extents;
   protected final Erasures erasures;
@@ -245,13 +248,21 @@ public abstract class RecordFiles {
   protected final void shrink(String name, Rest rest) throws IOException {
     try (DiskFile file = folder.open(name)) {
       long size = folder.hasOtherNames(name) ? 0 : file.size();
-      while (size > SHRINK_BYTES && rest.take(SHRINK_REST_MS)) {
+      while (size > SHRINK_BYTES && restBeforeShrinking(rest)) {
         size -= SHRINK_BYTES;
         file.truncate(size);
       }
     } catch (NoSuchFileException _) {
       // It was deleted from outside.
     }
+  }
+
+  /** Writes depend on the space of a disk that is filling up. */
+  private boolean restBeforeShrinking(Rest rest) throws IOException {
+    rest.spend(SHRINK_COST_BYTES);
+    long pacedMs = 1000L * SHRINK_COST_BYTES / rest.spareBytesPerSecond();
+    return rest.take(
+        pacedMs <= SHRINK_REST_MS || folder.space().isFilling() ? SHRINK_REST_MS : pacedMs);
   }
 
   /**

@@ -446,6 +446,16 @@ public final class BufferedStore implements RecordStore {
   }
 
   @Override
+  public boolean isWriting() {
+    return writeBehind.isWriting();
+  }
+
+  @Override
+  public long paceTidying(long bytesPerSecond) {
+    return writeBehind.tidyPace().set(bytesPerSecond);
+  }
+
+  @Override
   public void whenRoom(Runnable action) {
     writeBehind.whenRoom(action);
   }

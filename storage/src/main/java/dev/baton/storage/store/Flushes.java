@@ -54,6 +54,10 @@ final class Flushes {
     }
   }
 
+  boolean isRunning() {
+    return running;
+  }
+
   boolean isRoundDue() {
     return !running && !nextRound.isEmpty() && (nextIsOfAll || gapsOpen == 0);
   }

@@ -8,7 +8,6 @@ import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.Erasures.Cut;
 import dev.baton.storage.run.RecordFiles;
-import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Unwritten;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -55,6 +54,7 @@ final class WriteBehind {
   private final long gapMs;
   private final Workers workers;
   private final Flushes flushes;
+  private final TidyPace tidyPace;
   private final Consumer<DamagedRecordsException> onDamage;
 
   /** The only field that the writing threads use. The rest belong to the protocol loop. */
@@ -90,6 +90,7 @@ final class WriteBehind {
     this.buffer = buffer;
     this.workers = workers;
     this.onDamage = onDamage;
+    tidyPace = new TidyPace(workers);
     budgetBytes = settings.unwrittenBytes();
     restingBytes = settings.restingBytes();
     gapMs = settings.flushGapMs();
@@ -163,6 +164,14 @@ final class WriteBehind {
 
   boolean isFreeing() {
     return !removals.isEmpty() || passing || tidying;
+  }
+
+  boolean isWriting() {
+    return passing || flushes.isRunning();
+  }
+
+  TidyPace tidyPace() {
+    return tidyPace;
   }
 
   Flushes flushes() {
@@ -330,7 +339,7 @@ final class WriteBehind {
     changedSinceTidy = false;
     workers.inBackground(
         () -> {
-          boolean more = files.tidy(Rest.among(workers));
+          boolean more = files.tidy(tidyPace);
           workers.onLoop(() -> tidied(more));
         });
   }

@@ -139,7 +139,7 @@ class MergePolicyTest {
   }
 
   @Test
-  void besideAStrainedJournalAMergeTakesLittleMoreThanItNeeds() throws IOException {
+  void aMergeTakesWhatIsSpareUntilItIsFarBehindOrTheDiskIsFull() throws IOException {
     var rests = new ArrayList<Long>();
     var strained =
         new Rest() {
@@ -149,14 +149,14 @@ class MergePolicyTest {
           }
 
           @Override
-          public boolean isJournalStrained() {
-            return true;
+          public long spareBytesPerSecond() {
+            return 2 * MIB;
           }
         };
-    for (long needed : new long[] {0, 98 * MIB, Long.MAX_VALUE}) {
+    for (long needed : new long[] {0, 60 * MIB, 164 * MIB, Long.MAX_VALUE}) {
       assertThat(new MergePace(strained, () -> needed, () -> true).after((int) MIB)).isTrue();
     }
-    assertThat(rests).containsExactly(500L, 10L);
+    assertThat(rests).containsExactly(500L, 500L, 10L);
   }
 
   private static List<RunFile> choose(List<Usage> packs, long fullBytes, DiskSpace space) {

@@ -194,7 +194,9 @@ public final class MoveCommand {
     }
   }
 
-  @Command(name = "pause", description = "Start no more handoffs until the move is resumed.")
+  @Command(
+      name = "pause",
+      description = "Start no more handoffs, and copy no history, until the move is resumed.")
   static final class Pause extends Stop {
     @Override
     Admin.Request request() {

@@ -2,7 +2,6 @@ package dev.baton.sim.hardware;
 
 import dev.baton.sim.world.Drive;
 import dev.baton.sim.world.Timeline;
-import dev.baton.storage.JournalStrain;
 import dev.baton.storage.host.StorageHost;
 import dev.baton.storage.host.StorageSettings;
 import java.util.ArrayDeque;
@@ -39,7 +38,6 @@ final class StorageThreads {
   private final NodeProcess process;
   private final Drive drive;
   private final Intake intake;
-  private final JournalStrain strain;
   private final Pool journal = new Pool(1);
 
   /** Of the task that is running. */
@@ -56,7 +54,6 @@ final class StorageThreads {
     this.drive = drive;
     this.intake = intake;
     drive.contents().neverLosePower();
-    strain = new JournalStrain(nanos());
   }
 
   StorageHost replacing(StorageHost untimed) {
@@ -66,7 +63,6 @@ final class StorageThreads {
         inTurn(untimed.protocolLoop()),
         inTurn(journal),
         () -> journalIsBusy = true,
-        () -> strain.isStrained(nanos()),
         inTurn(background),
         inTurn(readers),
         untimed.delay(),
@@ -119,10 +115,6 @@ final class StorageThreads {
     }
   }
 
-  private long nanos() {
-    return timeline.nowMicros() * 1_000;
-  }
-
   private final class Pool implements Executor {
     private final Queue<Runnable> waiting = new ArrayDeque<>();
     private int idleThreads;
@@ -162,7 +154,6 @@ final class StorageThreads {
 
     private Step endOfSync(long startMicros, boolean rests) {
       return next -> {
-        strain.onSync(startMicros * 1_000, nanos());
         long restMicros = startMicros + BUSY_SYNC_PERIOD_MICROS - timeline.nowMicros();
         timeline.afterMicros(rests ? Math.max(0, restMicros) : 0, next);
       };

@@ -218,6 +218,16 @@ final class TappedStore implements RecordStore {
   }
 
   @Override
+  public boolean isWriting() {
+    return store.isWriting();
+  }
+
+  @Override
+  public long paceTidying(long bytesPerSecond) {
+    return store.paceTidying(bytesPerSecond);
+  }
+
+  @Override
   public void whenRoom(Runnable action) {
     store.whenRoom(action);
   }

@@ -30,7 +30,7 @@ class ShortOfRoomTest {
           + SMALL
           + " --new 4 --rate 75000 --disk 460 --history 1500 --seconds 20 --move-limit 20";
   private static final String NARROW_LINK =
-      "narrow-link --link 10 --rate 330 --history 20 --seconds 12 --move-limit 12";
+      "narrow-link --link 10 --rate 330 --history 20 --seconds 12 --move-limit 40";
   private static final String KILL =
       "away --ample --old 9 --new 0 --partitions 3600 --rate 5000 --history 0 --warm-up 5 --seconds 7";
 
@@ -65,17 +65,11 @@ class ShortOfRoomTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copies have a floor of 50 MB/s, whatever the link",
-      withExceptions = AssertionError.class)
   void backgroundWorkYields() {
     assertHoldsForAFewSeeds(Property.BACKGROUND_YIELDS, NARROW_LINK);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a producer's connection gets no more of a link than a copy's",
-      withExceptions = AssertionError.class)
   void aMoveOverANarrowLinkKeepsThreeSeconds() {
     assertHoldsForAFewSeeds(Property.THREE_SECONDS, NARROW_LINK);
   }

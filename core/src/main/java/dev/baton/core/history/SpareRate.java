@@ -1,0 +1,113 @@
+package dev.baton.core.history;
+
+import static dev.baton.core.history.BackgroundPacer.INTERVAL_MS;
+
+/**
+ * Finds how many bytes a second a resource has to spare, from the queue in front of it. The rate
+ * falls while a queue stands. Otherwise it rises, and the faster the longer there has been none.
+ *
+ * <p>Each change is by a factor. So many users of one resource, who know nothing of each other,
+ * together act as one does. See journal/background-pace.md.
+ */
+final class SpareRate {
+  /**
+   * Of the live work, or of the most background work that the resource has been seen to carry. So
+   * moves and repairs always end.
+   */
+  private static final double FLOOR_SHARE = 0.05;
+
+  /** What it carries in a shorter time may only have filled a buffer. */
+  private static final double CARRIED_OVER_MS = 10_000;
+
+  private static final double LIVE_OVER_MS = 2_000;
+  private static final double USED_OVER_MS = 400;
+
+  // A queue at its limit keeps the most of the rate, and a longer one less.
+  private static final double MOST_KEPT = 0.85;
+  private static final double LEAST_KEPT = 0.5;
+  private static final double LEAST_KEPT_AT_PERCENT = 400;
+
+  /** With no queue, a rate has doubled this long after its last fall. */
+  private static final double FIRST_DOUBLING_MS = 2_000;
+
+  /** A rate that nothing uses has not been shown to be spare. */
+  private static final double KEPT_WHILE_UNUSED = 0.95;
+
+  private final double leastBytesPerSecond;
+  private final double firstBytesPerSecond;
+  private double bytesPerSecond;
+  private int lastQueuePercent;
+  private double used;
+  private double live;
+  private double carried;
+  private double mostCarried;
+  private double calmForMs = Double.POSITIVE_INFINITY;
+  private double sinceFallMs = Double.POSITIVE_INFINITY;
+
+  /**
+   * @param leastBytesPerSecond the floor of a resource that has carried next to nothing
+   * @param firstBytesPerSecond where new work starts, if there is no queue at all
+   */
+  SpareRate(double leastBytesPerSecond, double firstBytesPerSecond) {
+    this.leastBytesPerSecond = leastBytesPerSecond;
+    this.firstBytesPerSecond = firstBytesPerSecond;
+    bytesPerSecond = firstBytesPerSecond;
+  }
+
+  double bytesPerSecond() {
+    return bytesPerSecond;
+  }
+
+  /** Notes the rates of background and of live work in an interval. */
+  void onCarried(double backgroundBytesPerSecond, double liveBytesPerSecond) {
+    used += (backgroundBytesPerSecond - used) * INTERVAL_MS / USED_OVER_MS;
+    live += (liveBytesPerSecond - live) * INTERVAL_MS / LIVE_OVER_MS;
+    carried += (backgroundBytesPerSecond - carried) * INTERVAL_MS / CARRIED_OVER_MS;
+    mostCarried = Math.max(mostCarried, carried);
+  }
+
+  /**
+   * Ends an interval.
+   *
+   * @param queuePercent at 100 the resource is short
+   * @param feedbackMs how long a change of the rate takes to show in the queue
+   * @param heldBack whether some work would have gone faster at a higher rate
+   */
+  void onInterval(int queuePercent, long feedbackMs, boolean heldBack) {
+    sinceFallMs += INTERVAL_MS;
+    if (queuePercent >= 100) {
+      calmForMs = 0;
+      // A queue that shrinks shows that the rate is low enough.
+      if (sinceFallMs >= feedbackMs && queuePercent >= lastQueuePercent) {
+        sinceFallMs = 0;
+        bytesPerSecond =
+            (heldBack ? bytesPerSecond : Math.min(bytesPerSecond, used)) * kept(queuePercent);
+      }
+    } else {
+      calmForMs += INTERVAL_MS;
+      double risen = bytesPerSecond * rise(queuePercent, feedbackMs);
+      double shownSpare = Math.max(firstBytesPerSecond * (100 - queuePercent) / 100, 2 * used);
+      bytesPerSecond =
+          heldBack
+              ? risen
+              : Math.max(Math.min(risen, shownSpare), bytesPerSecond * KEPT_WHILE_UNUSED);
+    }
+    lastQueuePercent = queuePercent;
+    bytesPerSecond =
+        Math.max(
+            bytesPerSecond,
+            Math.max(leastBytesPerSecond, FLOOR_SHARE * Math.max(live, mostCarried)));
+  }
+
+  private static double kept(int queuePercent) {
+    double beyond = Math.min(1, (queuePercent - 100) / (LEAST_KEPT_AT_PERCENT - 100));
+    return MOST_KEPT - beyond * (MOST_KEPT - LEAST_KEPT);
+  }
+
+  /** It never more than doubles before the queue can tell. */
+  private double rise(int queuePercent, long feedbackMs) {
+    double doublingsPerMs =
+        Math.min(2 * calmForMs / (FIRST_DOUBLING_MS * FIRST_DOUBLING_MS), 1.0 / feedbackMs);
+    return StrictMath.pow(2, doublingsPerMs * INTERVAL_MS * (100 - queuePercent) / 100);
+  }
+}
