@@ -211,8 +211,8 @@ A producer retries one batch at a time, and was refused again before it had caug
 
 | Option | Verdict |
 |---|---|
-| For a node that is still up, refuse only the connections that use its topics | Kept |
-| For one that is really silent, refuse all, and then rest from that for 250 ms for each broker | Kept |
+| Refuse only the connections that use the node's topics, or have looked one up | Kept, now for a silent node too. A client that has shown no live node such a topic waits for its own timeout |
+| For one that is really silent, refuse all, and then rest from that for 250 ms for each broker | Dropped. One fault still made the whole realm retry, where a node of 60 concerns about a tenth of the producers |
 | After two verdicts on links in a minute, anywhere in the realm, the next needs 10 s of lateness | Kept. It is the only bound where all clients share one topic |
 | A longer probation | Not built. Most verdicts were a node's first, and its heirs would be overloaded for longer |
 | Forward a producer that has just been refused | Not built. In the traces, repeated refusals mostly came from one node, and not from leaders that moved |

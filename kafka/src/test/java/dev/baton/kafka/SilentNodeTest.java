@@ -124,40 +124,31 @@ class SilentNodeTest extends OnFakeRealm {
   }
 
   @ParameterizedTest
-  @CsvSource({"500, false, 6", "1100, false, 0", "1100, true, 6", "2000, false, 6"})
-  void aFailoverSoonAfterAnotherRefusesOnlyTheClientsOfItsTopics(
-      int laterMs, boolean ofItsTopic, short code) throws IOException {
+  @CsvSource({
+    "writes, false, 6",
+    "looks up, false, 6",
+    "ignores, false, 0",
+    "writes, true, 6",
+    "ignores, true, 0"
+  })
+  void refusesOnlyTheClientsOfTheTopicsThatHaveFailedOver(
+      String itsTopic, boolean isOnlyChoked, short code) throws IOException {
     realm.createTopic("other", 2);
     realm.stopClock();
-    introduce(client, "librdkafka", "2.14.1");
-    write(client, 0, idempotentBatch(0));
-    failOver(true);
-    assertThat(write(client, 0, idempotentBatch(1)).errorCode()).isEqualTo((short) 6);
-    realm.skipMs(laterMs);
-    assertThat(write(client, 0, idempotentBatch(1)).errorCode()).isZero();
-
-    String topic = ofItsTopic ? TOPIC : "other";
-    realm.move(topic, 1);
-    failOver(true, topic);
-
-    assertThat(write(client, 0, idempotentBatch(2)).errorCode()).isEqualTo(code);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, 6", "false, 0"})
-  void soDoesAFailoverFromANodeThatIsOnlyChoked(boolean ofItsTopic, short code) throws IOException {
-    realm.createTopic("other", 2);
-    realm.stopClock();
-    introduce(client, "librdkafka", "2.14.1");
     var request = Samples.produce(0, idempotentBatch(0));
-    request.topicData().iterator().next().setName(ofItsTopic ? TOPIC : "other");
-    client.call(request, BY_NAME, ProduceResponseData.class);
-    realm.run(() -> realm.fresh.shedding = true);
+    request.topicData().iterator().next().setName(itsTopic.equals("writes") ? TOPIC : "other");
+    try (var producer = new RawClient(realm.old)) {
+      introduce(producer, "librdkafka", "2.14.1");
+      producer.call(
+          metadata(itsTopic.equals("looks up") ? TOPIC : "other"), 13, MetadataResponseData.class);
+      producer.call(request, BY_NAME, ProduceResponseData.class);
+      realm.run(() -> realm.fresh.shedding = isOnlyChoked);
 
-    failOver(true);
+      failOver(true);
 
-    assertThat(Samples.only(client.call(request, BY_NAME, ProduceResponseData.class)).errorCode())
-        .isEqualTo(code);
+      ProduceResponseData answer = producer.call(request, BY_NAME, ProduceResponseData.class);
+      assertThat(Samples.only(answer).errorCode()).isEqualTo(code);
+    }
   }
 
   @Test
@@ -278,17 +269,13 @@ class SilentNodeTest extends OnFakeRealm {
   }
 
   private void failOver(boolean silent) {
-    failOver(silent, TOPIC);
-  }
-
-  private void failOver(boolean silent, String topic) {
     realm.run(
         () -> {
           realm.fresh.serving = false;
           realm.old.silentNodes = silent ? Set.of(2) : Set.of();
         });
     realm.skipMs(2); // The list of brokers is kept for a millisecond.
-    realm.reroute(topic, 1, route -> route.setLeader(1).setLeaderEpoch(6));
+    realm.reroute(TOPIC, 1, route -> route.setLeader(1).setLeaderEpoch(6));
     // Timers run in order, so by then the node has acted.
     var acted = new CompletableFuture<Boolean>();
     realm.run(() -> realm.after(200, () -> acted.complete(true)));

@@ -52,6 +52,9 @@ public final class ClientUsage {
   /** Null while it has used only one. */
   private @Nullable IntHashSet topics;
 
+  /** Those that its client has asked about here, and may use on other connections. */
+  private @Nullable IntHashSet lookedUp;
+
   private String group = "";
   private String memberId = "";
   private long heartbeatAtMs = NEVER;
@@ -70,11 +73,25 @@ public final class ClientUsage {
     lastTopic = topic;
   }
 
-  /** True too if it has used more topics than are kept. */
+  public void looksUp(int topic) {
+    if (topic == lastTopic) {
+      return;
+    }
+    if (lookedUp == null) {
+      lookedUp = new IntHashSet();
+    }
+    if (lookedUp.size() < MAX_TOPICS) {
+      lookedUp.add(topic);
+    }
+  }
+
+  /** Whether it has used or looked up any of them, or more topics than are kept. */
   public boolean mayUseAny(IntHashSet wanted) {
-    return topics == null
-        ? wanted.contains(lastTopic)
-        : topics.size() == MAX_TOPICS || !Collections.disjoint(wanted, topics);
+    return wanted.contains(lastTopic) || mayHaveAny(topics, wanted) || mayHaveAny(lookedUp, wanted);
+  }
+
+  private static boolean mayHaveAny(@Nullable IntHashSet kept, IntHashSet wanted) {
+    return kept != null && (kept.size() == MAX_TOPICS || !Collections.disjoint(wanted, kept));
   }
 
   /** False only if all the topics that it has used are known, and are others. */

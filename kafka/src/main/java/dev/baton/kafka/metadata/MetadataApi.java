@@ -381,6 +381,7 @@ public final class MetadataApi {
       Topic topic,
       Endpoints endpoints,
       Set<Endpoint> absentLeaders) {
+    exchange.client().profile().usage().looksUp(topic.getNumber());
     TopicViews.View view = views.of(topic, endpoints.serving());
     boolean hidesEpochs =
         PositionChecks.hidesEpochs(

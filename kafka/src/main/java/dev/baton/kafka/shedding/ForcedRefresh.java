@@ -24,17 +24,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Frees clients that are waiting for a silent node, which they would do for 30 s or more. This node
- * cannot tell which of its own clients those are. So it refuses one request of each with {@code
- * NOT_LEADER_OR_FOLLOWER}, and the client refreshes its metadata. A close would not do: the refresh
- * would then go to the silent node, whose connection is still open.
+ * refuses one request of each of its own clients that uses a topic which has failed over, with
+ * {@code NOT_LEADER_OR_FOLLOWER}, and the client refreshes its metadata. A close would not do: the
+ * refresh would then go to the silent node, whose connection is still open.
  *
  * <p>That frees consumers, and producers that drop a broker once it is unlisted. Java's producer
  * needs a {@link Rebootstrap} too. Producers that a retry harms are left alone, and those that need
  * the node's answers are freed only once it is no longer expected back.
  *
- * <p>Every node does this at once, so to refuse all clients is a retry storm in the whole realm. In
- * a large one that chokes further nodes, each of which would set off the next storm. So after one,
- * only clients of the failed-over topics are refused for a while. See journal/overload.md.
+ * <p>A client may use such a topic at the silent node alone, and no other can tell. It waits, since
+ * to refuse all clients is a retry storm in the whole realm, which chokes further nodes. See
+ * journal/overload.md.
  */
 public final class ForcedRefresh {
   /** By then Java has given up on the silent node by itself. */
@@ -42,12 +42,6 @@ public final class ForcedRefresh {
 
   /** Batches that were sent behind the refused one are refused too, or each would be a gap. */
   private static final long REFUSING_MS = 30;
-
-  /** Nodes that fall silent together, as a zone's do, are noticed within this time. */
-  private static final long TOGETHER_MS = 1_000;
-
-  /** A larger realm has more faults, and each concerns a smaller share of its clients. */
-  private static final long REST_MS_PER_BROKER = 250;
 
   private static final Logger LOG = LoggerFactory.getLogger(ForcedRefresh.class);
 
@@ -61,7 +55,6 @@ public final class ForcedRefresh {
   private final Map<Client, Long> refusingSinceMs = new HashMap<>();
 
   private Scheduler.Timer end = () -> {};
-  private long refusedAllAtMs = ClientProfile.NEVER;
 
   public ForcedRefresh(
       Mirror mirror,
@@ -129,14 +122,11 @@ public final class ForcedRefresh {
     rebootstrap.add(node, failedOver);
     var topics = new IntHashSet();
     failedOver.forEach(partition -> topics.add(partition.topic()));
-    // A slow node that is still up closes its clients' connections itself, if a little later.
-    boolean isUp = mirror.sheddingBrokers().stream().anyMatch(it -> it.getId() == node);
-    boolean refusesAll = !isUp && takeTurnToRefuseAll();
     for (Client client : clients.all()) {
       ClientProfile profile = client.profile();
       Client.Resident fetcher = client.resident();
       boolean needsRebootstrap = rebootstrap.enrol(client);
-      if (!refusesAll && !profile.usage().mayUseAny(topics)) {
+      if (!profile.usage().mayUseAny(topics)) {
         continue;
       }
       if (fetcher != null && profile.has(FETCHES_PAST_SILENT_BROKER)) {
@@ -149,14 +139,6 @@ public final class ForcedRefresh {
     }
     end.cancel();
     end = scheduler.after(OUTAGE_MS, this::end);
-  }
-
-  private boolean takeTurnToRefuseAll() {
-    long nowMs = scheduler.nowMs();
-    if (nowMs - refusedAllAtMs >= TOGETHER_MS + REST_MS_PER_BROKER * mirror.brokers().size()) {
-      refusedAllAtMs = nowMs;
-    }
-    return nowMs - refusedAllAtMs < TOGETHER_MS;
   }
 
   private boolean isAnyExpectedBack() {
