@@ -42,6 +42,7 @@ import dev.baton.core.codec.ReplicaMessage;
 import dev.baton.core.compaction.Compactions;
 import dev.baton.core.compaction.Offers;
 import dev.baton.core.compaction.Resources;
+import dev.baton.core.flow.Intake;
 import dev.baton.core.health.DiskWatch;
 import dev.baton.core.health.PeerLatencyProbes;
 import dev.baton.core.history.BackgroundPacer;
@@ -202,7 +203,8 @@ public final class Node {
     List<String> greet = Stream.concat(config.seeds().stream(), config.link().stream()).toList();
     var stamps = new LineageStamps(directory, ports.network());
     var listener = new DepartedSenders(this::hasDeparted, new FromPeers());
-    var peers = new Peers(directory, greet, stamps, scheduler, stripes, listener);
+    var intake = new Intake(scheduler, stripes, ports.journal());
+    var peers = new Peers(directory, greet, stamps, scheduler, stripes, intake, listener);
     var routes = new RouteTable(directory, peers, scheduler);
     host =
         new Host(
@@ -438,6 +440,10 @@ public final class Node {
 
   public MetricsSource metricsSource() {
     return new NodeMetrics(host, catalog, inquiries, usage);
+  }
+
+  public Intake intake() {
+    return host.peers().intake();
   }
 
   public Operator operator() {

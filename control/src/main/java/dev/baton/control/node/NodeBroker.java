@@ -19,6 +19,7 @@ import dev.baton.core.call.HedgedCommits;
 import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.catalog.AccessFences;
 import dev.baton.core.catalog.CatalogCopy;
+import dev.baton.core.flow.Rank;
 import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
@@ -444,10 +445,8 @@ record NodeBroker(
   }
 
   @Override
-  public double backlog() {
-    return Math.max(
-        host.journal().backlog(),
-        host.directory().usualNearby(NodeState::getBacklogPercent).orElse(0) / 100.0);
+  public boolean isOutOfCredit() {
+    return host.peers().intake().own().isAwaited(Rank.LIVE);
   }
 
   @Override

@@ -326,12 +326,9 @@ public interface Broker extends RealmView {
   /** Reports how long a write has waited at the Kafka port, so that moves and copies yield. */
   default void noteWriteWait(long waitMs) {}
 
-  /**
-   * How far behind the stores are that this node's writes need: its own, or most of its
-   * neighbours'. See {@link dev.baton.core.port.Journal#backlog}.
-   */
-  default double backlog() {
-    return 0;
+  /** Whether writes wait inside this node for its own credit, so that more would only join them. */
+  default boolean isOutOfCredit() {
+    return false;
   }
 
   /** Reports whether this node turns clients away because it cannot confirm its users and ACLs. */

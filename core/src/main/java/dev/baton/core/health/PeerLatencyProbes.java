@@ -6,7 +6,6 @@ import dev.baton.core.peer.Peers;
 import dev.baton.core.peer.ReactionBudget;
 import dev.baton.core.peer.SlowNodes;
 import dev.baton.core.peer.Starvation;
-import dev.baton.core.peer.Throttle;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Member;
@@ -135,12 +134,6 @@ public final class PeerLatencyProbes {
       return;
     }
     peer.trips.onReply(reply, scheduler.nowMs());
-    long roundTripMs = scheduler.nowMs() - reply.getSentAtMs();
-    if (peer.suspicion.hasDoubts()) {
-      peer.link.throttle.grant(reply.getSentAtMs(), scheduler.nowMs());
-    } else if (roundTripMs < Evidence.MIN_LATE_MS) {
-      peer.link.throttle.open();
-    }
   }
 
   /** A suspect stays under observation after it has lost its seats here. */
@@ -150,7 +143,6 @@ public final class PeerLatencyProbes {
       if (!peer.incarnation.equals(peer.link.peer)
           || !(peer.suspicion.hasDoubts() || directory.neighbours().contains(node))) {
         probed.remove(node);
-        peer.link.throttle.open();
       }
     }
     for (int node : directory.neighbours()) {
@@ -182,7 +174,7 @@ public final class PeerLatencyProbes {
           Math.max(
               Evidence.MIN_LATE_MS,
               ReactionBudget.TIMES_THE_USUAL * usualMs(peer, RoundTrips::recentMs));
-      Throttle throttle = peer.link.throttle;
+      boolean isShort = peers.credit(peer.link.node()).isShort();
       Evidence evidence = weigh(peer, limitMs);
       if (evidence.points() > 0) {
         peer.suspicion.onLate(
@@ -191,19 +183,14 @@ public final class PeerLatencyProbes {
             nowMs);
         accuse(peer, evidence.cause());
       } else if (!isFlapping(peer)) {
-        peer.suspicion.onPrompt(!answers(peer) || !throttle.isHoldingBack(), nowMs);
+        peer.suspicion.onPrompt(!answers(peer) || !isShort, nowMs);
       }
       peer.heardSequence = peer.link.receivedSequence;
       peer.heardParts = peer.link.receivedParts;
       if (!peer.suspicion.isSuspected()) {
         peer.accusation = null;
       }
-      if (peer.trips.overdueMs(nowMs) > limitMs) {
-        throttle.close();
-      } else if (!peer.suspicion.hasDoubts()) {
-        throttle.open();
-      }
-      if (peer.suspicion.hasDoubts() || throttle.isOn() || directory.starvation().isOn()) {
+      if (peer.suspicion.hasDoubts() || isShort || directory.starvation().isOn()) {
         activeUntilMs = nowMs + ACTIVE_FOR_MS;
       }
     }

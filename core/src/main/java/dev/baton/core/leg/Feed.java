@@ -1,6 +1,6 @@
 package dev.baton.core.leg;
 
-import dev.baton.core.peer.Throttle;
+import dev.baton.core.flow.Credit;
 import dev.baton.core.proto.Ack;
 import dev.baton.core.proto.Member;
 import java.util.List;
@@ -9,16 +9,23 @@ import org.jspecify.annotations.Nullable;
 /** What a replica knows of one other that it sends its log to. */
 final class Feed {
   final int node;
-  final Throttle throttle;
+  final Credit credit;
 
-  /** It waits for room in the throttle. */
-  boolean heldBack;
+  /** A bit for each rank in which it waits for credit. */
+  int waitsIn;
+
+  boolean reviewDue;
+
+  /** The log has moved on without the receiver, at that time. */
+  boolean isLeftBehind;
+
+  long leftBehindAtMs;
 
   /** A member gets a leader's whole log. A shadow gets only what has committed. */
   boolean toMember;
 
-  /** Nothing waits for a standby, so the log is kept for it only while there is room to spare. */
-  boolean toStandby;
+  /** Nothing waits for a former member or a standby, so they get only what is spare. */
+  boolean isBackground;
 
   /** The shadows that the receiver feeds in turn. */
   List<Integer> relayTo = List.of();
@@ -71,9 +78,9 @@ final class Feed {
 
   List<Ack.Relayed> relayed = List.of();
 
-  Feed(int node, Throttle throttle, long sentIndex, long windowStart, long round) {
+  Feed(int node, Credit credit, long sentIndex, long windowStart, long round) {
     this.node = node;
-    this.throttle = throttle;
+    this.credit = credit;
     this.sentIndex = sentIndex;
     this.windowStart = windowStart;
     this.rewoundInRound = round;

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.Payloads;
+import dev.baton.core.flow.Rank;
 import dev.baton.core.model.Hot;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
@@ -13,6 +14,7 @@ import dev.baton.core.proto.Ack;
 import dev.baton.core.proto.FactsRequest;
 import dev.baton.core.proto.Member;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +39,8 @@ final class Feeds {
   /** A follower that still has consumers says so again well within this. */
   private static final long READERS_MS = 2_000;
 
-  /** The rest of the room for committed entries is for members, which a standby must not cost. */
-  private static final double STANDBYS_SHARE = 0.25;
+  /** The rest of the room for committed entries is for members, which no other must cost. */
+  private static final double BACKGROUND_SHARE = 0.25;
 
   private static final long REST_AFTER_DAMAGE_MS = 100;
 
@@ -112,11 +114,7 @@ final class Feeds {
           long sentIndex = leads(node) ? log.lastIndex() : persistent.commitIndex();
           next.add(
               new Feed(
-                  node,
-                  replica.host().directory().throttle(node),
-                  sentIndex,
-                  log.baseIndex(),
-                  ++round));
+                  node, replica.host().peers().credit(node), sentIndex, log.baseIndex(), ++round));
           assign(next.getLast(), relayTo);
         });
     feeds = List.copyOf(next);
@@ -195,10 +193,10 @@ final class Feeds {
         && feed.unreached.equals(ack.unreached);
   }
 
-  /** Whether no feed needs a snapshot, or a part of the allowance that a lagging peer has. */
+  /** Whether no feed needs a snapshot, or waits for credit. */
   boolean areSteady() {
     for (int i = 0; i < feeds.size(); i++) {
-      if (feeds.get(i).throttle.isOn() || needsSnapshot(feeds.get(i))) {
+      if (feeds.get(i).waitsIn != 0 || needsSnapshot(feeds.get(i))) {
         return false;
       }
     }
@@ -244,6 +242,7 @@ final class Feeds {
     feed.sentIndex = Math.max(feed.sentIndex, index);
     feed.windowStart = Math.max(feed.windowStart, index);
     feed.relayed = ack.relayed;
+    feed.isLeftBehind &= needsSnapshot(feed);
     if (!feed.unreached.equals(ack.unreached)) {
       feed.unreached = ack.unreached;
       if (feed.unreached.stream().anyMatch(node -> replica.participant(node) != null)) {
@@ -263,26 +262,26 @@ final class Feeds {
     settle();
     boolean commitUnsent = false;
     boolean fedShadow = false;
+    boolean lacksCredit = false;
     long snapshotsInFlight = isCrowd() ? feeds.stream().filter(f -> f.awaitsSnapshot).count() : 0;
     for (int i = 0; i < feeds.size(); i++) {
       Feed feed = feeds.get(i);
       if (mustWait(feed)) {
         continue;
       }
-      int room = feed.throttle.isOn() ? HoldBack.room(replica, feed) : HoldBack.NO_LIMIT;
-      if (room == 0) {
-        continue;
-      }
       long sentBefore = feed.sentIndex;
       if (needsSnapshot(feed)) {
         if ((feed.toMember || snapshotsInFlight < FEEDS_OF_A_CROWD)
+            && FeedCredit.admitsSnapshot(replica, feed)
             && hasTurn(replica.linkRoom().snapshots(), feed)) {
           sendSnapshot(feed);
           snapshotsInFlight++;
         }
         continue;
       }
-      sendEntries(feed, room);
+      if (feed.sentIndex < sendableIndex(feed)) {
+        lacksCredit |= !sendEntries(feed, FeedCredit.usualRank(replica, feed)) && feed.toMember;
+      }
       if (feed.prompted || ((withCommitIndex || hasReaders(feed)) && lacksCommitIndex(feed))) {
         AppendMessage notice = append(feed, feed.sentIndex);
         notice.quiet = !feed.prompted;
@@ -290,6 +289,9 @@ final class Feeds {
       }
       commitUnsent |= lacksCommitIndex(feed);
       fedShadow |= !feed.toMember && feed.sentIndex > sentBefore;
+    }
+    if (lacksCredit) {
+      commitUnsent |= sendToAwaitedMembers();
     }
     if (fedShadow && !shadowsRest && isCrowd()) {
       shadowsRest = true;
@@ -353,8 +355,9 @@ final class Feeds {
       replica.report(Observer.Event.RELAY_BRANCHED);
     }
     feed.toMember = leads(feed.node);
-    feed.toStandby =
-        Routes.isStandby(replica.route(), feed.node)
+    feed.isBackground =
+        replica.id().isData()
+            && Routes.member(persistent.leg(), feed.node) == null
             && !replica.route().getPlanned().getNodesList().contains(feed.node);
     feed.relayTo = relayTo;
     feed.wasRelay |= !relayTo.isEmpty();
@@ -376,8 +379,9 @@ final class Feeds {
   void settle() {
     long settled = term != 0 ? persistent.commitIndex() : replica.follower().settledIndex();
     for (int i = 0; i < feeds.size(); i++) {
-      if (!feeds.get(i).toStandby || !replica.keepsOver(STANDBYS_SHARE)) {
-        settled = Math.min(settled, feeds.get(i).windowStart);
+      Feed feed = feeds.get(i);
+      if (!feed.isLeftBehind && !(feed.isBackground && replica.keepsOver(BACKGROUND_SHARE))) {
+        settled = Math.min(settled, feed.windowStart);
       }
     }
     settledIndex = Math.min(settled, persistent.commitIndex());
@@ -432,6 +436,7 @@ final class Feeds {
   private void sendSnapshot(Feed feed) {
     feed.wantedSnapshot = -1;
     feed.awaitsSnapshot = true;
+    feed.isLeftBehind = false;
     feed.rewoundInRound = ++round;
     feed.sentIndex = persistent.commitIndex();
     feed.windowStart = feed.sentIndex;
@@ -443,29 +448,60 @@ final class Feeds {
     if (inTree) {
       append.relayTo = List.of();
     }
+    FeedCredit.spend(replica, feed, FeedCredit.usualRank(replica, feed), append);
     send(feed, append);
     feed.prompted = inTree;
   }
 
-  private void sendEntries(Feed feed, int room) {
+  /**
+   * Gives live credit to the members that writes wait for, and first to the one that lacks least.
+   * Returns whether a new commit index is left for later.
+   */
+  private boolean sendToAwaitedMembers() {
+    var behind = new ArrayList<Feed>(feeds.size());
+    for (Feed feed : feeds) {
+      if (feed.toMember && feed.waitsIn != 0 && !mustWait(feed) && !needsSnapshot(feed)) {
+        behind.add(feed);
+      }
+    }
+    behind.sort(Comparator.comparingLong(feed -> -feed.sentIndex));
+    boolean commitUnsent = false;
+    for (Feed feed : behind) {
+      if (feed.sentIndex < sendableIndex(feed) && FeedCredit.isLive(replica, feed)) {
+        sendEntries(feed, Rank.LIVE);
+        commitUnsent |= lacksCommitIndex(feed);
+      }
+    }
+    return commitUnsent;
+  }
+
+  /** Returns false if the feed now waits for credit. */
+  private boolean sendEntries(Feed feed, Rank rank) {
     long through = sendableIndex(feed);
     int window =
         feed.toMember || !isCrowd()
             ? MAX_BYTES_IN_FLIGHT
             : MAX_BYTES_IN_FLIGHT * FEEDS_OF_A_CROWD / feeds.size();
-    window = Math.min(window, room);
     while (feed.sentIndex < through
         && (feed.prompted || bytesInFlight(feed) < window)
         && hasTurn(replica.linkRoom().entries(), feed)) {
+      long end =
+          FeedCredit.endOfRun(replica, feed, rank, through, Math.min(window, MAX_APPEND_BYTES));
+      if (end == feed.sentIndex) {
+        FeedCredit.await(replica, feed, rank);
+        return false;
+      }
       AppendMessage append = append(feed, feed.sentIndex);
-      feed.sentIndex = log.endOfRun(feed.sentIndex, through, Math.min(window, MAX_APPEND_BYTES));
-      addEntries(append, feed.sentIndex);
+      feed.sentIndex = end;
+      addEntries(append, end);
+      FeedCredit.spend(replica, feed, rank, append);
       if (append.previousIndex < append.commitIndex
           && FullDisks.isFull(replica.host().directory(), feed.node)) {
         noteUnstored(feed, append.previousIndex, Math.min(feed.sentIndex, append.commitIndex));
       }
       send(feed, append);
     }
+    return true;
   }
 
   private void mayLackThrough(Feed feed, long index) {

@@ -8,7 +8,7 @@ import java.util.Set;
 /**
  * Has this node's replicas work round slow nodes. A slow leader hands over ({@link Handoff}), and
  * is deposed if it cannot do so in time ({@link Election}). Others relay in its place ({@link
- * ReplicationTargets}), and it is fed only as fast as it reads ({@link HoldBack}).
+ * ReplicationTargets}), and it is fed only as fast as it reads ({@link FeedCredit}).
  */
 public final class SlowPeers {
   private static final long SWEEP_MS = 100;

@@ -1,5 +1,7 @@
 package dev.baton.core.peer;
 
+import dev.baton.core.flow.Credit;
+import dev.baton.core.flow.Returns;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
@@ -27,7 +29,13 @@ public final class Link {
   public long changedAtMs;
 
   final HeartbeatTimer heartbeatTimer = new HeartbeatTimer();
-  public final Throttle throttle = new Throttle();
+
+  /** For what this node feeds the peer. Most links never need it. */
+  @Nullable Credit credit;
+
+  /** For what the peer's present run has fed this node. */
+  Returns returns = new Returns();
+
   final SendPace pace = new SendPace();
   public final LinkDelay delay = new LinkDelay();
   final PeerClock clock = new PeerClock();
@@ -99,6 +107,7 @@ public final class Link {
     receivedSequence = received;
     peerResets = 0;
     outbox.clear();
+    returns = new Returns();
     pace.onPeerRestarted();
   }
 }

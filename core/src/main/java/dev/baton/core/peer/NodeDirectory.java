@@ -56,7 +56,6 @@ public final class NodeDirectory {
   private final Starvation starvation;
   private final ReactionBudget budget;
   private final AverageHeadroom averageHeadroom = new AverageHeadroom(this);
-  private final Throttle neverOn = new Throttle();
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
   private WriterPool outboxBuffers = new WriterPool(0);
   private final Set<String> retiredClusters = new HashSet<>();
@@ -187,11 +186,6 @@ public final class NodeDirectory {
 
   public ReactionBudget budget() {
     return budget;
-  }
-
-  public Throttle throttle(int node) {
-    Link link = links.get(node);
-    return link == null ? neverOn : link.throttle;
   }
 
   /** The nodes that keep, or are about to keep, a partition together with this one. */

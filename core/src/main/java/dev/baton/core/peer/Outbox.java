@@ -107,6 +107,11 @@ final class Outbox {
     return waitingLiveBytes() >= PACKET_FILLING_BYTES || isBulkReady();
   }
 
+  /** Whether the next envelope leaves no live message behind. */
+  boolean fitsInNextEnvelope() {
+    return live.isEmpty() || (live.size() == 1 && isLiveReady());
+  }
+
   /** Whether something waits, and there is room for it. */
   boolean isReady() {
     return isLiveReady() || isBulkReady();

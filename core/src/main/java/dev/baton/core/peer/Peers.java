@@ -7,6 +7,8 @@ import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.MessageReader;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.ReplicaMessage;
+import dev.baton.core.flow.Credit;
+import dev.baton.core.flow.Intake;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Envelope;
@@ -76,6 +78,8 @@ public final class Peers {
   private final BusyLinks busyLinks = new BusyLinks();
   private final LoopLoad loopLoad = new LoopLoad();
   private final Stripes stripes;
+  private final Intake intake;
+  private final LinkCredits credits;
   private final MessageSorter sorter;
   private final PerStripe<StagedMessages> staged;
   private final Reassembler.Parser piecesParser;
@@ -96,6 +100,7 @@ public final class Peers {
       Network network,
       Scheduler scheduler,
       Stripes stripes,
+      Intake intake,
       Listener listener) {
     this.self = directory.self();
     this.directory = directory;
@@ -104,6 +109,8 @@ public final class Peers {
     this.scheduler = scheduler;
     this.listener = listener;
     this.stripes = stripes;
+    this.intake = intake;
+    this.credits = new LinkCredits(directory, scheduler, intake, this::flushAtPace);
     this.staged =
         new PerStripe<>(stripes, StagedMessages::new, sent -> sent.drain(this::sendStaged));
     var reader = new MessageReader(listener);
@@ -188,6 +195,15 @@ public final class Peers {
     // Each of the other stripes may have staged as much as this one.
     long comingBytes = stripes.isForked() ? (long) staged.get().bytes() * stripes.count() : 0;
     return link != null && link.outbox.isBackedUp(comingBytes);
+  }
+
+  /** What this node may still feed that one. */
+  public Credit credit(int node) {
+    return credits.with(node);
+  }
+
+  public Intake intake() {
+    return intake;
   }
 
   /** Sends news that needs no answer. Unless it is urgent, it leaves a resting link to rest. */
@@ -292,6 +308,7 @@ public final class Peers {
     link.outbox.confirm(envelope.getConfirmsSequence());
     publishLoadIfOverdue();
     deliver(link, encoded);
+    credits.onDelivered(link, envelope);
     if (link.unconfirmedBytes >= scheduler.scale().ofTraffic(Outbox.MAX_ENVELOPE_BYTES)) {
       flushSoon(link);
     } else if (link.outbox.isReady()) {
@@ -402,6 +419,7 @@ public final class Peers {
     if (lost || resetByPeer) {
       link.pieces.clear();
       link.outbox.dropBulk();
+      credits.onReset(link);
       if (!up) {
         link.outbox.clear();
       } else if (link.wantsIntroductions) {
@@ -566,6 +584,7 @@ public final class Peers {
             .setWantsIntroductions(introductions.areWantedFrom(link));
     link.pace.onSending(envelope, scheduler.nowMs(), busyLinks);
     link.delay.onSending(link.sentSequence, scheduler.nowMs());
+    credits.onSending(link, envelope);
     link.heartbeatTimer.sending(envelope, link.isHeard() && !link.up ? 0 : restBeats(link));
     return link.up ? envelope : envelope.setHello(directory.selfInfo());
   }

@@ -1,5 +1,8 @@
 package dev.baton.core.service;
 
+import dev.baton.core.flow.Credit;
+import dev.baton.core.flow.Intake;
+import dev.baton.core.flow.Rank;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Quorum;
@@ -14,7 +17,8 @@ import java.util.SequencedSet;
 /**
  * Bounds the bytes that a node's leaders have on their way to a commit, by its heap and by the
  * members' disks. Each byte is held several times over in both. What does not fit waits: partitions
- * take turns, and each keeps its order.
+ * take turns, and each keeps its order. So they do for the {@link Credit} that the node gives its
+ * own leaders.
  */
 final class WriteBudget {
   /** So that a quiet partition never waits behind the busy ones. */
@@ -39,10 +43,13 @@ final class WriteBudget {
   /** Those that hold more than {@link #SMALL_BYTES}. */
   private final StripedCount busyAccounts;
 
+  private final Intake intake;
   private boolean turnsDue;
+  private boolean awaitsCredit;
 
   WriteBudget(Host host, long limitBytes) {
     this.host = host;
+    this.intake = host.peers().intake();
     this.limitBytes = limitBytes;
     usedBytes = new StripedCount(host.stripes());
     waitingBytes = new StripedCount(host.stripes());
@@ -56,15 +63,29 @@ final class WriteBudget {
   }
 
   private void giveTurnsSoon() {
-    if (!turnsDue && !turns.isEmpty()) {
+    if (!turnsDue && !awaitsCredit && !turns.isEmpty()) {
       turnsDue = true;
       host.scheduler().soon(this::giveTurns);
     }
   }
 
+  private boolean hasCredit() {
+    return intake.own().room(Rank.LIVE) > 0;
+  }
+
+  private void onCredit() {
+    awaitsCredit = false;
+    giveTurns();
+  }
+
   private void giveTurns() {
     turnsDue = false;
-    while (!turns.isEmpty()) {
+    while (!turns.isEmpty() && !awaitsCredit) {
+      if (!hasCredit()) {
+        awaitsCredit = true;
+        intake.own().whenRoom(Rank.LIVE, this::onCredit);
+        return;
+      }
       Account next = turns.getFirst();
       long waitMs = next.waiters.getFirst().first().leftMs();
       if (waitMs > 0) {
@@ -109,6 +130,7 @@ final class WriteBudget {
         abandoned.run();
       } else if (waiters.isEmpty()
           && first.leftMs() <= 0
+          && hasCredit()
           && (small || (turns.isEmpty() && hasShareFor(bytes) && fits(bytes)))) {
         start.run();
       } else {
@@ -128,6 +150,11 @@ final class WriteBudget {
     }
 
     void take(long bytes) {
+      intake.spendOwn(bytes);
+      hold(bytes);
+    }
+
+    private void hold(long bytes) {
       if (!closed) {
         boolean wasBusy = bytesHeld > SMALL_BYTES;
         bytesHeld += bytes;
@@ -137,7 +164,7 @@ final class WriteBudget {
     }
 
     void giveBack(long bytes) {
-      take(-bytes);
+      hold(-bytes);
       reviewTurns();
     }
 
@@ -186,7 +213,7 @@ final class WriteBudget {
     }
 
     private void close() {
-      take(-bytesHeld);
+      hold(-bytesHeld);
       closed = true;
       turns.remove(this);
       while (!waiters.isEmpty()) {

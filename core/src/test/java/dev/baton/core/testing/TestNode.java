@@ -3,6 +3,7 @@ package dev.baton.core.testing;
 import dev.baton.core.call.Calls;
 import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.flow.Intake;
 import dev.baton.core.leg.Host;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
@@ -40,8 +41,9 @@ public final class TestNode implements Peers.Listener {
     var directory = new NodeDirectory(self, info, scheduler, observer);
     directory.setNodeState(NodeState.newBuilder().setStage(NodeState.Stage.SERVING));
     var stripes = new Stripes(threads, scheduler);
-    var peers = new Peers(directory, seeds, network, scheduler, stripes, this);
     journal = new MemoryJournal(scheduler, new ArrayList<>());
+    var intake = new Intake(scheduler, stripes, journal);
+    var peers = new Peers(directory, seeds, network, scheduler, stripes, intake, this);
     host =
         new Host(
             scheduler,

@@ -189,9 +189,9 @@ public final class Mirror implements RealmView {
     return subscriber.isStarved();
   }
 
-  /** See {@link Broker#backlog}. */
-  public double backlog() {
-    return subscriber.backlog();
+  /** See {@link Broker#isOutOfCredit}. */
+  public boolean isOutOfCredit() {
+    return subscriber.isOutOfCredit();
   }
 
   /** The one listener hears as soon as the node is cut off. */

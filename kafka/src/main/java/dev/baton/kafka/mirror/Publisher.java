@@ -88,8 +88,8 @@ public final class Publisher implements AutoCloseable {
     }
 
     /** For the client loop. */
-    double backlog() {
-      return backlog;
+    boolean isOutOfCredit() {
+      return outOfCredit;
     }
 
     void setDependentClients(int connections) {
@@ -133,7 +133,7 @@ public final class Publisher implements AutoCloseable {
   private boolean due;
   private volatile long published;
   private volatile boolean starved;
-  private volatile double backlog;
+  private volatile boolean outOfCredit;
 
   public Publisher(Broker broker, Executor protocolLoop, ReadRoom readRoom) {
     this.readRoom = readRoom;
@@ -216,7 +216,7 @@ public final class Publisher implements AutoCloseable {
   /** Publishes at once, as a starved loop's turn can last for seconds. */
   private void look() {
     starved = broker.isStarved();
-    backlog = broker.backlog();
+    outOfCredit = broker.isOutOfCredit();
     long nowMs = broker.scheduler().nowMs();
     Set<Integer> silent = suspectedAtMs.keySet().stream().filter(broker::isSilent).collect(toSet());
     suspectedAtMs

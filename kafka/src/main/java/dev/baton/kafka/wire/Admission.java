@@ -1,9 +1,11 @@
 package dev.baton.kafka.wire;
 
 import dev.baton.core.port.Scale;
+import dev.baton.core.port.Scheduler;
 import dev.baton.kafka.memory.Limits;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * TurnQueue}, and the kinds that wait get equal work. So neither a flood of records nor a stalled
  * disk holds up a heartbeat or Metadata, and no flood holds up a commit.
  *
- * <p>Writes and commits also wait while the stores are behind ({@link WritePace}). Nothing is
- * refused or closed.
+ * <p>While the node is out of credit, far fewer writes may be unanswered, so they wait here, in a
+ * fair order. Nothing is refused or closed.
  *
  * <p>Work is counted in small requests. See {@link #workOf}.
  */
@@ -97,19 +99,23 @@ final class Admission {
    */
   private static final int PROMPT_MS = 1_000;
 
+  /** What is left keeps the port its share beside the writes that other nodes forward. */
+  private static final int CUT_WITHOUT_CREDIT = 16;
+
+  private static final long REVIEW_MS = 10;
+
   private final Executor afterProtocol;
   private final Executor loop;
   private final int maxQueuedWork;
   private final int maxWritingWork;
   private final int receiptWork;
-  private final WritePace pace;
-  private final Runnable onPaceAllows = this::giveTurnsSoon;
+  private final BooleanSupplier outOfCredit;
   private final Runnable onReceipt = this::onReceipt;
   private final Lane others = new Lane(0);
   private final Lane commits = new Lane(1);
   private final Lane writes = new Lane(2);
   private final Lane[] lanes = {others, commits, writes};
-  private final LongSupplier nowMs;
+  private final Scheduler scheduler;
   private final AtomicLong longestWaitMs = new AtomicLong();
   private final AtomicLong deferrals = new AtomicLong();
 
@@ -118,6 +124,7 @@ final class Admission {
 
   private long workSinceReceiptAsked;
   private boolean turnsDue;
+  private boolean reviewDue;
   private TurnQueue.@Nullable Place turn;
   private Lane turnLane = others;
   private int turnWorkLeft;
@@ -132,11 +139,11 @@ final class Admission {
       Executor afterProtocol,
       int maxQueuedWork,
       int maxWritingWork,
-      WritePace pace,
-      LongSupplier nowMs,
-      Scale scale) {
-    this.nowMs = nowMs;
-    this.pace = pace;
+      BooleanSupplier outOfCredit,
+      Scheduler scheduler) {
+    Scale scale = scheduler.scale();
+    this.scheduler = scheduler;
+    this.outOfCredit = outOfCredit;
     this.loop = loop;
     this.afterProtocol = afterProtocol;
     this.maxQueuedWork = scale.ofTraffic(maxQueuedWork);
@@ -182,7 +189,7 @@ final class Admission {
     }
     if (!flow.queued) {
       flow.queued = true;
-      flow.queuedAtMs = nowMs.getAsLong();
+      flow.queuedAtMs = scheduler.nowMs();
       deferrals.incrementAndGet();
       if (lane.queue.isEmpty()) {
         lane.servedWork = Math.max(lane.servedWork, turnLane.servedWork);
@@ -201,7 +208,6 @@ final class Admission {
     queuedWork += work;
     if (kind != Kind.OTHER) {
       laneOf(kind).unansweredWork += work;
-      pace.spend(work);
     }
     workSinceReceiptAsked += work;
     while (workSinceReceiptAsked >= receiptWork) {
@@ -237,7 +243,23 @@ final class Admission {
   }
 
   private boolean hasRoom(Lane lane) {
-    return lane == others || (lane.unansweredWork < maxWritingWork && pace.allows(onPaceAllows));
+    if (lane == others || lane.unansweredWork < maxWritingWork / CUT_WITHOUT_CREDIT) {
+      return true;
+    }
+    if (!outOfCredit.getAsBoolean()) {
+      return lane.unansweredWork < maxWritingWork;
+    }
+    // The unanswered ones may be waiting for another node, and so bring no answer to wake this one.
+    if (!reviewDue) {
+      reviewDue = true;
+      scheduler.after(REVIEW_MS, this::review);
+    }
+    return false;
+  }
+
+  private void review() {
+    reviewDue = false;
+    giveTurnsSoon();
   }
 
   private void onReceipt() {
@@ -255,7 +277,7 @@ final class Admission {
       TurnQueue.Place next = lane.queue.take();
       next.flow.queued = false;
       if (lane == writes) {
-        longestWaitMs.accumulateAndGet(nowMs.getAsLong() - next.flow.queuedAtMs, Math::max);
+        longestWaitMs.accumulateAndGet(scheduler.nowMs() - next.flow.queuedAtMs, Math::max);
       }
       turn = next;
       turnLane = lane;

@@ -53,9 +53,8 @@ record ClientLoop(
             task -> toHandlers.execute(() -> mirror.afterRoundTrip(task)),
             maxQueuedWork,
             Limits.WRITING_WORK / shares,
-            new WritePace(mirror.scheduler(), mirror::backlog, shares),
-            mirror.scheduler()::nowMs,
-            mirror.scheduler().scale());
+            mirror::isOutOfCredit,
+            mirror.scheduler());
     return new ClientLoop(
         loop,
         random,

@@ -2,7 +2,6 @@ package dev.baton.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.port.Scale;
 import dev.baton.core.port.Scheduler;
 import dev.baton.kafka.wire.Admission.Kind;
 import java.util.ArrayDeque;
@@ -26,16 +25,15 @@ class AdmissionTest {
   private final Queue<Runnable> protocolLoop = new ArrayDeque<>();
   private final List<Sender> crowd = new ArrayList<>();
   private final Clock clock = new Clock();
-  private double backlog;
+  private boolean outOfCredit;
   private final Admission admission =
       new Admission(
           clientLoop::add,
           task -> protocolLoop.add(() -> clientLoop.add(task)),
           QUEUED,
           WRITING,
-          new WritePace(clock, () -> backlog, 1),
-          clock::nowMs,
-          Scale.FULL);
+          () -> outOfCredit,
+          clock);
   private long quietMs = 1_000;
   private Kind crowdKind = Kind.OTHER;
   private int started;
@@ -256,29 +254,27 @@ class AdmissionTest {
     assertThat(admission.takeLongestWaitMs()).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 10, 30})
-  void writesSettleAtWhatTheStoreTakesBeforeItStopsThemAll(int storedPerMs) {
-    var writers = Stream.generate(() -> new Sender(Kind.PRODUCE, 1)).limit(50).toList();
+  @Test
+  void withoutCreditWritesWaitAtThePortAndGoOnWithNoAnswerToWakeThem() {
+    var writer = new Sender(Kind.PRODUCE, 1);
     var reader = new Sender(Kind.OTHER, 1);
-    double limit = 20_000;
-    long unstored = 0;
-    int answered = 0;
-    for (int ms = 1; ms <= 10_000; ms++) {
-      writers.forEach(each -> each.send(4));
+    outOfCredit = true;
+    writer.send(ENDLESS);
+    for (int i = 0; i < 100; i++) {
       reader.send(1);
       clock.tick();
       turn();
-      int written = writers.stream().mapToInt(each -> each.served).sum() - answered;
-      admission.answered(written, Kind.PRODUCE);
-      answered += written;
-      unstored = Math.max(unstored + written - storedPerMs, 0);
-      backlog = unstored / limit;
-      assertThat(backlog).isLessThan(1);
+    }
+    assertThat(writer.served).isBetween(WRITING / 16, WRITING / 16 + 5);
+    assertThat(reader.served).isEqualTo(100);
+
+    outOfCredit = false;
+    for (int i = 0; i < 100; i++) {
+      clock.tick();
+      turn();
     }
 
-    assertThat(answered).as("the store never ran dry").isGreaterThanOrEqualTo(10_000 * storedPerMs);
-    assertThat(reader.served).as("other requests pass").isGreaterThan(9_900);
+    assertThat(writer.served).isGreaterThanOrEqualTo(WRITING);
   }
 
   /** Meanwhile {@link #CROWD} light connections always wait, each with one request. */

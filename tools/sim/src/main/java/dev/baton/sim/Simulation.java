@@ -87,6 +87,10 @@ public final class Simulation {
           new ProducerLimits(
               crowding.between(2, 6), crowding.spread(4, 40), crowding.spread(50, 2_000)));
     }
+    var credit = new Dice(Long.reverseBytes(seed));
+    if (credit.chance(0.4)) {
+      realm.shrinkCredit(credit.spread(256, 1 << 20));
+    }
     shortages = new Dice(Long.reverse(seed));
     restores = crowding.chance(0.03);
     revives = crowding.chance(0.04);

@@ -81,7 +81,7 @@ final class Watch implements Witness {
       Incarnation process = node.process();
       if (process != null && (node.id() == clients.worstNode() || watched.contains(node.id()))) {
         List<Meter.Reading> own = center.metersOf(node).stream().map(readings::get).toList();
-        nodes.put(node.id(), new Second.NodeState(process.broker().backlog(), own));
+        nodes.put(node.id(), new Second.NodeState(process.intake().backlog(), own));
       }
     }
     List<Route> routes = latestRoutes();

@@ -11,6 +11,7 @@ import dev.baton.core.api.RealmStatus;
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.flow.Intake;
 import dev.baton.core.history.Scrubber;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
@@ -101,6 +102,7 @@ public final class Incarnation {
                 new Coordinators(),
                 new Reporter(),
                 newCleaner()));
+    node.intake().shrinkWindows(realm.creditDivisor());
   }
 
   private Cleaner newCleaner() {
@@ -237,6 +239,10 @@ public final class Incarnation {
 
   public MetricsSource metricsSource() {
     return node.metricsSource();
+  }
+
+  public Intake intake() {
+    return node.intake();
   }
 
   public Operator operator() {

@@ -48,6 +48,7 @@ public final class Realm {
   private boolean keepsRemovedNodes;
   private boolean speaksKafka;
   private @Nullable Hardware hardware;
+  private int creditDivisor = 1;
   private ProducerLimits producerLimits = ProducerLimits.forHeap(1 << 30);
   private long heapBytes = 1 << 30;
   private Consumer<Machine> preparation = _ -> {};
@@ -97,6 +98,15 @@ public final class Realm {
 
   double watchedShareOfForks() {
     return watchedShareOfForks;
+  }
+
+  int creditDivisor() {
+    return creditDivisor;
+  }
+
+  /** Makes windows of credit so many times smaller, on the nodes that start from now on. */
+  public void shrinkCredit(int times) {
+    creditDivisor = times;
   }
 
   public ProducerLimits producerLimits() {

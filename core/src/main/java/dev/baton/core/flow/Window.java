@@ -1,0 +1,95 @@
+package dev.baton.core.flow;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * How many bytes of one {@link Rank} may be unreturned at one node, and who waits for room.
+ *
+ * <p>In each round trip it becomes what that node returns in the rank's time, plus the floor, as in
+ * FAST TCP. So it fills a long link, and the feeders of a full node get shares that are as their
+ * floors.
+ */
+final class Window {
+  /** What a feeder that is not using its window may send at once. */
+  static final int BURST_BYTES = 1 << 20;
+
+  static final int MAX_BYTES = 16 << 20;
+
+  private static final double MAX_GROWTH = 2;
+
+  final Rank rank;
+  private final Queue<Runnable> waiters = new ArrayDeque<>(0);
+  private long unreturned;
+  private double size;
+  private boolean serving;
+
+  // Of what is being returned: its bytes, and those that would have come back in the rank's time.
+  private long returning;
+  private double worth;
+
+  Window(Rank rank, long size) {
+    this.rank = rank;
+    this.size = (double) size;
+  }
+
+  /** Those who wait come first. While credit is overdue, only the floor is left. */
+  long room(boolean isOverdue, long floor, long overdraft) {
+    long limit = overdraft + (isOverdue ? floor : (long) size);
+    return serving || waiters.isEmpty() ? Math.max(0, limit - unreturned) : 0;
+  }
+
+  boolean isUnused() {
+    return unreturned == 0;
+  }
+
+  boolean isHalfUsed() {
+    return 2 * unreturned >= size;
+  }
+
+  boolean hasWaiters() {
+    return !waiters.isEmpty();
+  }
+
+  void spend(long bytes) {
+    unreturned += bytes;
+  }
+
+  void await(Runnable action) {
+    waiters.add(action);
+  }
+
+  /** Counts bytes that came back after this part of the rank's time. {@link #resize} follows. */
+  void onReturned(long bytes, double partOfTime) {
+    returning += bytes;
+    worth += bytes / Math.max(partOfTime, 1 / MAX_GROWTH);
+  }
+
+  void resize(long floor, long burst, long most) {
+    if (returning == 0) {
+      return;
+    }
+    double used = worth < returning ? Math.min(size, (double) unreturned) : size;
+    double part = Math.min(1, returning / used);
+    double change = worth < returning ? part * used * (worth / returning - 1) : worth - returning;
+    double next = used + change + part * floor;
+    long limit = Math.min(most, Math.max(burst, 2 * unreturned));
+    size = Math.max((double) floor, Math.min(next, (double) limit));
+    unreturned -= returning;
+    returning = 0;
+    worth = 0;
+  }
+
+  void forgive() {
+    unreturned = 0;
+  }
+
+  /** Gives each waiter at most one turn. One that wants more goes to the back. */
+  void serve(Credit credit) {
+    serving = true;
+    for (int left = waiters.size(); left > 0 && credit.room(rank) > 0; left--) {
+      waiters.remove().run();
+    }
+    serving = false;
+  }
+}
