@@ -50,6 +50,9 @@ public final class Placer {
   /** A node with so many more seats than a chosen one is as good, which leaves a choice. */
   private static final int SPARE_SEATS = 2;
 
+  /** The same for leads. With none, the choice falls into a cycle that leaves a node two heirs. */
+  private static final int SPARE_LEADS = 1;
+
   /** A stranger gets a seat once the neighbours have this many more, and this part of the mean. */
   private static final int STRANGERS_SEATS = 4;
 
@@ -343,8 +346,13 @@ public final class Placer {
     return choice.ids;
   }
 
-  /** Puts first the node that leads least, and counts the partition on all of them. */
+  /**
+   * Puts first a node that leads about the least, and counts the partition on all of them. Of such
+   * nodes it takes the one that the others follow least, so that each has many heirs.
+   */
   public Seats seat(List<Integer> chosen) {
+    int evenUpTo =
+        chosen.stream().mapToInt(this::leads).min().orElse(0) + SPARE_LEADS * loads.step();
     return seat(
         chosen,
         Collections.min(
@@ -355,6 +363,8 @@ public final class Placer {
                 .thenComparing(directory::isDraining)
                 .thenComparing(node -> HealthGate.isDiskLow(directory, node))
                 .thenComparing(node -> spared.contains((int) node))
+                .thenComparingInt(node -> Math.max(leads(node), evenUpTo))
+                .thenComparingLong(node -> ring.followedBy(chosen, node))
                 .thenComparingInt(this::leads)));
   }
 
@@ -487,6 +497,7 @@ public final class Placer {
   private void count(Collection<Integer> members, int leader, int change, int weight) {
     loads.count(members, change);
     ring.count(members, Integer.signum(change));
+    ring.countLead(members, leader, Integer.signum(change));
     leads.addAndGet(leader, change * weight);
   }
 

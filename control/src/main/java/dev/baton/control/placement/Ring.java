@@ -17,17 +17,23 @@ import org.agrona.collections.Long2LongCounterMap;
  * is, and one send carries many partitions.
  */
 final class Ring {
-  /** Where zones differ in size, the next node of another zone may be this far away. */
-  private static final int REACH_IF_UNEVEN = 4;
+  /**
+   * With eight peers, each inherits about an eighth of a dead node's leads. Further ones would gain
+   * little, and each costs packets. See journal/heirs-and-drains.md.
+   */
+  private static final int PEERS_ON_EACH_SIDE = 4;
 
-  private final boolean isEven;
+  private final int zones;
   private final Int2IntHashMap places = new Int2IntHashMap(-1);
 
   /** How many partitions each two nodes share. */
   private final Long2LongCounterMap shared = new Long2LongCounterMap(0);
 
+  /** How many of a leader's partitions each other node follows. */
+  private final Long2LongCounterMap followed = new Long2LongCounterMap(0);
+
   Ring(List<NodeInfo> nodes, Spread spread) {
-    isEven = spread.areZonesEven();
+    zones = spread.zones();
     var seenInZone = new HashMap<String, Integer>();
     var placeInZone = new HashMap<NodeInfo, Integer>();
     nodes.forEach(node -> placeInZone.put(node, seenInZone.merge(node.getZone(), 1, Integer::sum)));
@@ -37,13 +43,11 @@ final class Ring {
     nodes.stream().sorted(aroundRing).forEach(node -> places.put(node.getId(), places.size()));
   }
 
-  /**
-   * Whether the node is a neighbour of all the others, for a leg with so many members. Neighbours
-   * in a row give a node the fewest peers that can share its work: four, with three replicas. Each
-   * further peer would cost it a send in every turn of its loop.
-   */
+  /** Whether the node is a neighbour of all the others, for a leg with so many members. */
   boolean isNear(int[] others, int node, int members) {
-    int reach = Math.max(members - 1, isEven ? 0 : REACH_IF_UNEVEN);
+    // Where each member has a zone to itself, the nodes of its own zone take up places in between.
+    int ofOwnZone = zones >= members && zones > 1 ? (PEERS_ON_EACH_SIDE - 1) / (zones - 1) : 0;
+    int reach = Math.max(members - 1, PEERS_ON_EACH_SIDE + ofOwnZone);
     int place = places.get(node);
     for (int other : others) {
       int steps = Math.abs(places.get(other) - place);
@@ -77,6 +81,23 @@ final class Ring {
         if (node < other) {
           shared.addAndGet(pair(node, other), change);
         }
+      }
+    }
+  }
+
+  /** How many of the leader's partitions these nodes follow, of which they would inherit half. */
+  long followedBy(List<Integer> nodes, int leader) {
+    long sum = 0;
+    for (int node : nodes) {
+      sum += followed.get(Hashing.compoundKey(leader, node));
+    }
+    return sum;
+  }
+
+  void countLead(Collection<Integer> members, int leader, int change) {
+    for (int node : members) {
+      if (node != leader) {
+        followed.addAndGet(Hashing.compoundKey(leader, node), change);
       }
     }
   }

@@ -28,6 +28,10 @@ final class Spread {
     this.evenZones = Set.copyOf(zoneSizes.values()).size() == 1;
   }
 
+  int zones() {
+    return zoneSizes.size();
+  }
+
   int zoneSize(String zone) {
     return zoneSizes.getOrDefault(zone, 0);
   }

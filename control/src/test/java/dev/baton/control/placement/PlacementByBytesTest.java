@@ -36,7 +36,7 @@ class PlacementByBytesTest {
   private final Map<PartitionId, Route> routes = new TreeMap<>();
 
   @ParameterizedTest
-  @CsvSource({"1, 0, 5", "2, 0, 5", "3, 0, 5", "1, 2, 6", "2, 2, 6"})
+  @CsvSource({"1, 0, 9", "2, 0, 9", "3, 0, 9", "1, 2, 10", "2, 2, 10"})
   void disksStayEvenThroughAMoveAndALostNode(long seed, int extraTerabytes, int meanPeers) {
     Host host =
         IntStream.rangeClosed(1, NODES)

@@ -20,6 +20,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacerTest {
   private final TestRealm realm = new TestRealm();
@@ -89,24 +91,29 @@ class PlacerTest {
     assertThat(shared.values()).allMatch(count -> Math.abs(count - 30) <= 2);
   }
 
-  @Test
-  void inALargeClusterEachNodeHasFourPeersAndSharesNoMoreThanTwoThirdsWithAny() {
-    Placer placer = placer(realm, IntStream.range(0, 30).mapToObj(node -> node % 3).toList());
+  /** Either follower is as likely to inherit a lead, so a peer gains half of what it follows. */
+  @ParameterizedTest
+  @CsvSource({"12, 3", "30, 3", "20, 1", "20, 4"})
+  void inALargeClusterEachNodeHasEightPeersAndNoneWouldInheritMuchOverAnEighth(
+      int size, int zones) {
+    Placer placer = placer(realm, IntStream.range(0, size).mapToObj(it -> it % zones).toList());
+    placer.dealEvenly();
 
     List<List<Integer>> legs =
-        IntStream.range(0, 3_000)
+        IntStream.range(0, 400 * size)
             .mapToObj(_ -> Routes.nodes(requireNonNull(placer.firstLeg(3, Samples::member))))
             .toList();
 
-    for (int node : IntStream.rangeClosed(1, 30).toArray()) {
-      var shared =
+    for (int node : IntStream.rangeClosed(1, size).toArray()) {
+      assertThat(legs.stream().filter(it -> it.contains(node)).flatMap(List::stream).distinct())
+          .hasSize(1 + 8);
+      var followed =
           legs.stream()
-              .filter(nodes -> nodes.contains(node))
-              .flatMap(List::stream)
-              .filter(peer -> peer != node)
+              .filter(nodes -> nodes.getFirst() == node)
+              .flatMap(nodes -> nodes.stream().skip(1))
               .collect(groupingBy(peer -> peer, counting()));
-      assertThat(shared.values()).hasSize(4).allMatch(count -> count <= 205);
-      assertThat(placer.leads(node)).isBetween(98, 102);
+      assertThat(followed.values()).allMatch(count -> count / 2.0 <= 0.15 * 400);
+      assertThat(legs.stream().filter(it -> it.getFirst() == node)).hasSizeBetween(398, 402);
     }
   }
 

@@ -20,7 +20,7 @@ final class LoadOptions {
   private static final DiskSpace DISK = new DiskSpace(0, 100L << 30);
   private static final int CHECKPOINT_BYTES = 128 << 20;
   private static final int PRODUCERS_ON_A_HOST = 400;
-  private static final int ZONES = 3;
+  static final int ZONES = 3;
   private static final int AMPLE_CORES = 16;
 
   @Option(names = "--seed", paramLabel = "N", description = "The same seed gives the same run.")

@@ -193,7 +193,11 @@ final class Verdicts {
         before.keySet().stream()
             .max(Comparator.comparingDouble(it -> gain(it, before, after)))
             .orElseThrow();
-    double most = SLACK_FOR_HEIRS / Math.min(HEIRS, options.oldNodes - 1);
+    // A node shares partitions only with other zones. A hash picks each heir from two followers,
+    // which among so few leads is worth two standard deviations.
+    int heirs =
+        Math.min(HEIRS, options.oldNodes - Math.ceilDiv(options.oldNodes, LoadOptions.ZONES));
+    double most = SLACK_FOR_HEIRS / heirs + Math.sqrt(2.0 / heirs / before.getOrDefault(heir, 1L));
     double gain = gain(heir, before, after);
     return verdict(
         gain <= most,

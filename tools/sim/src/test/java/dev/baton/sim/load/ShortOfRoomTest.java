@@ -32,7 +32,7 @@ class ShortOfRoomTest {
   private static final String NARROW_LINK =
       "narrow-link --link 10 --rate 330 --history 20 --seconds 12 --move-limit 40";
   private static final String KILL =
-      "away --ample --old 9 --new 0 --partitions 3600 --rate 5000 --history 0 --warm-up 5 --seconds 7";
+      "away --ample --old 12 --new 0 --partitions 4800 --rate 5000 --history 0 --warm-up 5 --seconds 7";
 
   private static final Map<String, Verdicts> RUNS = new ConcurrentHashMap<>();
 
@@ -75,9 +75,6 @@ class ShortOfRoomTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node shares its partitions with only four others",
-      withExceptions = AssertionError.class)
   void aFailureSpreads() {
     assertHoldsForAFewSeeds(Property.FAILURE_SPREADS, KILL);
   }
