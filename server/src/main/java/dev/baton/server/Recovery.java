@@ -1,6 +1,7 @@
 package dev.baton.server;
 
 import dev.baton.control.node.Node;
+import dev.baton.core.leg.LinkResets;
 import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.port.Cleaner;
 import dev.baton.core.port.Network;
@@ -65,6 +66,7 @@ record Recovery(
                 Math.min(config.checkpointBytes(), storage.maxCheckpointBytes()),
                 config.scrubPeriodHours(),
                 RelaySettings.DEFAULT,
+                LinkResets.REPLICAS_PER_TURN,
                 ProducerLimits.forHeap(Runtime.getRuntime().maxMemory()),
                 Runtime.getRuntime().maxMemory()),
             new Node.Ports(

@@ -30,6 +30,8 @@ public record CensusAnswer(Host host, Replicas replicas) {
 
   private void add(Replica replica, List<Integer> about, Holdings.Builder holdings) {
     boolean concerned = about.stream().anyMatch(node -> Routes.names(replica.route(), node));
+    // A verdict must not rest on a leader that has yet to hear of a lost link.
+    replica.takeResets();
     boolean leaderSpeaksForIt = replica.leadership() == null && replica.leader() != null;
     if (replica.isDropped()
         || (leaderSpeaksForIt && !concerned && !replica.id().equals(PartitionId.CATALOG))) {

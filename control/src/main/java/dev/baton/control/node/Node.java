@@ -121,6 +121,7 @@ public final class Node {
    * @param link peer addresses in a cluster whose realm this one joins, or none
    * @param checkpointBytes how much journal may build up before a checkpoint
    * @param scrubPeriodHours the time in which all stored history is to be read back once
+   * @param replicasPerTurn how many hear of a link's reset in one turn of the loop
    */
   public record Config(
       Member self,
@@ -130,6 +131,7 @@ public final class Node {
       long checkpointBytes,
       long scrubPeriodHours,
       RelaySettings relaySettings,
+      int replicasPerTurn,
       ProducerLimits producerLimits,
       long heapBytes) {}
 
@@ -218,7 +220,8 @@ public final class Node {
             peers,
             routes,
             config.heapBytes());
-    replicas = new Replicas(host, config.relaySettings(), new FromReplicas());
+    replicas =
+        new Replicas(host, config.relaySettings(), config.replicasPerTurn(), new FromReplicas());
     checkpointer = new Checkpointer(host, replicas, config.checkpointBytes());
     turnBack = new DiskRollback(scheduler, directory, peers, routes, ports.folder());
     lowDiskLeaders = new LowDiskLeaders(host, replicas);
@@ -544,6 +547,7 @@ public final class Node {
       earlyCopies.onLeading(replica, leadership);
       services.onLeading(replica, leadership);
       drainer.onLeading(replica, leadership);
+      leadership.whenEnded(() -> staleRoutes.onTermEnded(replica.id()));
     }
 
     @Override

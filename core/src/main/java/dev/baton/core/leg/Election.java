@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * goes down or the leader resigns.
  *
  * <pre>
- * following  --leader lost-->           waiting    for a turn, in rank order
+ * following  --leader lost-->           waiting    for a turn: in rank order, then in the {@link Window}
  * waiting    --turn, and a quorum up--> pre-vote   changes nothing, so it cannot disturb a leader
  * pre-vote   --quorum-->                vote       in the next term
  * vote       --quorum-->                leading
@@ -85,6 +85,9 @@ final class Election {
   private long retryMs = FIRST_RETRY_MS;
   private long abstainsUntilMs;
   private boolean hasStoodInstead;
+
+  /** Whether its turn among the members has come, and it waits for one in its node's window. */
+  private boolean awaitsWindow;
 
   Election(Replica replica) {
     this.replica = replica;
@@ -257,6 +260,9 @@ final class Election {
   void onReply(Member from, VoteReply reply) {
     Campaign answered = reply.getPreVote() ? campaign : candidacy;
     if (!reply.getGranted()) {
+      if (!awaitsWindow) {
+        replica.elections().leave(replica);
+      }
       learnTerm(reply.getTerm());
     } else if (answered != null
         && answered.term == reply.getTerm()
@@ -285,6 +291,7 @@ final class Election {
     }
     if (logOrder > 0 || rank(from.getNode()) < rank(host.node())) {
       campaign = null;
+      replica.elections().leave(replica);
       awaitTurn(patienceMs());
     }
     return true;
@@ -327,17 +334,20 @@ final class Election {
       long drainedMs = host.directory().isDraining(host.node()) ? DRAINED_TURN_MS : 0;
       long placeMs =
           isPrompt(host.node()) ? rank(host.node()) * RANK_DELAY_MS + drainedMs : SLOW_TURN_MS;
-      turn = host.scheduler().after(delayMs + jitterMs + placeMs, this::stand);
+      turn = host.scheduler().after(delayMs + jitterMs + placeMs, this::onTurn);
     }
   }
 
   /** A node's place among the members that are up. The slow ones come last. */
   private int rank(int node) {
-    return (int)
-        line().stream()
-            .takeWhile(member -> member != node || host.directory().isSlow(node))
-            .filter(this::isPrompt)
-            .count();
+    int rank = 0;
+    for (int member : line()) {
+      if (member == node && !host.directory().isSlow(node)) {
+        break;
+      }
+      rank += isPrompt(member) ? 1 : 0;
+    }
+    return rank;
   }
 
   private boolean isPrompt(int node) {
@@ -355,6 +365,21 @@ final class Election {
     line.sort(Comparator.comparing(node -> host.directory().headroom(node).connections() == 0));
     line.sort(Comparator.comparing(host.directory()::isDraining));
     return line;
+  }
+
+  private void onTurn() {
+    awaitsWindow = true;
+    standInTurn();
+  }
+
+  void standInTurn() {
+    if (awaitsWindow && (!replica.isQuorumUp() || replica.elections().admits(replica))) {
+      awaitsWindow = false;
+      stand();
+      if (campaign == null) {
+        replica.elections().leave(replica);
+      }
+    }
   }
 
   /** With too few members up it waits, at no cost, for a link to be reset. */
@@ -447,6 +472,7 @@ final class Election {
     cancelTurn();
     campaign = null;
     candidacy = null;
+    replica.elections().leave(replica);
     if (leader != null || newLeader != null) {
       leaderChangedAtMs = host.scheduler().nowMs();
     }
@@ -459,6 +485,10 @@ final class Election {
   }
 
   private void cancelTurn() {
+    if (awaitsWindow) {
+      awaitsWindow = false;
+      replica.elections().leave(replica);
+    }
     if (turn != null) {
       turn.cancel();
       turn = null;

@@ -59,6 +59,9 @@ final class Handoff {
   private long lapIndex;
   private int heir;
 
+  /** Whether the next leg only names the same members anew, which can wait its turn. */
+  private boolean isPaced;
+
   /** The named nodes that were out of reach when the wait for the others' word on them began. */
   private List<Integer> unreached = List.of();
 
@@ -120,8 +123,14 @@ final class Handoff {
     // The new leg stays unreleased, and so counts as degraded, until the member has filled its
     // hole.
     boolean hidesAHole = replica.feeds().hasLeftAHole() && !route.getUnreleased();
+    boolean wasPaced = isPaced;
+    isPaced = false;
     if (wanted == null && (hidesAHole || hasRestartedMember(route.getLeg()))) {
       wanted = renewalLedBy(host.node());
+      isPaced = wanted != null;
+    }
+    if (wasPaced && !isPaced) {
+      replica.renewals().leave(replica);
     }
     if (!Objects.equals(wanted, next)) {
       next = wanted;
@@ -165,7 +174,7 @@ final class Handoff {
   }
 
   Optional<Leg> nextLegIfReady() {
-    if (next == null || !isLapOver(next)) {
+    if (next == null || !isLapOver(next) || (isPaced && !replica.renewals().admits(replica))) {
       return Optional.empty();
     }
     // The bar drops with time, so that a slow link or disk delays a handoff but cannot prevent it.

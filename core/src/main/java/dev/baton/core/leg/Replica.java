@@ -40,6 +40,8 @@ public final class Replica {
   private static final long MAX_KEPT_BYTES_ON_NODE = 256 << 20;
   private static final long MIN_KEPT_BYTES_ON_NODE = 16 << 20;
 
+  private static final long USE_NOTED_MS = 1_000;
+
   private final Replicas replicas;
   private final Host host;
   @Hot private final PartitionId id;
@@ -64,12 +66,23 @@ public final class Replica {
   private boolean commitNoticeDue;
   private boolean dropped;
 
+  /** How many of the node's {@link LinkResets} it has taken. */
+  private long resetsTaken;
+
+  private long usedAtMs = Long.MIN_VALUE;
+
   // The prefetcher's. They are no object of their own, which would be one more to wait for.
   Object[] replicationSet = WorkingSets.NONE;
   Object[] stateSet = WorkingSets.NONE;
   BatchSink.@Nullable Appender appender;
   byte usesWithoutSets;
   boolean awaitsSweep;
+
+  /** See {@link Replicas#takeChanged}. */
+  boolean isListedAsChanged;
+
+  /** The route by which {@link Neighbours} has counted this replica. */
+  @Nullable Route countedRoute;
 
   Replica(Replicas replicas, Snapshot snapshot) {
     this.replicas = replicas;
@@ -81,6 +94,7 @@ public final class Replica {
     this.follower = new Follower(this);
     this.election = new Election(this);
     this.sealNotices = new SealNotices(this);
+    this.resetsTaken = replicas.resets().count();
   }
 
   public PartitionId id() {
@@ -169,6 +183,24 @@ public final class Replica {
     host.peers().send(to, address(message));
   }
 
+  /** Acts on the resets of links that it has yet to hear of. See {@link LinkResets}. */
+  public void takeResets() {
+    if (hasMissedResets() && !dropped) {
+      List<Integer> nodes = replicas.resets().since(resetsTaken);
+      resetsTaken = replicas.resets().count();
+      for (int node : nodes) {
+        if (concerns(node)) {
+          onReset(node);
+        }
+      }
+    }
+  }
+
+  /** When it last folded what clients had sent, to within {@link #USE_NOTED_MS}. */
+  long usedAtMs() {
+    return usedAtMs;
+  }
+
   /** Loads what a batch will use into the processor's cache. It changes no outcome. */
   public void prefetch() {
     prefetchReplication();
@@ -182,7 +214,8 @@ public final class Replica {
   /** Begins to act, after recovery or creation, or when the node is admitted. */
   void start() {
     host.routes().offer(route());
-    replicas.neighbours().reconsider();
+    replicas.neighbours().reconsider(this);
+    replicas.listAsChanged(this);
     sealNotices.restart();
     election.enterLeg();
     noteChange();
@@ -210,6 +243,9 @@ public final class Replica {
 
   void drop() {
     dropped = true;
+    replicas.resets().onDropped(this);
+    replicas.neighbours().reconsider(this);
+    replicas.listAsChanged(this);
     Prefetcher.forget(this);
     endTerm();
     election.stop();
@@ -240,6 +276,7 @@ public final class Replica {
   boolean takesForked(Member from, ReplicaMessage message) {
     prefetchReplication();
     return message.leg == persistent.legNumber()
+        && !hasMissedResets()
         && switch (message) {
           case AppendMessage append -> leadership == null && follower.takesForked(from, append);
           case AckMessage ack -> feeds.takesForked(from, ack);
@@ -247,6 +284,7 @@ public final class Replica {
   }
 
   void onAppend(Member from, AppendMessage append) {
+    takeResets();
     boolean onlyStores = watchers == null && follower.deferFold(from, append);
     follower.onAppend(from, append);
     if (!onlyStores) {
@@ -255,6 +293,7 @@ public final class Replica {
   }
 
   void onAck(Member from, AckMessage ack) {
+    takeResets();
     if (ack.term != 0 && ack.leg == persistent.legNumber() && mayTakePart()) {
       election.learnTerm(ack.term);
       if (leadership == null) {
@@ -277,6 +316,7 @@ public final class Replica {
   }
 
   void receive(Member from, PeerMessage message) {
+    takeResets();
     long leg = message.getLeg();
     long ownLeg = persistent.legNumber();
     if (message.hasFactsRequest()) {
@@ -304,7 +344,11 @@ public final class Replica {
         || follower.concerns(node);
   }
 
-  void onReset(int node) {
+  private boolean hasMissedResets() {
+    return resetsTaken != replicas.resets().count();
+  }
+
+  private void onReset(int node) {
     follower.onReset(node);
     feeds.forget(node);
     if (leadership != null && !isQuorumUp()) {
@@ -320,6 +364,7 @@ public final class Replica {
   void lead() {
     var term = new Leadership(this);
     leadership = term;
+    replicas.listAsChanged(this);
     follower.setCaughtUp(true);
     host.observer().leading(id, persistent.legNumber(), term.term());
     feeds.setTerm(term.term());
@@ -372,7 +417,7 @@ public final class Replica {
   void retarget() {
     host.stripes().checkNotForked();
     Prefetcher.forget(this);
-    replicas.neighbours().reconsider();
+    replicas.neighbours().reconsider(this);
     feeds.retarget(
         leadership == null
             ? ReplicationTargets.ofRelay(this, follower.shadows())
@@ -410,6 +455,7 @@ public final class Replica {
       host.stripes().onLoop(this::flush);
       return;
     }
+    takeResets();
     flushDue = false;
     if (leadership != null) {
       leadership.advance();
@@ -493,6 +539,14 @@ public final class Replica {
     return stripe.syncs();
   }
 
+  Window elections() {
+    return replicas.elections();
+  }
+
+  Window renewals() {
+    return replicas.renewals();
+  }
+
   LinkRoom linkRoom() {
     return replicas.linkRoom();
   }
@@ -540,6 +594,7 @@ public final class Replica {
   /** Whether a flush would do no more than commit, sync and send small batches and commits. */
   private boolean isSteady() {
     return !changed
+        && !hasMissedResets()
         && persistent.mayBeUsedForked()
         && (leadership == null || leadership.isSteady())
         && feeds.areSteady();
@@ -563,6 +618,7 @@ public final class Replica {
   }
 
   private void afterAdvancing(Route before) {
+    replicas.listAsChanged(this);
     Route route = route();
     if (Routes.isOtherVersion(route, before)) {
       // No later leader will speak for a deleted partition, so whoever learns of it does.
@@ -577,6 +633,9 @@ public final class Replica {
       host.routes().offer(route);
       retarget();
       noteChange();
+    } else if (host.scheduler().taskMs() >= usedAtMs + USE_NOTED_MS && !dropped) {
+      usedAtMs = host.scheduler().taskMs();
+      host.stripes().onLoop(() -> replicas.resets().onUsed(this));
     }
     announceProgress();
   }
@@ -596,6 +655,8 @@ public final class Replica {
     Leadership ending = leadership;
     if (ending != null) {
       leadership = null;
+      replicas.listAsChanged(this);
+      replicas.renewals().leave(this);
       feeds.setTerm(0);
       ending.end();
     }

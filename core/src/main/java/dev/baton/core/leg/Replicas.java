@@ -26,6 +26,7 @@ import dev.baton.core.state.PartitionState;
 import dev.baton.core.stripe.Stripe;
 import dev.baton.core.stripe.StripedCount;
 import dev.baton.core.stripe.StripedSink;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,17 +57,22 @@ public final class Replicas {
   private final Map<PartitionId, Adoption> adopting = new HashMap<>();
   private final Set<PartitionId> lingering = new HashSet<>();
   private final PartitionMap<Watchers> watchers = new PartitionMap<>();
+  private final List<Replica> changed = new ArrayList<>();
   private final BatchSink store;
   private final StripedCount entryBytes;
   private final ReplicaStripe unstriped;
   private final Map<Stripe, ReplicaStripe> stripes = new HashMap<>();
   private final LinkRoom linkRoom;
   private final Neighbours neighbours;
+  private final LinkResets resets;
+  private final Window elections;
+  private final Window renewals;
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
   private int loaded;
 
-  public Replicas(Host host, RelaySettings relaySettings, ReplicaListener listener) {
+  public Replicas(
+      Host host, RelaySettings relaySettings, int replicasPerTurn, ReplicaListener listener) {
     this.host = host;
     this.relaySettings = relaySettings;
     host.directory().fitHeap(host.heapBytes());
@@ -77,6 +83,9 @@ public final class Replicas {
     this.control = PartitionId.control(host.cluster());
     this.listener = listener;
     this.neighbours = new Neighbours(host, this);
+    this.resets = new LinkResets(host.scheduler(), replicasPerTurn);
+    this.elections = new Window(host.scheduler(), replica -> replica.election().standInTurn());
+    this.renewals = new Window(host.scheduler(), Replica::flushSoon);
     this.linkRoom = new LinkRoom(host);
 
     host.routes().onChange(this::dropSoonIfUnneeded);
@@ -88,6 +97,17 @@ public final class Replicas {
 
   public List<Replica> all() {
     return List.copyOf(replicas.values());
+  }
+
+  /**
+   * The partitions whose replicas have come, gone, folded entries, or begun or ceased to lead since
+   * the last call. There is only one caller.
+   */
+  public List<PartitionId> takeChanged() {
+    List<PartitionId> partitions = changed.stream().map(Replica::id).toList();
+    changed.forEach(replica -> replica.isListedAsChanged = false);
+    changed.clear();
+    return partitions;
   }
 
   /** For each partition that has left this node, the route by which it did. */
@@ -331,11 +351,7 @@ public final class Replicas {
   }
 
   public void onReset(int node) {
-    for (Replica replica : all()) {
-      if (replica.concerns(node)) {
-        replica.onReset(node);
-      }
-    }
+    resets.onReset(node, all());
   }
 
   /** The partitions that a checkpoint must cover. */
@@ -371,6 +387,25 @@ public final class Replicas {
     }
     ControlContent state = control();
     return state != null && isListening(partition) && leg >= state.floors().of(partition);
+  }
+
+  void listAsChanged(Replica replica) {
+    if (!replica.isListedAsChanged) {
+      replica.isListedAsChanged = true;
+      host.stripes().onLoop(() -> changed.add(replica));
+    }
+  }
+
+  LinkResets resets() {
+    return resets;
+  }
+
+  Window elections() {
+    return elections;
+  }
+
+  Window renewals() {
+    return renewals;
   }
 
   Neighbours neighbours() {
@@ -443,6 +478,7 @@ public final class Replicas {
     replicas.put(replica.id(), replica);
     replica.setWatchers(watchers.get(replica.id()));
     tombstones.remove(replica.id());
+    resets.onCreated(replica);
     return replica;
   }
 
@@ -513,7 +549,6 @@ public final class Replicas {
     replica.drop();
     removeRecords(replica.id());
     replica.report(Observer.Event.REPLICA_DROPPED);
-    neighbours.reconsider();
     listener.onDropped(replica.id());
   }
 }

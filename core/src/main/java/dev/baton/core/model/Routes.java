@@ -5,6 +5,7 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
 import dev.baton.core.proto.Upstream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -35,7 +36,9 @@ public final class Routes {
   }
 
   public static List<Integer> nodes(Leg leg) {
-    return leg.getMembersList().stream().map(Member::getNode).toList();
+    var nodes = new Integer[leg.getMembersCount()];
+    Arrays.setAll(nodes, i -> leg.getMembers(i).getNode());
+    return List.of(nodes);
   }
 
   /** What leading the partition costs, counted in light partitions. */

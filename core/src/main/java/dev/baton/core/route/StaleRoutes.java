@@ -13,6 +13,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.RouteRequest;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,7 +42,10 @@ public final class StaleRoutes {
   private final Scheduler scheduler;
   private final Predicate<PartitionId> leads;
 
-  /** The routes that name this node, and for how many checks in a row it has not led each. */
+  /** Of the routes that name this node as leader, those that it has been found to lead. */
+  private final Set<PartitionId> led = new HashSet<>();
+
+  /** The others, and for how many checks in a row it has not led each. */
   private final Map<PartitionId, Integer> missedChecks = new LinkedHashMap<>();
 
   private Iterator<Route> round = Collections.emptyIterator();
@@ -85,8 +89,15 @@ public final class StaleRoutes {
     }
   }
 
+  public void onTermEnded(PartitionId partition) {
+    if (led.remove(partition)) {
+      missedChecks.put(partition, 0);
+    }
+  }
+
   private void onChanged(Route route) {
     PartitionId partition = Routes.partition(route);
+    led.remove(partition);
     if (route.getLeader() == directory.self().getNode() && !route.getDeleted()) {
       missedChecks.put(partition, 0);
     } else {
@@ -98,7 +109,9 @@ public final class StaleRoutes {
     scheduler.after(CHECK_MS, this::check);
     checks++;
     missedChecks.keySet().removeIf(routes::isPurged);
-    missedChecks.replaceAll((partition, missed) -> leads.test(partition) ? 0 : missed + 1);
+    missedChecks.keySet().stream().filter(leads).forEach(led::add);
+    missedChecks.keySet().removeIf(led::contains);
+    missedChecks.replaceAll((_, missed) -> missed + 1);
     List<PartitionId> lost =
         missedChecks.entrySet().stream()
             .filter(it -> it.getValue() >= CHECKS_TO_BE_SURE)
@@ -109,7 +122,7 @@ public final class StaleRoutes {
     }
     List<NodeInfo> present =
         directory.nodes().stream().filter(node -> !isGoneForGood(node.getId())).toList();
-    boolean stranded = !missedChecks.containsValue(0) && !reachesSomeMajority(present);
+    boolean stranded = led.isEmpty() && !reachesSomeMajority(present);
     strandedChecks = stranded ? strandedChecks + 1 : 0;
     List<Integer> reached =
         present.stream()

@@ -4,7 +4,6 @@ import dev.baton.core.api.GroupShard;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
-import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -12,8 +11,8 @@ import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.service.StateSizes.Size;
 import dev.baton.core.state.CommitTable;
-import dev.baton.core.state.DataContent;
 import dev.baton.core.state.KeyedContent;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * two to spread, so a leader lets offsets grow by only a little in each.
  */
 public final class GroupBudget {
-  private static final long RECOUNT_MS = 1_000;
   private static final int GROWTH_PER_RECOUNT_ONE_IN = 16;
 
   /** A topic's name takes a few bytes in the log, and hundreds in a coordinator. */
@@ -39,7 +37,7 @@ public final class GroupBudget {
   private static final PromisedCommits NO_PROMISES = new PromisedCommits();
 
   private final Host host;
-  private final Replicas replicas;
+  private final StateSizes sizes;
   private final long commitLimit;
   private final long shardLimit;
   private final long coordinatorLimit;
@@ -52,15 +50,15 @@ public final class GroupBudget {
 
   private long grownBytes;
 
-  GroupBudget(Host host, Replicas replicas, long heapBytes) {
+  GroupBudget(Host host, StateSizes sizes, long heapBytes) {
     this.host = host;
-    this.replicas = replicas;
+    this.sizes = sizes;
     commitLimit = commitLimit(heapBytes);
     shardLimit = heapBytes / 16;
     coordinatorLimit = heapBytes / 8;
     loadLimit = heapBytes / 3;
     rows = new TransactionRowBudget(heapBytes);
-    host.scheduler().after(RECOUNT_MS, this::recount);
+    sizes.onRecount(this::onRecount);
   }
 
   public static long commitLimit(long heapBytes) {
@@ -165,31 +163,18 @@ public final class GroupBudget {
         < Shares.least(host, shard.route(), NodeState::getTransactionRowShare);
   }
 
-  private void recount() {
+  private void onRecount() {
     grownBytes = 0;
-    long commitBytes = 0;
-    long shardBytes = 0;
-    long idBytes = 0;
-    int tables = 0;
-    int shards = 0;
-    for (Replica replica : replicas.all()) {
-      if (replica.state().content() instanceof DataContent data) {
-        commitBytes += data.commits().heapBytes();
-        tables++;
-      } else if (replica.state().content() instanceof KeyedContent shard) {
-        shardBytes += shard.groupBytes();
-        idBytes += shard.transactionalIdBytes();
-        shards++;
-      }
-    }
+    long commitBytes = sizes.total(Size.COMMIT_BYTES);
     for (PromisedCommits promised : promises.values()) {
       promised.expire(host.scheduler().nowMs());
       commitBytes += promised.bytes();
     }
     promises.values().removeIf(promised -> promised.bytes() == 0);
-    long commitShare = share(commitBytes, commitLimit, tables);
-    long shardShare = share(shardBytes, shardLimit, shards);
-    long idShare = share(idBytes, shardLimit, shards);
+    long commitShare = share(commitBytes, commitLimit, sizes.total(Size.DATA_PARTITIONS));
+    long shardShare = share(sizes.total(Size.GROUP_BYTES), shardLimit, sizes.total(Size.SHARDS));
+    long idShare =
+        share(sizes.total(Size.TRANSACTIONAL_ID_BYTES), shardLimit, sizes.total(Size.SHARDS));
     NodeState nodeState = host.directory().nodeState();
     if (commitShare != nodeState.getCommitShare()
         || shardShare != nodeState.getShardShare()
@@ -203,10 +188,9 @@ public final class GroupBudget {
                   .setShardShare(shardShare)
                   .setTransactionRowShare(idShare));
     }
-    host.scheduler().after(RECOUNT_MS, this::recount);
   }
 
-  private static long share(long bytes, long limit, int replicas) {
+  private static long share(long bytes, long limit, long replicas) {
     if (bytes < limit) {
       return 0;
     }

@@ -105,11 +105,12 @@ public final class LeaderServices {
       long heapBytes) {
     this.host = host;
     this.reader = reader;
-    this.scheduleBudget = new ScheduleBudget(host, replicas);
+    var sizes = new StateSizes(host, replicas);
+    this.scheduleBudget = new ScheduleBudget(host, sizes);
     this.writes = new WriteBudget(host, Math.clamp(heapBytes / 16, 4 << 20, 256 << 20));
     this.deliveries = new WriteBudget(host, Math.clamp(heapBytes / 32, 4 << 20, 128 << 20));
-    this.producerBudget = new ProducerBudget(host, replicas, producerLimits);
-    this.groupBudget = new GroupBudget(host, replicas, heapBytes);
+    this.producerBudget = new ProducerBudget(host, sizes, producerLimits);
+    this.groupBudget = new GroupBudget(host, sizes, heapBytes);
     this.lookupBudget = new LookupBudget(heapBytes / 128);
     this.realmClock = new RealmClock(host, catalog, folder);
     this.retentionChecks = new RetentionChecks(host, catalog);

@@ -1,11 +1,9 @@
 package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.leg.Replica;
-import dev.baton.core.leg.Replicas;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
-import dev.baton.core.state.DataContent;
+import dev.baton.core.service.StateSizes.Size;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,22 +16,23 @@ import java.util.Set;
  * One crowded topic then shuts no other out, and a node stays within about twice its limit.
  */
 final class ProducerBudget {
-  private static final long RECOUNT_MS = 1_000;
-
   private final Host host;
-  private final Replicas replicas;
+  private final StateSizes sizes;
   private final ProducerLimits limits;
   private final OutOfOrderBatches.Room gaps;
   private final TransactionBudget transactions;
   private final Set<ProducerAdmission> led = new LinkedHashSet<>();
 
-  ProducerBudget(Host host, Replicas replicas, ProducerLimits limits) {
+  /** Whether any leader here may have been given a share. Until then none needs a review. */
+  private boolean isAnyNodeShort;
+
+  ProducerBudget(Host host, StateSizes sizes, ProducerLimits limits) {
     this.host = host;
-    this.replicas = replicas;
+    this.sizes = sizes;
     this.limits = limits;
     gaps = new OutOfOrderBatches.Room(host.stripes(), host.heapBytes());
-    transactions = new TransactionBudget(host, replicas);
-    host.scheduler().after(RECOUNT_MS, this::recount);
+    transactions = new TransactionBudget(host, sizes);
+    sizes.onRecount(this::onRecount);
   }
 
   ProducerLimits limits() {
@@ -58,19 +57,14 @@ final class ProducerBudget {
 
   /** The most producers that the nodes which keep a partition, or soon will, have room for. */
   int shareOf(Route route) {
-    return (int)
-        Math.min(Integer.MAX_VALUE, Shares.least(host, route, NodeState::getProducerShare));
+    long share = Shares.least(host, route, NodeState::getProducerShare);
+    isAnyNodeShort |= share != Long.MAX_VALUE;
+    return (int) Math.min(Integer.MAX_VALUE, share);
   }
 
-  private void recount() {
-    long producers = 0;
-    int tables = 0;
-    for (Replica replica : replicas.all()) {
-      if (replica.state().content() instanceof DataContent data) {
-        producers += data.producers().size();
-        tables++;
-      }
-    }
+  private void onRecount() {
+    long producers = sizes.total(Size.PRODUCERS);
+    long tables = sizes.total(Size.DATA_PARTITIONS);
     int share =
         producers < limits.perNode()
             ? 0
@@ -85,7 +79,10 @@ final class ProducerBudget {
                     .formatted(limits.perNode(), share));
       }
     }
-    List.copyOf(led).forEach(ProducerAdmission::review);
-    host.scheduler().after(RECOUNT_MS, this::recount);
+    boolean wasAnyNodeShort = isAnyNodeShort;
+    isAnyNodeShort = Shares.isAnyNodeShort(host, NodeState::getProducerShare);
+    if (wasAnyNodeShort || isAnyNodeShort) {
+      List.copyOf(led).forEach(ProducerAdmission::review);
+    }
   }
 }

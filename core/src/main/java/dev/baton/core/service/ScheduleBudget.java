@@ -2,10 +2,9 @@ package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
-import dev.baton.core.leg.Replicas;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Records;
-import dev.baton.core.state.DataContent;
+import dev.baton.core.service.StateSizes.Size;
 import dev.baton.core.state.Schedule;
 
 /** Counts a node's scheduled messages, for its status and to bound the memory of their index. */
@@ -16,18 +15,17 @@ final class ScheduleBudget {
   private static final long MAX_NODE_BYTES = 192_000_000;
 
   private static final long MIN_NODE_BYTES = 1 << 20;
-  private static final long RECOUNT_MS = 1_000;
 
   private final Host host;
-  private final Replicas replicas;
+  private final StateSizes sizes;
   private final long limitBytes;
   private long nodeBytes;
 
-  ScheduleBudget(Host host, Replicas replicas) {
+  ScheduleBudget(Host host, StateSizes sizes) {
     this.host = host;
-    this.replicas = replicas;
+    this.sizes = sizes;
     limitBytes = Math.clamp(host.heapBytes() / 11, MIN_NODE_BYTES, MAX_NODE_BYTES);
-    host.scheduler().after(RECOUNT_MS, this::recount);
+    sizes.onRecount(this::onRecount);
   }
 
   /** Counts the messages if there is room for them, here and on the partition's other nodes. */
@@ -41,21 +39,14 @@ final class ScheduleBudget {
     return true;
   }
 
-  private void recount() {
-    nodeBytes = 0;
-    long led = 0;
-    for (Replica replica : replicas.all()) {
-      if (replica.state().content() instanceof DataContent data) {
-        nodeBytes += data.schedule().indexBytes();
-        led += replica.leadership() == null ? 0 : data.schedule().pending();
-      }
-    }
+  private void onRecount() {
+    nodeBytes = sizes.total(Size.SCHEDULE_BYTES);
+    long led = sizes.total(Size.SCHEDULED_MESSAGES);
     // Past half of its room a node tells its leaders, as they may have larger heaps.
     long share = nodeBytes < limitBytes / 2 ? 0 : nodeBytes < limitBytes ? limitBytes / 2 : 1;
     NodeState own = host.directory().nodeState();
     if (led != own.getScheduled() || share != own.getScheduleShare()) {
       host.directory().setNodeState(own.toBuilder().setScheduled(led).setScheduleShare(share));
     }
-    host.scheduler().after(RECOUNT_MS, this::recount);
   }
 }

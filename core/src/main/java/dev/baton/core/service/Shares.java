@@ -49,6 +49,12 @@ final class Shares {
     return shares[shares.length / 2];
   }
 
+  static boolean isAnyNodeShort(Host host, ToLongFunction<NodeState> share) {
+    return on(host, host.node(), share) != Long.MAX_VALUE
+        || host.directory().nodes().stream()
+            .anyMatch(node -> on(host, node.getId(), share) != Long.MAX_VALUE);
+  }
+
   private static long on(Host host, int node, ToLongFunction<NodeState> share) {
     NodeState nodeState =
         node == host.node() ? host.directory().nodeState() : host.directory().nodeState(node);

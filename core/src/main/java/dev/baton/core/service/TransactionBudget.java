@@ -2,10 +2,9 @@ package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
-import dev.baton.core.leg.Replicas;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Transaction;
-import dev.baton.core.state.DataContent;
+import dev.baton.core.service.StateSizes.Size;
 import dev.baton.core.state.TransactionTable;
 
 /**
@@ -16,24 +15,23 @@ import dev.baton.core.state.TransactionTable;
  * forgotten takes as much by itself.
  */
 final class TransactionBudget {
-  private static final long RECOUNT_MS = 1_000;
-
   private final Host host;
-  private final Replicas replicas;
+  private final StateSizes sizes;
   private final long limitBytes;
   private long uncountedBytes;
 
-  TransactionBudget(Host host, Replicas replicas) {
+  TransactionBudget(Host host, StateSizes sizes) {
     this.host = host;
-    this.replicas = replicas;
+    this.sizes = sizes;
     limitBytes = host.heapBytes() / 32;
-    host.scheduler().after(RECOUNT_MS, this::tick);
+    sizes.onRecount(this::onRecount);
   }
 
   /** Whether the transaction may open in the partition. */
   boolean admits(Replica replica, Transaction name) {
     if (uncountedBytes > limitBytes / 4) {
-      recount();
+      sizes.recount();
+      onRecount();
     }
     long share = Shares.least(host, replica.route(), NodeState::getFirmTransactionShare);
     if (replica.state().data().transactions().firmBytes() >= share) {
@@ -48,25 +46,10 @@ final class TransactionBudget {
     return Shares.least(host, replica.route(), NodeState::getTransactionShare);
   }
 
-  private void tick() {
-    recount();
-    host.scheduler().after(RECOUNT_MS, this::tick);
-  }
-
-  private void recount() {
+  private void onRecount() {
     uncountedBytes = 0;
-    long bytes = 0;
-    long firmBytes = 0;
-    int tables = 0;
-    for (Replica replica : replicas.all()) {
-      if (replica.state().content() instanceof DataContent data && data.transactionBytes() > 0) {
-        bytes += data.transactionBytes();
-        firmBytes += data.transactions().firmBytes();
-        tables++;
-      }
-    }
-    long share = shareIfOver(bytes, tables);
-    long firmShare = shareIfOver(firmBytes, tables);
+    long share = shareIfOver(sizes.total(Size.TRANSACTION_BYTES));
+    long firmShare = shareIfOver(sizes.total(Size.FIRM_TRANSACTION_BYTES));
     NodeState own = host.directory().nodeState();
     if (share != own.getTransactionShare() || firmShare != own.getFirmTransactionShare()) {
       host.directory()
@@ -75,7 +58,7 @@ final class TransactionBudget {
     }
   }
 
-  private long shareIfOver(long bytes, int tables) {
-    return bytes <= limitBytes ? 0 : Math.max(1, limitBytes / tables);
+  private long shareIfOver(long bytes) {
+    return bytes <= limitBytes ? 0 : Math.max(1, limitBytes / sizes.total(Size.TRANSACTION_TABLES));
   }
 }

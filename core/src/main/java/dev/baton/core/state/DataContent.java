@@ -111,6 +111,9 @@ public final class DataContent implements Content {
   /** The soonest lanes of the schedule come first, and the records last. */
   @Override
   public List<History> histories() {
+    if (!schedule.hasLanes() && cleaned.stored() == null) {
+      return List.of(records);
+    }
     return Stream.concat(
             schedule.histories(), Stream.of(cleaned.stored(), records).filter(Objects::nonNull))
         .toList();

@@ -181,6 +181,10 @@ public final class Schedule {
     return List.copyOf(soonest);
   }
 
+  boolean hasLanes() {
+    return !lanes.isEmpty();
+  }
+
   Stream<History> histories() {
     return lanes.values().stream().map(Lane::history);
   }

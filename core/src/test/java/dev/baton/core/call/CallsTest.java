@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.LinkResets;
 import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.ReplicaListener;
@@ -220,7 +221,12 @@ class CallsTest {
             .setControl(ControlState.getDefaultInstance())
             .build();
     Replica replica =
-        new Replicas(caller.host, RelaySettings.DEFAULT, new ReplicaListener() {}).create(empty);
+        new Replicas(
+                caller.host,
+                RelaySettings.DEFAULT,
+                LinkResets.REPLICAS_PER_TURN,
+                new ReplicaListener() {})
+            .create(empty);
     Leadership term = requireNonNull(requireNonNull(replica).leadership());
     caller.calls.serve(PARTITION, term, (_, done) -> done.accept(Replies.OK));
     return term;

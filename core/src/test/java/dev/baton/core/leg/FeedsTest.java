@@ -22,7 +22,11 @@ class FeedsTest {
   private final TestNode teacher = realm.start(1);
   private final TestNode pupil = realm.start(2);
   private final Replicas replicas =
-      new Replicas(teacher.host, RelaySettings.DEFAULT, new ReplicaListener() {});
+      new Replicas(
+          teacher.host,
+          RelaySettings.DEFAULT,
+          LinkResets.REPLICAS_PER_TURN,
+          new ReplicaListener() {});
 
   /**
    * A snapshot that is built late shows what has happened to its replica since it was asked for.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.LinkResets;
 import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.leg.ReplicaListener;
 import dev.baton.core.leg.Replicas;
@@ -69,7 +70,12 @@ class QueuedOrderTest {
 
   @Test
   void aTermThatEndsGivesBackItsQueuedCallsBeforeAnyLaterOneCanBeForwarded() {
-    var replicas = new Replicas(node.host, RelaySettings.DEFAULT, new ReplicaListener() {});
+    var replicas =
+        new Replicas(
+            node.host,
+            RelaySettings.DEFAULT,
+            LinkResets.REPLICAS_PER_TURN,
+            new ReplicaListener() {});
     var control = PartitionId.control(node.host.cluster());
     replicas.create(ledAlone(control).setControl(ControlState.getDefaultInstance()).build());
     Snapshot data = ledAlone(PARTITION).setData(DataState.getDefaultInstance()).build();

@@ -88,6 +88,7 @@ public final class Incarnation {
                 checkpointBytes,
                 Scrubber.DEFAULT_PERIOD_HOURS,
                 realm.layout().relaySettings(id),
+                realm.layout().replicasPerTurn(id),
                 realm.producerLimits(),
                 realm.heapBytes()),
             new Node.Ports(

@@ -1,5 +1,6 @@
 package dev.baton.sim.world;
 
+import dev.baton.core.leg.LinkResets;
 import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.host.StorageSettings;
@@ -98,6 +99,13 @@ public record Layout(
 
   RelaySettings relaySettings(long incarnation) {
     return relayings.get(Math.floorMod(incarnation, relayings.size()));
+  }
+
+  /**
+   * Where processes vary, half tell their few replicas of a reset as slowly as a full node does.
+   */
+  int replicasPerTurn(long incarnation) {
+    return relayings.equals(USUAL) || incarnation % 2 == 0 ? LinkResets.REPLICAS_PER_TURN : 1;
   }
 
   public List<Integer> nodeIds() {
