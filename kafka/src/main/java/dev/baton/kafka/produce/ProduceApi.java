@@ -398,32 +398,55 @@ public final class ProduceApi {
           write.records().hasTransactional()
               ? vouching().vouchFor(write.enrolled ? unvouched : Enrolments.onlyJoining(unvouched))
               : unvouched;
+      var attempt = new Attempt(write, partition, unvouched, request);
       owned.call(
           partition,
           write.records().hasProducerId() && exchange.client().profile().isHarmedByUnknownOutcome()
               ? request.toBuilder().setRetryHarms(true).build()
               : request,
-          (presumed, then) -> searchIfTooOld(write, partition, presumed, then),
-          reply -> {
-            if (reply.getStatus() == Status.SEQUENCE_GAP) {
-              onGap(write, partition, request.getWrite().getRecords(), reply);
-            } else if (reply.getStatus() == Status.NOT_IN_TRANSACTION && mayEnrolAgain(write)) {
-              enrolments.renew(
-                  write.records(),
-                  partition,
-                  error ->
-                      onEnrolled(write, partition, error, () -> call(write, partition, unvouched)));
-            } else if (reply.getDoubtedInSerial() > 0) {
-              vouching()
-                  .onDoubt(
-                      write.records(),
-                      reply,
-                      () -> call(write, partition, unvouched),
-                      () -> answer(write, partition, reply));
-            } else {
-              written(write, partition, reply);
-            }
-          });
+          attempt,
+          attempt);
+    }
+
+    /** One call for a batch. */
+    private final class Attempt implements OwnedIds.Search, Consumer<Reply> {
+      final PartitionWrite write;
+      final PartitionId partition;
+      final Request unvouched;
+      final Request sent;
+
+      Attempt(PartitionWrite write, PartitionId partition, Request unvouched, Request sent) {
+        this.write = write;
+        this.partition = partition;
+        this.unvouched = unvouched;
+        this.sent = sent;
+      }
+
+      @Override
+      public void find(Reply presumed, Consumer<Reply> done) {
+        searchIfTooOld(write, partition, presumed, done);
+      }
+
+      @Override
+      public void accept(Reply reply) {
+        if (reply.getStatus() == Status.SEQUENCE_GAP) {
+          onGap(write, partition, sent.getWrite().getRecords(), reply);
+        } else if (reply.getStatus() == Status.NOT_IN_TRANSACTION && mayEnrolAgain(write)) {
+          enrolments.renew(
+              write.records(),
+              partition,
+              error -> onEnrolled(write, partition, error, this::repeat));
+        } else if (reply.getDoubtedInSerial() > 0) {
+          vouching()
+              .onDoubt(write.records(), reply, this::repeat, () -> answer(write, partition, reply));
+        } else {
+          written(write, partition, reply);
+        }
+      }
+
+      private void repeat() {
+        call(write, partition, unvouched);
+      }
     }
 
     private void onGap(PartitionWrite write, PartitionId partition, Records sent, Reply gap) {
