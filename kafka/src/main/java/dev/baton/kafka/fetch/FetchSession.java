@@ -28,10 +28,10 @@ final class FetchSession {
   private final Map<Cursor.Key, Cursor> cursors = new LinkedHashMap<>();
   private final Map<Integer, Integer> cursorsByTopic = new HashMap<>();
   private final Deque<Cursor> changed = new ArrayDeque<>();
-  private final Gathering gathering = new Gathering();
   private List<Cursor> added = new ArrayList<>(0);
   private int nextEpoch = 1;
   private long missingBytes;
+  private long nextAnswerAtMs;
   private @Nullable LongPoll poll;
 
   FetchSession(Scheduler scheduler, Tails tails, int id, boolean usesTopicIds) {
@@ -168,8 +168,13 @@ final class FetchSession {
     return cursors.values();
   }
 
-  Gathering gathering() {
-    return gathering;
+  /** Records wait until then, so that more can share the answer. */
+  long nextAnswerAtMs() {
+    return nextAnswerAtMs;
+  }
+
+  void setNextAnswerAtMs(long atMs) {
+    nextAnswerAtMs = atMs;
   }
 
   /** The fetch in progress. A session has one at a time. */
@@ -192,9 +197,6 @@ final class FetchSession {
 
   void wake(Cursor cursor) {
     queue(cursor);
-    if (gathering.awaitsNews()) {
-      gathering.onFirstNews(scheduler.nowMs());
-    }
     if (poll != null) {
       poll.wake();
     }

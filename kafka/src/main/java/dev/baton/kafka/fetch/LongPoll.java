@@ -113,7 +113,7 @@ final class LongPoll {
   /** {@link #advance} is running, or is about to. */
   private boolean advancing;
 
-  /** It looks at nothing yet, so that more can share the answer. See {@link Gathering}. */
+  /** It looks at nothing yet, as its consumer has just been answered. See {@link FetchSpacing}. */
   private boolean resting;
 
   private boolean answered;
@@ -167,22 +167,13 @@ final class LongPoll {
   }
 
   private void restOrAdvance() {
-    if (!beginsRest()) {
+    long restMs = Math.min(session.nextAnswerAtMs() - startedAtMs, maxWaitMs);
+    if (restMs > 0 && !due) {
+      resting = true;
+      deadline = mirror.scheduler().after(restMs, this::endRest);
+    } else {
       advance();
     }
-  }
-
-  private boolean beginsRest() {
-    long untilMs = Math.min(session.gathering().untilMs(), startedAtMs + maxWaitMs);
-    if (due || untilMs <= startedAtMs || answer.bytes() > 0 || !reads.isEmpty()) {
-      return false;
-    }
-    long restMs = untilMs - mirror.scheduler().nowMs();
-    resting = restMs > 0;
-    if (resting) {
-      checkAgainIn(restMs, this::endRest);
-    }
-    return resting;
   }
 
   /** Answers for a partition that the session does not hold. */
@@ -200,7 +191,7 @@ final class LongPoll {
 
   /** Continues once the events that are ready now have had their effect. */
   void wake() {
-    if (!advancing && !answered && !resting && !beginsRest()) {
+    if (!advancing && !answered && !resting) {
       advancing = true;
       mirror.scheduler().soon(this::advance);
     }
@@ -220,8 +211,9 @@ final class LongPoll {
 
   private void endRest() {
     resting = false;
+    deadline = null;
     if (!advancing) {
-      restOrAdvance();
+      advance();
     }
   }
 
@@ -236,7 +228,6 @@ final class LongPoll {
       return;
     }
     advancing = true;
-    resting = false;
     wantedBytes = 0;
     if (!reads.isEmpty()) {
       abandonHungReads();
@@ -301,14 +292,10 @@ final class LongPoll {
   }
 
   private void checkAgainIn(long delayMs) {
-    checkAgainIn(delayMs, this::wake);
-  }
-
-  private void checkAgainIn(long delayMs, Runnable check) {
     if (nextCheck != null) {
       nextCheck.cancel();
     }
-    nextCheck = mirror.scheduler().after(delayMs, check);
+    nextCheck = mirror.scheduler().after(delayMs, this::wake);
   }
 
   private void onGranted(Loan loan) {
@@ -622,7 +609,7 @@ final class LongPoll {
     long nowMs = mirror.scheduler().nowMs();
     long nextAtMs = context.spacing().nextAnswerAtMs(answer.batches(), answer.bytes(), nowMs);
     // One that has more to read, or an error to act on, comes straight back.
-    session.gathering().onAnswer(nowMs, due ? 0 : (int) (nextAtMs - nowMs));
+    session.setNextAnswerAtMs(due ? nowMs : nextAtMs);
     exchange.client().profile().usage().read(answer.bytes(), nowMs);
     var reply = answer.close(session.id());
     if (refused == null) {
