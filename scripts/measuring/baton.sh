@@ -24,6 +24,13 @@ server_pids() {
   cut -d' ' -f1 "$work"/realm/*/*/process | while read -r pid; do [[ ! -e /proc/$pid ]] || echo "$pid"; done
 }
 
+# A line "peer_packets all COUNT": what both ends of the nodes' open connections have sent.
+peer_packets() {
+  local ports
+  ports=$(sed -n 's/^peer.listen=.*:\(.*\)/sport = :\1 or dport = :\1/p' "$work"/realm/*/*/node.properties)
+  ss -Htin "${ports//$'\n'/ or }" | grep -o ' segs_out:[0-9]*' | awk -F: '{all += $2} END {printf "peer_packets all %.0f\n", all}'
+}
+
 pid_of() { cut -d" " -f1 "$work/realm/$1/process"; }
 
 move_there() { start_move old new && await_move; }

@@ -33,6 +33,7 @@ def costs($before; $after; $other; $hz):
         | sort_by(-.userUs - .systemUs)),
       allocated: rate("allocated"),
       packets: rate("packets"),
+      peerPackets: rate("peer_packets"),
       diskReads: rate("read_bytes"),
       diskWrites: rate("write_bytes"),
       written: (gains("written") | map_values(. / $seconds)),
@@ -55,7 +56,7 @@ def message_costs:
   .report as $report | ([$report.traffic.achievedPerSecond, 1] | max) as $rate
   | def each($n): . / $rate | digits($n);
     def counted: (. // 0) / $report.timedSeconds | each(2);
-  "For a message: server CPU \(.cpuUs | each(1)) µs (\(.cpuUs / 1e6 | digits(2)) cores), \(.allocated | each(0)) bytes allocated, \(if .calls then .calls | each(2) else "uncounted" end) system calls, \(.packets | each(2)) packets, \($report.counts.produceRequests | counted) produce requests, \($report.counts.fetches | counted) fetches, \($report.latency.commit.count | counted) commits",
+  "For a message: server CPU \(.cpuUs | each(1)) µs (\(.cpuUs / 1e6 | digits(2)) cores), \(.allocated | each(0)) bytes allocated, \(if .calls then .calls | each(2) else "uncounted" end) system calls, \(.packets | each(2)) packets\(if .peerPackets > 0 then " (\(.peerPackets | each(3)) between peers)" else "" end), \($report.counts.produceRequests | counted) produce requests, \($report.counts.fetches | counted) fetches, \($report.latency.commit.count | counted) commits",
   "  Threads, user + system µs (busiest's share of a core): \([.threads[:9][] | select(.userUs + .systemUs >= $rate / 10) | "\(.name[:24]) \(.userUs | each(1)) + \(.systemUs | each(1)) (\(.busiest * 100 | round)%)"] | join(", "))",
   "  \(disk_costs($rate; 0))",
   "  Longest pause \(.pauses | max // 0 | ms) ms, of \(.pauses | length)"

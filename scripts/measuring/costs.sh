@@ -56,6 +56,7 @@ counters() {
   echo "time all $EPOCHREALTIME"
   echo "stolen all $(stolen_s)"
   awk '/^Tcp: [0-9]/ {print "packets all", $12}' /proc/net/snmp
+  peer_packets
   for pid in $(server_pids); do
     echo "resident $pid $(resident_kb "$pid")"
     awk -v pid="$pid" '/^(read|write)_bytes/ {print substr($1, 1, length($1) - 1), pid, $2}' "/proc/$pid/io"

@@ -29,6 +29,9 @@ servers_up() {
 
 servers_down() { scripts/kafka-local down "$work/kafka"; }
 
+# Brokers fetch from each other at their clients' port, so those packets cannot be told apart.
+peer_packets() { :; }
+
 server_pids() {
   local pid
   cat "$work"/kafka/*/pid | while read -r pid; do [[ ! -e /proc/$pid ]] || echo "$pid"; done
