@@ -56,6 +56,7 @@ final class Outbox {
   /** In all buffers but the last. */
   private long closedLiveBytes;
 
+  private int newMessages;
   private long liveInFlight;
   private long bulkInFlight;
 
@@ -117,11 +118,17 @@ final class Outbox {
     return isLiveReady() || isBulkReady();
   }
 
+  /** The live messages that have been added since the last envelope. */
+  int newMessages() {
+    return newMessages;
+  }
+
   /** Fills an envelope with what there is room for, and sends it. */
   void send(Envelope.Builder header, Network network, String address) {
     ProtoWriter messages = isLiveReady() ? live.removeFirst() : null;
     int liveBytes = messages == null ? 0 : messages.size();
     closedLiveBytes -= live.isEmpty() ? 0 : liveBytes;
+    newMessages = 0;
     int bulkBytes = 0;
     while (isBulkReady() && liveBytes + bulkBytes < MAX_ENVELOPE_BYTES) {
       Piece piece = nextPiece(MAX_ENVELOPE_BYTES - liveBytes - bulkBytes);
@@ -167,6 +174,7 @@ final class Outbox {
   }
 
   private ProtoWriter openBuffer() {
+    newMessages++;
     if (live.isEmpty() || live.getLast().size() >= envelopeBytes) {
       closedLiveBytes = waitingLiveBytes();
       // The window counts what buffers hold, so those that queue must have little to spare.

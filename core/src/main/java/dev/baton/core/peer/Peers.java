@@ -75,7 +75,7 @@ public final class Peers {
   private final Scheduler scheduler;
   private final NodeDirectory directory;
   private final Introductions introductions;
-  private final BusyLinks busyLinks = new BusyLinks();
+  private final BusyLinks busyLinks;
   private final LoopLoad loopLoad = new LoopLoad();
   private final Stripes stripes;
   private final Intake intake;
@@ -107,6 +107,7 @@ public final class Peers {
     this.introductions = new Introductions(directory, seedAddresses);
     this.network = network;
     this.scheduler = scheduler;
+    this.busyLinks = new BusyLinks(scheduler);
     this.listener = listener;
     this.stripes = stripes;
     this.intake = intake;
@@ -544,7 +545,7 @@ public final class Peers {
     for (Link link : links) {
       if (!link.flushIsUrgent
           && !link.outbox.fillsPackets()
-          && !link.pace.takeTurn(nowMs, busyLinks)) {
+          && !link.pace.takeTurn(nowMs, busyLinks, link.outbox.newMessages())) {
         unflushed.add(link);
         continue;
       }

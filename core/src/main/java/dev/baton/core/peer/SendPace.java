@@ -46,11 +46,11 @@ final class SendPace {
   private double queuedMs;
 
   /** Whether waiting messages may leave now. If so, the next gap begins. */
-  boolean takeTurn(long nowMs, BusyLinks busy) {
+  boolean takeTurn(long nowMs, BusyLinks busy, int messages) {
     if (nowMs - turnAtMs < Math.min(busy.gapMs() + queueMs() / 2, MAX_GAP_MS)) {
       return false;
     }
-    busy.onEnvelope(nowMs, nowMs - turnAtMs);
+    busy.onEnvelope(nowMs, nowMs - turnAtMs, messages);
     turnAtMs = nowMs;
     return true;
   }

@@ -62,6 +62,9 @@ public interface Scheduler {
     return Scale.FULL;
   }
 
+  /** Says that the loop is busy enough to take its turns at a beat, however few its sockets are. */
+  default void keepBeat() {}
+
   Timer after(long delayMs, Runnable action);
 
   /** Runs the action after the events that are ready now, so that their output is batched. */

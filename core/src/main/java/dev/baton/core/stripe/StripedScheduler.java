@@ -33,6 +33,11 @@ record StripedScheduler(Stripes stripes, Scheduler loop) implements Scheduler {
   }
 
   @Override
+  public void keepBeat() {
+    loop.keepBeat();
+  }
+
+  @Override
   public long nowMs() {
     return loop.nowMs();
   }

@@ -9,12 +9,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 1 has a message for each peer in every millisecond, and so has each peer for it. */
 class SendPaceTest {
   private final TestRealm realm = new TestRealm();
   private final TestNode sender = realm.start(1);
   private final List<TestNode> peers = new ArrayList<>();
+  private int messagesPerMs = 1;
   private int envelopes;
   private long longestWaitMs;
   private double networkFreeAtMs;
@@ -26,6 +29,34 @@ class SendPaceTest {
     exchangeFor(2_000);
 
     assertThat(longestWaitMs).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1000, 2", "4, 2000, 2", "8, 2700, 3"})
+  void manyWritersShareFewerEnvelopes(int peerCount, int mostEnvelopes, int gapMs) {
+    messagesPerMs = 12;
+    startPeers(peerCount, () -> 1);
+    exchangeFor(500);
+
+    exchangeFor(1_000);
+
+    assertThat(envelopes).isLessThanOrEqualTo(mostEnvelopes + 10 * peerCount);
+    assertThat(longestWaitMs).isLessThanOrEqualTo(gapMs + 1);
+  }
+
+  @Test
+  void oneClientsWideRequestsDoNotWaitForEachOther() {
+    startPeers(2, () -> 1);
+
+    for (int request = 0; request < 200; request++) {
+      messagesPerMs = 100;
+      exchangeFor(1);
+      messagesPerMs = 1;
+      exchangeFor(1);
+
+      assertThat(longestWaitMs).isEqualTo(1);
+      realm.scheduler.runFor(1);
+    }
   }
 
   @Test
@@ -102,8 +133,10 @@ class SendPaceTest {
     longestWaitMs = 0;
     for (int i = 0; i < ms; i++) {
       for (TestNode peer : peers) {
-        sender.host.peers().send(peer.host.node(), stamped());
-        peer.host.peers().send(1, stamped());
+        for (int sent = 0; sent < messagesPerMs; sent++) {
+          sender.host.peers().send(peer.host.node(), stamped());
+          peer.host.peers().send(1, stamped());
+        }
       }
       realm.scheduler.runFor(1);
       for (TestNode peer : peers) {

@@ -40,6 +40,7 @@ public class PacedLoop extends SingleThreadIoEventLoop {
   private long occupiedNanos;
   private int events;
   private int samplesUntilAttempt;
+  private int samplesKept;
   private boolean pacing;
 
   PacedLoop(@Nullable IoEventLoopGroup parent, Executor thread) {
@@ -49,6 +50,11 @@ public class PacedLoop extends SingleThreadIoEventLoop {
   /** The longest that sockets have had to wait for this loop since the last call. */
   public long takeLongestTurnNanos() {
     return longestTurnNanos.getAndSet(0);
+  }
+
+  /** For the loop itself. Starts or keeps up the beat, for the next two samples. */
+  public void keepBeat() {
+    samplesKept = 2;
   }
 
   /** For the loop itself. The time that its finished turns have taken. */
@@ -92,7 +98,10 @@ public class PacedLoop extends SingleThreadIoEventLoop {
   }
 
   private void reconsider() {
-    if (pacing && events < EVENTS_PER_SAMPLE_TO_GO_ON) {
+    if (samplesKept > 0) {
+      samplesKept--;
+      pacing = true;
+    } else if (pacing && events < EVENTS_PER_SAMPLE_TO_GO_ON) {
       pacing = false;
       samplesUntilAttempt = SAMPLES_BETWEEN_ATTEMPTS;
     } else if (samplesUntilAttempt > 0) {
