@@ -21,6 +21,46 @@ public final class AckMessage extends ReplicaMessage {
   public List<Ack.Relayed> relayed = List.of();
   public List<Integer> unreached = List.of();
 
+  /** Whether it says no more than its term, round and index. */
+  public boolean isPlain() {
+    return !refused
+        && damagedIndex == 0
+        && wantsSnapshot == NO_SNAPSHOT
+        && relayed.isEmpty()
+        && unreached.isEmpty();
+  }
+
+  /** One that may be kept. */
+  public AckMessage copy() {
+    var copy = new AckMessage();
+    copy.partition = partition;
+    copy.leg = leg;
+    copy.term = term;
+    copy.round = round;
+    copy.index = index;
+    copy.refused = refused;
+    copy.damagedIndex = damagedIndex;
+    copy.wantsSnapshot = wantsSnapshot;
+    copy.relayed = relayed;
+    copy.unreached = unreached;
+    return copy;
+  }
+
+  public AckMessage clear() {
+    term = 0;
+    round = 0;
+    index = 0;
+    refused = false;
+    damagedIndex = 0;
+    wantsSnapshot = NO_SNAPSHOT;
+    // A store of a reference costs a barrier.
+    if (!relayed.isEmpty() || !unreached.isEmpty()) {
+      relayed = List.of();
+      unreached = List.of();
+    }
+    return this;
+  }
+
   @Override
   int kind() {
     return PeerMessage.ACK_FIELD_NUMBER;
@@ -45,14 +85,7 @@ public final class AckMessage extends ReplicaMessage {
   }
 
   void read(ProtoReader in) {
-    term = 0;
-    round = 0;
-    index = 0;
-    refused = false;
-    damagedIndex = 0;
-    wantsSnapshot = NO_SNAPSHOT;
-    relayed = List.of();
-    unreached = List.of();
+    clear();
     while (in.next()) {
       switch (in.field()) {
         case Ack.TERM_FIELD_NUMBER -> term = in.number();

@@ -1,6 +1,7 @@
 package dev.baton.core.codec;
 
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Scheduled;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,14 @@ public final class RecordsView {
   /** For the entries of commits that share this view. */
   final CommitView commit = new CommitView();
 
+  private final Reply.Builder reply = Reply.newBuilder();
+
   RecordsView() {}
+
+  /** An empty one for the batch's outcome. A new one for each would be 200 bytes of garbage. */
+  public Reply.Builder newReply() {
+    return reply.clear();
+  }
 
   /** Holds the payload. */
   public byte[] bytes() {

@@ -40,8 +40,8 @@ final class Follower {
   private long foldDueMs;
   private long foldedInRound;
 
-  /** Acknowledgements that may be waiting for the store, and the term of the last of them. */
-  private int heldAcks;
+  /** The place of its last Ack that waited for the store too, and the term of that Ack. */
+  private long heldPlace;
 
   private long heldTerm;
 
@@ -108,7 +108,8 @@ final class Follower {
 
   /** Whether an append of this leg has only small batches and commits, and no news of a leader. */
   boolean takesForked(Member from, AppendMessage append) {
-    for (EncodedEntry entry : append.entries) {
+    for (int i = 0; i < append.entries.size(); i++) {
+      EncodedEntry entry = append.entries.get(i);
       if (!PersistentState.mayBeUsedForked(entry.body(), entry.size())) {
         return false;
       }
@@ -194,7 +195,8 @@ final class Follower {
   /** Of the entries that this log lacks. Zero if there is none. */
   private long firstDamaged(AppendMessage append) {
     long index = append.previousIndex;
-    for (EncodedEntry entry : append.entries) {
+    for (int i = 0; i < append.entries.size(); i++) {
+      EncodedEntry entry = append.entries.get(i);
       index++;
       if (!Payloads.areIntact(entry) && !persistent.holds(index, entry)) {
         replica.report(Observer.Event.DAMAGE_REFUSED);
@@ -275,7 +277,8 @@ final class Follower {
   }
 
   private static boolean hasClientWrites(AppendMessage append) {
-    for (EncodedEntry entry : append.entries) {
+    for (int i = 0; i < append.entries.size(); i++) {
+      EncodedEntry entry = append.entries.get(i);
       if (entry.body() == Entry.BodyCase.RECORDS || entry.body() == Entry.BodyCase.COMMIT) {
         return true;
       }
@@ -300,7 +303,7 @@ final class Follower {
         append.lastIndex() <= persistent.log().lastIndex(),
         "it holds what it confirms",
         replica.id());
-    var ack = new AckMessage();
+    AckMessage ack = replica.newAck();
     ack.term = append.term;
     ack.index = append.lastIndex();
     return ack;
@@ -315,7 +318,7 @@ final class Follower {
   }
 
   private AckMessage asShadow() {
-    var ack = new AckMessage();
+    AckMessage ack = replica.newAck();
     ack.index = persistent.commitIndex();
     ack.unreached = unreached;
     ack.relayed = new ArrayList<>(0);
@@ -332,7 +335,7 @@ final class Follower {
   /** The log is too short, or else its uncommitted tail differs. */
   private AckMessage refusal(AppendMessage append, long term) {
     long last = persistent.log().lastIndex();
-    var ack = new AckMessage();
+    AckMessage ack = replica.newAck();
     ack.refused = true;
     ack.term = term;
     ack.index = append.previousIndex > last ? last : persistent.commitIndex();
@@ -373,20 +376,14 @@ final class Follower {
    */
   private void sendWhenDurable(Member to, AckMessage ack, boolean answersWrites) {
     replica.address(ack);
-    Host host = replica.host();
-    if (replica.id().isData() && (answersWrites || (heldAcks > 0 && ack.term == heldTerm))) {
-      heldAcks++;
+    SyncWaiters syncs = replica.syncs();
+    if (replica.id().isData()
+        && (answersWrites || (syncs.isHeld(heldPlace) && ack.term == heldTerm))) {
       heldTerm = ack.term;
-      replica
-          .syncs()
-          .add(
-              true,
-              () -> {
-                heldAcks--;
-                host.peers().send(to, ack);
-              });
+      heldPlace = syncs.holdAck(to, ack);
     } else {
-      replica.syncs().add(false, () -> host.peers().send(to, ack));
+      AckMessage kept = ack.copy();
+      syncs.add(() -> replica.host().peers().send(to, kept));
     }
   }
 }

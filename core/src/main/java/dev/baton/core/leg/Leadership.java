@@ -301,17 +301,21 @@ public final class Leadership {
     long index = persistent.log().lastIndex();
     if (index > syncingIndex) {
       syncingIndex = index;
-      Runnable synced =
-          () -> {
-            syncedIndex = index;
-            // Mostly the leader's own copy is the first, and commits nothing until an Ack comes.
-            if (quorum.size() == 1
-                || replica.feeds().anyMatchesAfter(persistent.commitIndex())
-                || !awaitsOnlyCommits()) {
-              replica.flushSoon();
-            }
-          };
-      replica.syncs().add(replica.id().isData() && persistent.commitIndex() >= firstIndex, synced);
+      if (replica.id().isData() && persistent.commitIndex() >= firstIndex) {
+        replica.syncs().holdSync(this, index);
+      } else {
+        replica.syncs().add(() -> onSynced(index));
+      }
+    }
+  }
+
+  void onSynced(long index) {
+    syncedIndex = index;
+    // Mostly the leader's own copy is the first, and commits nothing until an Ack comes.
+    if (quorum.size() == 1
+        || replica.feeds().anyMatchesAfter(persistent.commitIndex())
+        || !awaitsOnlyCommits()) {
+      replica.flushSoon();
     }
   }
 
@@ -345,7 +349,7 @@ public final class Leadership {
    * The writes before this term's own seal are first answered, as far as that takes no long wait.
    */
   private void commit(long index) {
-    if (persistent.log().entry(index).body() == Entry.BodyCase.SEAL) {
+    if (sealing && persistent.log().entry(index).body() == Entry.BodyCase.SEAL) {
       if (index - 1 > persistent.commitIndex()) {
         replica.commit(index - 1);
       }

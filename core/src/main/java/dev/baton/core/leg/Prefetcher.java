@@ -73,7 +73,7 @@ final class Prefetcher {
     replica.replicationSet =
         term == null
             ? WorkingSets.of(replica, replica.follower(), replica.election())
-            : WorkingSets.of(replica, term, replica.stateSet);
+            : WorkingSets.of(replica, term);
     if (!replica.awaitsSweep) {
       replica.awaitsSweep = true;
       if (oldestFirst.isEmpty()) {

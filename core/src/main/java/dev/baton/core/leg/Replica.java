@@ -511,6 +511,11 @@ public final class Replica {
     return address(stripe.outgoing().clear());
   }
 
+  /** Good until the next is asked for. */
+  AckMessage newAck() {
+    return stripe.outgoingAck().clear();
+  }
+
   void send(int node, PeerMessage.Builder message) {
     host.peers().send(node, address(message));
   }

@@ -1,5 +1,6 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.stripe.Stripe;
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  * stripe share one too.
  *
  * @param outgoing every Append is put together in it, and sent before the next is begun
+ * @param outgoingAck likewise for every Ack, which is then copied to wait for the journal
  */
 record ReplicaStripe(
     EntryPool pool,
     AppendMessage outgoing,
+    AckMessage outgoingAck,
     Flusher flusher,
     SyncWaiters syncs,
     Prefetcher prefetcher) {
@@ -21,6 +24,7 @@ record ReplicaStripe(
     this(
         pool,
         new AppendMessage(),
+        new AckMessage(),
         new Flusher(host.scheduler(), stripe == null ? host.scheduler()::soon : stripe::soon),
         new SyncWaiters(host, stripe),
         new Prefetcher(host.scheduler()));

@@ -393,7 +393,7 @@ public final class DataContent implements Content {
     if (!answered) {
       return Replies.OK;
     }
-    Reply.Builder reply = Reply.newBuilder().setOffset(offset).setStartOffset(startOffset);
+    Reply.Builder reply = sent.newReply().setOffset(offset).setStartOffset(startOffset);
     return (sent.hasSentTimestamp ? reply.setLogAppendTimeMs(sent.maxTimestamp) : reply).build();
   }
 
