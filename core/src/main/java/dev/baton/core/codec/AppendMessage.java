@@ -108,8 +108,8 @@ public final class AppendMessage extends ReplicaMessage {
   }
 
   /** For a message that is only sent, and so never looks inside its entries. */
-  void addEntry(byte[] bytes, int length) {
-    entries.add(nextView().pointAt(bytes, 0, length));
+  void addEntry(byte[] bytes, int offset, int length) {
+    entries.add(nextView().pointAt(bytes, offset, length));
   }
 
   private EncodedEntry nextView() {

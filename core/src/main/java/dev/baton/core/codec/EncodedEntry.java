@@ -115,8 +115,8 @@ public final class EncodedEntry {
     return this;
   }
 
-  void copyTo(byte[] out) {
-    System.arraycopy(bytes(), offset, out, 0, length);
+  void copyTo(byte[] out, int at) {
+    System.arraycopy(bytes(), offset, out, at, length);
   }
 
   /** From now on any use fails, where it would otherwise see another entry's bytes. */

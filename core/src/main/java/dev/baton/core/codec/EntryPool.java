@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * keeping or freeing one touches none of its memory.
  *
  * <p>Buffers come in a few {@link BufferSizes sizes}. The one given back last is taken first, while
- * it is still in the processor's cache.
+ * it is still in the processor's cache. A follower keeps its entries for too long to gain by that, so
+ * its small ones lie in {@link EntryChunks}, which may take twice what the spare buffers may.
  */
 public final class EntryPool {
   /** Pools share the buffers of larger entries, so only these may be used by several at once. */
@@ -28,6 +29,9 @@ public final class EntryPool {
   private static final int PLACE_SHIFT = 37;
   private static final int BITS_SHIFT = 32;
   private static final int BITS_MASK = 31;
+
+  /** In place of those bits, for an entry whose place is an address in the chunks. */
+  private static final int IN_CHUNK = 1;
 
   /** An entry is encoded into a buffer that has a little room to spare. */
   private static final int MAX_OWN_BITS = BufferSizes.bitsFor(2 * MAX_SMALL_BYTES);
@@ -40,6 +44,7 @@ public final class EntryPool {
   private final long maxSpareBytes;
   private final LongConsumer usage;
   private final @Nullable EntryPool parent;
+  private final EntryChunks chunks;
   private final ProtoWriter writer = new ProtoWriter(0);
   private final EncodedEntry view = new EncodedEntry(new RecordsView());
 
@@ -69,6 +74,7 @@ public final class EntryPool {
     this.usage = usage;
     this.parent = parent;
     this.maxSpareBytes = maxSpareBytes;
+    chunks = new EntryChunks(parent == null ? 2 * maxSpareBytes : 4 * maxSpareBytes);
     Arrays.setAll(spare, _ -> new IntArrayList());
   }
 
@@ -101,27 +107,36 @@ public final class EntryPool {
     return handle | writer.size();
   }
 
+  /** For a follower, whose entries stay until it folds several in. */
   public long copy(EncodedEntry entry) {
-    long handle = take(entry.size());
-    entry.copyTo(buffer(handle));
+    int address = chunks.take(entry.size());
+    long handle;
+    if (address == EntryChunks.NO_ROOM) {
+      handle = take(entry.size());
+    } else {
+      use(entry.size());
+      handle = (long) address << PLACE_SHIFT | (long) IN_CHUNK << BITS_SHIFT;
+    }
+    entry.copyTo(buffer(handle), offset(handle));
     return handle | entry.size();
   }
 
   /** Good until the pool is next used. */
   public EncodedEntry read(long handle) {
-    return view.wrap(buffer(handle), 0, size(handle));
+    return view.wrap(buffer(handle), offset(handle), size(handle));
   }
 
   /** Reads the buffer's header and the entry's last byte, in so few steps that several overlap. */
   public int loadEnds(long handle) {
-    return buffer(handle)[size(handle) - 1];
+    return buffer(handle)[offset(handle) + size(handle) - 1];
   }
 
   /** Reads a byte in each cache line at the entry's start, so that their misses overlap. */
   public int load(long handle) {
     byte[] buffer = buffer(handle);
+    int end = offset(handle) + Math.min(size(handle), MAX_LOADED_BYTES);
     int sum = 0;
-    for (int at = 0; at < Math.min(size(handle), MAX_LOADED_BYTES); at += CACHE_LINE_BYTES) {
+    for (int at = offset(handle); at < end; at += CACHE_LINE_BYTES) {
       sum += buffer[at];
     }
     return sum;
@@ -129,18 +144,23 @@ public final class EntryPool {
 
   /** Writes the entry as a field of another message. */
   public void writeTo(long handle, int field, ProtoWriter out) {
-    out.bytes(field, buffer(handle), 0, size(handle));
+    out.bytes(field, buffer(handle), offset(handle), size(handle));
   }
 
   /** The message must be sent before the entry is given back. */
   public void addTo(long handle, AppendMessage append) {
-    append.addEntry(buffer(handle), size(handle));
+    append.addEntry(buffer(handle), offset(handle), size(handle));
   }
 
   public void giveBack(long handle) {
-    int place = (int) (handle >>> PLACE_SHIFT);
-    int bits = (int) (handle >>> BITS_SHIFT) & BITS_MASK;
+    int place = place(handle);
+    int bits = bits(handle);
     view.invalidate();
+    if (bits == IN_CHUNK) {
+      use(-size(handle));
+      chunks.giveBack(place);
+      return;
+    }
     use(bits == 0 ? -buffer(handle).length : -BufferSizes.capacity(bits));
     if (bits == 0) {
       vacate(place);
@@ -226,6 +246,20 @@ public final class EntryPool {
   }
 
   private byte[] buffer(long handle) {
-    return requireNonNull(buffers[(int) (handle >>> PLACE_SHIFT)]);
+    return bits(handle) == IN_CHUNK
+        ? chunks.chunk(place(handle))
+        : requireNonNull(buffers[place(handle)]);
+  }
+
+  private static int offset(long handle) {
+    return bits(handle) == IN_CHUNK ? EntryChunks.offset(place(handle)) : 0;
+  }
+
+  private static int place(long handle) {
+    return (int) (handle >>> PLACE_SHIFT);
+  }
+
+  private static int bits(long handle) {
+    return (int) (handle >>> BITS_SHIFT) & BITS_MASK;
   }
 }

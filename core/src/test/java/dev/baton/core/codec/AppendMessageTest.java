@@ -8,7 +8,7 @@ class AppendMessageTest {
   @Test
   void onceClearedItKeepsNoEntrysArray() {
     var append = new AppendMessage();
-    append.addEntry(new byte[0], 0);
+    append.addEntry(new byte[0], 0, 0);
     EncodedEntry view = append.entries.getFirst();
 
     append.clear();
