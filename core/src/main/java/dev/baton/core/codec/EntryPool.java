@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * keeping or freeing one touches none of its memory.
  *
  * <p>Buffers come in a few {@link BufferSizes sizes}. The one given back last is taken first, while
- * it is still in the processor's cache. A follower keeps its entries for too long to gain by that, so
- * its small ones lie in {@link EntryChunks}, which may take twice what the spare buffers may.
+ * it is still in the processor's cache. A follower keeps its entries for too long to gain by that,
+ * so its small ones lie in {@link EntryChunks}, which may take twice what the spare buffers may.
  */
 public final class EntryPool {
   /** Pools share the buffers of larger entries, so only these may be used by several at once. */

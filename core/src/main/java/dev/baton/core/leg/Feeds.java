@@ -413,7 +413,7 @@ final class Feeds {
     return feed.awaitsSnapshot
         || feed.rests
         || (shadowsRest && !feed.toMember && !feed.prompted)
-        || feed.wantedSnapshot > replica.route().getVersion()
+        || (feed.wantedSnapshot > 0 && feed.wantedSnapshot > replica.route().getVersion())
         || (feed.sentIndex < log.baseIndex()
             && feed.windowStart < feed.sentIndex
             && !feed.prompted);
