@@ -275,14 +275,17 @@ public final class NodeStorage implements AutoCloseable {
   private FileJournal openJournal() throws IOException {
     Disk folder = disk.folder(identity.journalFolder());
     BufferedStore store = stores.current();
-    return new FileJournal(
-        folder,
-        disk.folder(format.label()),
-        identity.diskId(),
-        settings,
-        workers,
-        store::backlog,
-        store::bytesWorthAFlush);
+    var opened =
+        new FileJournal(
+            folder,
+            disk.folder(format.label()),
+            identity.diskId(),
+            settings,
+            workers,
+            store::backlog,
+            store::bytesWorthAFlush);
+    stores.goWith(opened.copies());
+    return opened;
   }
 
   private static Identity startBlank(

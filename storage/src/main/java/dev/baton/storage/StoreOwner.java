@@ -14,6 +14,11 @@ import java.util.Optional;
 record StoreOwner(long diskId, long realmId) {
   static final String FILE = "owner";
 
+  // All versions have the same fields. Each makes a build refuse that would overlook some files.
+  static final int FIRST_VERSION = 1;
+  static final int WITH_TAIL_FILES = 2;
+  static final int WITH_REFERENCES = 3;
+
   /** Gives nothing for a new store, and for one that only earlier releases have opened. */
   static Optional<StoreOwner> load(Disk store) throws IOException {
     return FileKind.STORE_OWNER
@@ -22,12 +27,10 @@ record StoreOwner(long diskId, long realmId) {
   }
 
   void save(Disk store) throws IOException {
-    save(store, false);
+    save(store, FIRST_VERSION);
   }
 
-  /** Version 2 has the same fields. It makes a build that would overlook tail files refuse. */
-  void save(Disk store, boolean hasTailFiles) throws IOException {
-    FileKind.save(
-        store, FILE, FileKind.STORE_OWNER.headerOfVersion(hasTailFiles ? 2 : 1, diskId, realmId));
+  void save(Disk store, int version) throws IOException {
+    FileKind.save(store, FILE, FileKind.STORE_OWNER.headerOfVersion(version, diskId, realmId));
   }
 }

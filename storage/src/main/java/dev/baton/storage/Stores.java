@@ -6,6 +6,7 @@ import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.RecordStore;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.FileKind;
+import dev.baton.storage.host.JournalCopies;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import dev.baton.storage.journal.CheckpointFile;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +61,8 @@ final class Stores implements DataFolder {
   private volatile TurnBackMark turnBackToSave = TurnBackMark.NONE;
   private volatile ClockMark clockMark;
   private volatile StoreOwner owner;
-  private boolean hasTailFiles;
+  private int ownerVersion = StoreOwner.FIRST_VERSION;
+  private @Nullable JournalCopies journal;
 
   Stores(Disk disk, long diskId, StoreFormat format, StorageSettings settings, Workers workers)
       throws IOException {
@@ -79,6 +82,10 @@ final class Stores implements DataFolder {
       owner.save(folder);
     }
     current = open(folder, false);
+    // Or this run's first tail file would lower the version.
+    if (current.hasReferences()) {
+      raiseOwner(StoreOwner.WITH_REFERENCES);
+    }
     all.add(current);
     for (String name : disk.list()) {
       if (name.startsWith(format.label() + ASIDE)) {
@@ -121,6 +128,11 @@ final class Stores implements DataFolder {
         .containsAll(store.list());
   }
 
+  /** Names the journal that the current store goes with. */
+  void goWith(JournalCopies copies) {
+    journal = copies;
+  }
+
   BufferedStore current() {
     return current;
   }
@@ -152,7 +164,10 @@ final class Stores implements DataFolder {
   @Override
   public void enterFeatureLevel(int level) {
     if (level >= FeatureLevel.PROOFS) {
-      current.ruleOutEarlierBuilds(this::noteTailFiles);
+      current.ruleOutEarlierBuilds(() -> raiseOwner(StoreOwner.WITH_TAIL_FILES));
+    }
+    if (level >= FeatureLevel.REFERENCED_BATCHES && journal != null) {
+      current.referTo(journal, () -> raiseOwner(StoreOwner.WITH_REFERENCES));
     }
   }
 
@@ -225,15 +240,15 @@ final class Stores implements DataFolder {
         FileKind.CLOCK_MARK.header(latest.boot(), latest.leadMs(), latest.seenMs()));
   }
 
-  private synchronized void noteTailFiles() throws IOException {
-    if (!hasTailFiles) {
-      hasTailFiles = true;
+  private synchronized void raiseOwner(int version) throws IOException {
+    if (version > ownerVersion) {
+      ownerVersion = version;
       writeOwner();
     }
   }
 
   private synchronized void writeOwner() throws IOException {
-    owner.save(folder, hasTailFiles);
+    owner.save(folder, ownerVersion);
   }
 
   private synchronized void write(ScrubMark mark) throws IOException {

@@ -3,6 +3,7 @@ package dev.baton.storage;
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
 import dev.baton.core.port.BatchSink;
+import dev.baton.core.port.Journal;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.JournalRecord;
@@ -47,6 +48,39 @@ final class Samples {
     return ByteString.copyFrom(Arrays.copyOf(noise, bytes));
   }
 
+  static ByteString noise(long seed, int bytes) {
+    var noise = new byte[bytes];
+    new SplittableRandom(seed).nextBytes(noise);
+    return ByteString.copyFrom(noise);
+  }
+
+  /** Journals a batch in an entry, as a log does, and gives the entry's array. */
+  static byte[] journal(Journal journal, Batch batch) {
+    var records = Records.newBuilder().setPayload(batch.getPayload());
+    byte[] entry = Entry.newBuilder().setTerm(1).setRecords(records).build().toByteArray();
+    journal.append(
+        out -> {
+          int entries = out.begin(JournalRecord.ENTRIES_FIELD_NUMBER);
+          out.bytes(JournalRecord.Entries.ENTRIES_FIELD_NUMBER, entry, 0, entry.length);
+          out.end(entries);
+        });
+    return entry;
+  }
+
+  /** Stores a batch whose payload ends an array, as the fold does. */
+  static void fold(BatchSink.Appender appender, Batch batch, byte[] entry) {
+    int length = batch.getPayload().size();
+    appender.add(
+        batch.getBaseOffset(),
+        batch.getCount(),
+        batch.getLeaderEpoch(),
+        batch.getMaxTimestamp(),
+        batch.getChecksum(),
+        entry,
+        entry.length - length,
+        length);
+  }
+
   static long digest(Collection<Batch> batches) {
     return batches.stream()
         .mapToLong(it -> Digests.of(it, Digests.checksum(it.getPayload())))
@@ -54,17 +88,8 @@ final class Samples {
   }
 
   static void append(BatchSink.Appender appender, Batch batch) {
-    int length = batch.getPayload().size();
-    var padded = new byte[length + 7];
-    batch.getPayload().copyTo(padded, 3);
-    appender.add(
-        batch.getBaseOffset(),
-        batch.getCount(),
-        batch.getLeaderEpoch(),
-        batch.getMaxTimestamp(),
-        batch.getChecksum(),
-        padded,
-        3,
-        length);
+    var padded = new byte[batch.getPayload().size() + 7];
+    batch.getPayload().copyTo(padded, 7);
+    fold(appender, batch, padded);
   }
 }

@@ -43,11 +43,16 @@ final class StoreModel {
   private final List<OpenDigest> openDigests = new ArrayList<>();
   private final Set<Batch> erased = Collections.newSetFromMap(new IdentityHashMap<>());
   private BatchSink.Appender appender;
+  private final boolean journals;
   private int liveEnd;
   private int removals;
   int unanswered;
 
-  StoreModel(SimulatedNode node, PartitionId partition) {
+  /**
+   * @param journals whether most batches go through the journal first, as the fold's do
+   */
+  StoreModel(SimulatedNode node, PartitionId partition, boolean journals) {
+    this.journals = journals;
     this.node = node;
     this.partition = partition;
     random = node.random;
@@ -127,10 +132,14 @@ final class StoreModel {
   }
 
   private void add(int first, int count) {
-    var together = random.nextBoolean() ? new ArrayList<Batch>() : null;
+    var together = random.nextInt(journals ? 8 : 2) == 0 ? new ArrayList<Batch>() : null;
     for (int i = first; i < Math.min(BATCHES, first + count); i++) {
       long offset = boundaries[i];
-      var payload = Samples.payload(random.nextLong(), random.nextInt(i % 25 == 0 ? 3000 : 150));
+      int bytes = random.nextInt(i % 25 == 0 ? 3000 : 150);
+      var payload =
+          journals && random.nextInt(8) > 0
+              ? Samples.noise(random.nextLong(), bytes)
+              : Samples.payload(random.nextLong(), bytes);
       Batch batch =
           Samples.batch(
                   offset,
@@ -142,6 +151,8 @@ final class StoreModel {
               .build();
       if (together != null) {
         together.add(batch);
+      } else if (journals && random.nextInt(8) > 0) {
+        Samples.fold(appender, batch, Samples.journal(node.journal(), batch));
       } else if (random.nextBoolean()) {
         node.store().add(partition, batch);
       } else {

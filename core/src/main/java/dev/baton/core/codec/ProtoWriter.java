@@ -21,11 +21,24 @@ public final class ProtoWriter {
 
   private static final int LARGE_BYTES = 4 << 20;
 
+  /** Hears where a part of an array has been copied to. The copy stays in that place. */
+  public interface CopyListener {
+    void copied(byte[] source, int offset, int length, int at);
+  }
+
   private byte[] bytes;
   private int size;
+  private int minWatchedBytes = Integer.MAX_VALUE;
+  private CopyListener onCopy = (_, _, _, _) -> {};
 
   public ProtoWriter(int capacity) {
     bytes = new byte[capacity];
+  }
+
+  /** Tells the listener of each field of at least this size that is copied from an array. */
+  public void watchCopies(int minBytes, CopyListener listener) {
+    minWatchedBytes = minBytes;
+    onCopy = listener;
   }
 
   /** Good until the next write. */
@@ -68,6 +81,9 @@ public final class ProtoWriter {
   public void bytes(int field, byte[] source, int offset, int length) {
     openField(field, length);
     System.arraycopy(source, offset, bytes, size, length);
+    if (length >= minWatchedBytes) {
+      onCopy.copied(source, offset, length, size);
+    }
     size += length;
   }
 

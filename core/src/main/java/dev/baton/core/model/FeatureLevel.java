@@ -90,6 +90,9 @@ public final class FeatureLevel {
   /** No node shows its zone to a librdkafka consumer. */
   public static final int STEADY_RACKS_IN_LIBRDKAFKA = 11;
 
+  /** A store may refer to the journal's copy of a large batch, in place of writing its own. */
+  public static final int REFERENCED_BATCHES = 12;
+
   public static final int LATEST = 12;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

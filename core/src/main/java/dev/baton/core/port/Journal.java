@@ -6,7 +6,10 @@ import java.util.function.Consumer;
 
 /** The node's one log of writes. After a crash it replays a prefix that holds all durable ones. */
 public interface Journal {
-  /** Has the fields of one {@link JournalRecord} written, inside this call. */
+  /**
+   * Has the fields of one {@link JournalRecord} written, inside this call. A large batch is written
+   * to disk only once if its entry is copied here from the array that the store is later given.
+   */
   void append(Consumer<ProtoWriter> record);
 
   default void append(JournalRecord record) {

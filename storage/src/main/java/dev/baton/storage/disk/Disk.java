@@ -53,10 +53,16 @@ public interface Disk {
    */
   void delete(String name) throws IOException;
 
-  /** Whether a hard link, such as a backup's, leads to the file too. */
-  default boolean hasOtherNames(String name) throws IOException {
-    return false;
-  }
+  /**
+   * Gives a file a second name, which is free, in a folder of the same kind. That folder's {@link
+   * #syncNames} makes it durable.
+   *
+   * @return false if the file is missing, or the file system cannot do it
+   */
+  boolean link(String name, Disk otherFolder, String otherName) throws IOException;
+
+  /** Whether a hard link, such as a backup's or the store's, leads to the file too. */
+  boolean hasOtherNames(String name) throws IOException;
 
   default boolean keepsBirths() {
     return false;

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -109,6 +110,16 @@ public final class LocalDisk implements Disk {
   public void delete(String name) throws IOException {
     Path file = path.resolve(name);
     onName("delete", file, () -> Files.deleteIfExists(file));
+  }
+
+  @Override
+  public boolean link(String name, Disk otherFolder, String otherName) throws IOException {
+    try {
+      Files.createLink(((LocalDisk) otherFolder).path.resolve(otherName), path.resolve(name));
+      return true;
+    } catch (FileSystemException refused) {
+      return false; // If the disk has failed, the write that takes the link's place will say so.
+    }
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.baton.core.model.DiskSpace;
  * @param packWriters how many threads write packs at once, when one does not keep up
  * @param flushGapMs the pause before a flush of some partitions, and for which removals are
  *     gathered
+ * @param references when the store refers to the journal's copy of a batch
  */
 public record StorageSettings(
     int journalFileBytes,
@@ -27,8 +28,70 @@ public record StorageSettings(
     long packBytes,
     TailLimits tails,
     int packWriters,
-    long flushGapMs) {
+    long flushGapMs,
+    ReferenceLimits references) {
   public static final int MAX_PACK_WRITERS = 4;
+
+  /** Just under the full batch of a Java producer with its defaults. */
+  private static final int MIN_REFERENCED_BATCH_BYTES = 12 << 10;
+
+  /** A run takes about 130 bytes, so those of references keep within a 16th of the heap. */
+  private static final int HEAP_BYTES_FOR_A_RUN = 2 << 10;
+
+  /**
+   * What a write of the store must have, for it to keep the journal's files.
+   *
+   * @param batchBytes the least in a batch. Each is read by itself, from wherever it lies
+   * @param runBytes the least in such batches of one partition, whose run is kept in memory
+   * @param percent the least share that they have of the journal meanwhile, whose rest is waste
+   */
+  public record ReferenceLimits(int batchBytes, long runBytes, int percent) {
+    public static final ReferenceLimits NEVER = new ReferenceLimits(Integer.MAX_VALUE, 0, 0);
+
+    public ReferenceLimits {
+      if (batchBytes < 32) {
+        throw new IllegalArgumentException("a batch must be longer than a reference to it");
+      }
+    }
+  }
+
+  /** For a store that writes every batch itself. */
+  public StorageSettings(
+      int journalFileBytes,
+      long unwrittenBytes,
+      long cacheBytes,
+      int blockBytes,
+      long runBytes,
+      long packBytes,
+      TailLimits tails,
+      int packWriters,
+      long flushGapMs) {
+    this(
+        journalFileBytes,
+        unwrittenBytes,
+        cacheBytes,
+        blockBytes,
+        runBytes,
+        packBytes,
+        tails,
+        packWriters,
+        flushGapMs,
+        ReferenceLimits.NEVER);
+  }
+
+  public StorageSettings with(ReferenceLimits limits) {
+    return new StorageSettings(
+        journalFileBytes,
+        unwrittenBytes,
+        cacheBytes,
+        blockBytes,
+        runBytes,
+        packBytes,
+        tails,
+        packWriters,
+        flushGapMs,
+        limits);
+  }
 
   /**
    * Limits of the shared tail files.
@@ -84,7 +147,11 @@ public record StorageSettings(
         new TailLimits(
             Math.clamp(Math.min(reserve / 4, 8 * unwrittenBytes), 1 << 20, 1 << 30), 64, 32 << 10),
         Math.clamp(cores - 1, 1, MAX_PACK_WRITERS),
-        1_000);
+        1_000,
+        new ReferenceLimits(
+            MIN_REFERENCED_BATCH_BYTES,
+            disk.totalBytes() / Math.max(1, heapBytes / HEAP_BYTES_FOR_A_RUN),
+            75));
   }
 
   /** Whether the node, which counts what waits in memory as used, may call such a disk full. */

@@ -7,6 +7,7 @@ import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.FileKind;
 import dev.baton.storage.disk.ReadAhead;
 import dev.baton.storage.disk.WrittenBytes.Kind;
+import dev.baton.storage.host.JournalCopies.Place;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -74,8 +75,8 @@ public final class CheckpointFile {
   }
 
   private ByteBuffer read(Part part) throws IOException {
-    FramePlaces.Place place = requireNonNull(journal.places().find(part.from(), part.bytes()));
-    try (DiskFile file = journal.openDirect(place.file().number())) {
+    Place place = requireNonNull(journal.places().find(part.from(), part.bytes()));
+    try (DiskFile file = journal.openDirect(place.file())) {
       long at = place.filePosition();
       return new ReadAhead(file, at + part.bytes()).read(at, part.bytes());
     } catch (NoSuchFileException deletedFromOutside) {

@@ -10,6 +10,7 @@ import dev.baton.storage.disk.DamagedFileException;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.WrittenBytes.Kind;
 import dev.baton.storage.host.Backlog;
+import dev.baton.storage.host.JournalCopies;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import java.io.Closeable;
@@ -50,6 +51,9 @@ public final class FileJournal implements Journal, Closeable {
   private final long minLimitBytes;
   private final JournalChecks checks;
   private final CheckpointFile checkpointFile;
+  private final LargeEntries largeEntries;
+  private final int largeBytes;
+  private final ProtoWriter.CopyListener onLargeCopy = this::noteLarge;
 
   /** Of the checkpoint that is under way. */
   private final List<CheckpointFile.Part> checkpointParts = new ArrayList<>();
@@ -107,6 +111,9 @@ public final class FileJournal implements Journal, Closeable {
     this.folder = new JournalFolder(folder, diskId, settings.journalFileBytes());
     checkpointFile = new CheckpointFile(storeFolder, this.folder, diskId);
     this.workers = workers;
+    largeEntries = new LargeEntries(this.folder, this::whenDurable);
+    largeBytes = settings.references().batchBytes();
+    lingering.watchCopies(largeBytes, onLargeCopy);
     this.storeBacklog = storeBacklog;
     this.bytesWorthAFlush = bytesWorthAFlush;
     checks =
@@ -249,6 +256,10 @@ public final class FileJournal implements Journal, Closeable {
     extraBytes = Math.clamp((space.freeBytes() - 2 * space.reserveBytes()) / 4, 0, minLimitBytes);
   }
 
+  public JournalCopies copies() {
+    return largeEntries;
+  }
+
   /** Runs the actions that were held back. */
   public void resume() {
     if (!held.isEmpty()) {
@@ -261,6 +272,10 @@ public final class FileJournal implements Journal, Closeable {
     if (writer != null) {
       writer.close();
     }
+  }
+
+  private void noteLarge(byte[] source, int offset, int length, int at) {
+    largeEntries.note(source, offset, length, submittedPosition + at);
   }
 
   private long checkpointBytes() {
@@ -332,6 +347,7 @@ public final class FileJournal implements Journal, Closeable {
       folder.written().add(Kind.JOURNAL, lingering.size() - lingeringPartBytes);
       lingeringPartBytes = 0;
       lingering = Objects.requireNonNull(writer).exchange(lingering, lingeringRecords);
+      lingering.watchCopies(largeBytes, onLargeCopy);
       lingeringRecords = 0;
       submittedPosition = position;
     }

@@ -1,5 +1,6 @@
 package dev.baton.storage.journal;
 
+import dev.baton.storage.host.JournalCopies.Place;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * are asked for are noted, so there is at most one for each such request in the journal.
  */
 final class FramePlaces {
-  /** A place in a file. */
-  record Place(JournalFile file, long filePosition) {}
 
   private record Body(Place start, int bytes) {}
 
@@ -26,7 +25,8 @@ final class FramePlaces {
   void written(long position, int bodyBytes, JournalFile file, long bodyAt) {
     if (wanted.lowerKey(position + bodyBytes) != null) {
       wanted.headMap(position + bodyBytes).clear();
-      byPosition.put(position, new Body(new Place(file, bodyAt), bodyBytes));
+      byPosition.put(
+          position, new Body(new Place(file.number(), file.preparedBytes(), bodyAt), bodyBytes));
     }
   }
 
@@ -37,7 +37,8 @@ final class FramePlaces {
       return null;
     }
     Place start = frame.getValue().start();
-    return new Place(start.file(), start.filePosition() + position - frame.getKey());
+    return new Place(
+        start.file(), start.fileBytes(), start.filePosition() + position - frame.getKey());
   }
 
   void forgetBefore(long position) {

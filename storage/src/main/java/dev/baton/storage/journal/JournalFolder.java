@@ -57,6 +57,10 @@ final class JournalFolder {
   private final ConcurrentNavigableMap<Long, Long> fileByPosition = new ConcurrentSkipListMap<>();
   private final FramePlaces places = new FramePlaces();
   private final Queue<String> recycled = new ArrayDeque<>();
+
+  /** If the store keeps the files, each is written only once, and zeros would double that. */
+  private boolean lastWasKept;
+
   private Manifest manifest = new Manifest(0, -1, 0, 0);
 
   JournalFolder(Disk folder, long diskId, int fullFileBytes) {
@@ -151,7 +155,7 @@ final class JournalFolder {
     if (!recycled.isEmpty()) {
       folder.rename(recycled.remove(), next.name());
     }
-    prepare(next, withZeros);
+    prepare(next, withZeros && !lastWasKept);
     save(
         new Manifest(
             manifest.firstFile(), number, manifest.firstFilePosition(), manifest.startPosition()));
@@ -185,17 +189,29 @@ final class JournalFolder {
     places.forgetBefore(position);
     long filesInUse = manifest.lastFile() - manifest.firstFile() + 1;
     for (long number = oldFirstFile; number < manifest.firstFile(); number++) {
-      if (recycled.size() + filesInUse < MAX_KEPT_FILES + extraKeptBytes / fullFileBytes) {
-        try (DiskFile file = folder.open(JournalFile.name(number))) {
-          file.truncate(fullFileBytes);
-          recycled.add(JournalFile.name(number));
-        } catch (NoSuchFileException _) {
-          // It was deleted from outside.
-        }
-      } else {
-        folder.delete(JournalFile.name(number));
-      }
+      free(
+          JournalFile.name(number),
+          recycled.size() + filesInUse < MAX_KEPT_FILES + extraKeptBytes / fullFileBytes);
     }
+  }
+
+  /** A file that has another name holds the store's only copy of some batches. */
+  private void free(String name, boolean hasRoomToReuse) throws IOException {
+    try (DiskFile file = folder.open(name)) {
+      lastWasKept = folder.hasOtherNames(name);
+      if (hasRoomToReuse && !lastWasKept) {
+        file.truncate(fullFileBytes);
+        recycled.add(name);
+        return;
+      }
+    } catch (NoSuchFileException _) {
+      // It was deleted from outside.
+    }
+    folder.delete(name);
+  }
+
+  synchronized boolean link(long number, Disk other, String name) throws IOException {
+    return number >= manifest.firstFile() && folder.link(JournalFile.name(number), other, name);
   }
 
   /** What the header of an open file says, which must be that it is this one, and whole. */

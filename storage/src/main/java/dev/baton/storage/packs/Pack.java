@@ -7,6 +7,7 @@ import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.FileKind;
 import dev.baton.storage.run.Mark;
+import dev.baton.storage.run.Reference;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
 import dev.baton.storage.run.RunSearch;
@@ -38,6 +39,7 @@ public final class Pack {
   private static final Logger LOG = LoggerFactory.getLogger(Pack.class);
 
   static final String SUFFIX = ".pack";
+  static final String DAMAGED = ".damaged";
   static final int HEADER_BYTES = FileKind.headerBytes(2);
   private static final int DIRECTORY_ENTRY_BYTES = 52;
   private static final int LABEL_BYTES = Long.BYTES;
@@ -67,14 +69,18 @@ public final class Pack {
   }
 
   /**
-   * Gives the runs of each file whose name is a number and the suffix, lowest number first. It
-   * deletes drafts, and sets aside the files in which it finds no run.
+   * Gives the runs of each file whose name is a number and the suffix, and of each file of
+   * references, lowest number first. It deletes drafts, and sets aside the files in which it finds
+   * no run.
    *
    * @return a number above all of theirs
    */
-  public static long recoverAll(
-      Disk folder, List<String> names, String suffix, Consumer<List<Run>> use) throws IOException {
-    var pattern = Pattern.compile("(\\d{1,18})" + Pattern.quote(suffix) + "(\\.damaged)?");
+  static long recoverAll(Disk folder, List<String> names, String suffix, Consumer<List<Run>> use)
+      throws IOException {
+    var pattern =
+        Pattern.compile(
+            "(\\d{1,18})(?:%s|%s)(\\.damaged)?"
+                .formatted(Pattern.quote(suffix), Pattern.quote(Reference.SUFFIX)));
     var packs = new TreeMap<Long, RunFile>();
     long nextNumber = 0;
     for (String name : names) {
@@ -85,7 +91,8 @@ public final class Pack {
         if (parts.group(2) == null) {
           packs.put(number, new RunFile(number, name, name));
         }
-      } else if (name.endsWith(FileKind.draftOf(suffix))) {
+      } else if (name.endsWith(FileKind.draftOf(suffix))
+          || name.endsWith(FileKind.draftOf(Reference.SUFFIX))) {
         folder.delete(name);
       }
     }
@@ -96,7 +103,7 @@ public final class Pack {
         List<Run> found = search(folder, pack);
         if (found.isEmpty()) {
           LOG.warn("Setting a file aside in {}: {}", folder, damage.getMessage());
-          folder.rename(pack.name(), pack.name() + ".damaged");
+          folder.rename(pack.name(), pack.name() + DAMAGED);
         } else {
           LOG.warn(
               "Using the {} runs that are left in {}: {}",

@@ -8,7 +8,6 @@ import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.RangeMap.Range;
-import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
@@ -36,11 +35,13 @@ import org.slf4j.LoggerFactory;
  * <p>There is no manifest. If a crash leaves a merged pack beside its inputs, its higher number
  * hides them, and they are deleted as unused.
  */
-public final class PackFiles extends RecordFiles {
+public final class PackFiles extends ReferringFiles {
   private static final Logger LOG = LoggerFactory.getLogger(PackFiles.class);
 
   /** The most packs that one merge makes. */
   private static final int MAX_OUTPUTS = 32;
+
+  private static final int SAMPLE_BYTES = 64 << 10;
 
   private static final Comparator<Range<Run>> BY_PLACE =
       Comparator.comparing((Range<Run> it) -> it.value().partition())
@@ -51,7 +52,6 @@ public final class PackFiles extends RecordFiles {
 
   private record Unreadable(Run run, DamagedRecordsException damage) {}
 
-  private final StorageSettings settings;
   private final boolean isSetAside;
 
   /** Packs that may be merged or deleted. A new one enters only once all its runs are in use. */
@@ -65,9 +65,8 @@ public final class PackFiles extends RecordFiles {
   private boolean joinsNext;
 
   private PackFiles(Disk folder, StorageSettings settings, boolean isSetAside) throws IOException {
-    super(folder, _ -> {});
+    super(folder, settings, _ -> {});
     this.isSetAside = isSetAside;
-    this.settings = settings;
   }
 
   public static PackFiles open(Disk folder, StorageSettings settings, boolean isSetAside)
@@ -102,6 +101,7 @@ public final class PackFiles extends RecordFiles {
 
   @Override
   public boolean tidy(Rest rest) throws IOException {
+    boolean more = tidyReferences(rest);
     for (MergePolicy.Usage usage : usage()) {
       if (usage.liveBytes() == 0 && rest.take(0)) {
         delete(usage, rest);
@@ -123,9 +123,9 @@ public final class PackFiles extends RecordFiles {
       joinsNext = due.get().inputs().size() == 1;
       // Live writes, or another node on the same disk, may take the room that it counted on.
       MergePace.Room room = () -> folder.space().freeBytes() >= space.freeBytes() / 4;
-      merge(due.get(), new MergePace(rest, this::mergeBytesPerSecond, room));
+      merge(due.get(), new MergePace(rest, this::mergeBytesPerSecond, room)::after);
     }
-    return due.isPresent();
+    return more || due.isPresent();
   }
 
   @Override
@@ -143,12 +143,26 @@ public final class PackFiles extends RecordFiles {
   @Override
   public boolean hasDamagedLayout() {
     damaged.retainAll(sizes.keySet());
-    return !damaged.isEmpty();
+    return !damaged.isEmpty() || super.hasDamagedLayout();
   }
 
   @Override
   public boolean lacksRoomToRepair() {
-    return lacksRoomToRepair;
+    return lacksRoomToRepair || super.lacksRoomToRepair();
+  }
+
+  /** The journal compresses nothing, so its copy is kept only of what would not shrink. */
+  @Override
+  protected boolean mayRefer(List<Unwritten> batches) {
+    return batches.stream()
+        .flatMap(it -> it.journaled().stream())
+        .limit(1)
+        .noneMatch(it -> CompressionPolicy.pays(it.payload(), SAMPLE_BYTES));
+  }
+
+  @Override
+  protected void takeOver(List<Run> runs, Pace pace) throws IOException {
+    merge(new MergePolicy.Merge(List.of(runs.getFirst().file()), true), pace);
   }
 
   private List<MergePolicy.Usage> usage() {
@@ -192,12 +206,11 @@ public final class PackFiles extends RecordFiles {
   }
 
   private void recover() throws IOException {
-    nextNumber.accumulateAndGet(
-        Pack.recoverAll(folder, folder.list(), Pack.SUFFIX, this::use), Math::max);
+    recoverPacks(folder.list(), Pack.SUFFIX, this::use);
     folder.syncNames();
   }
 
-  private void merge(MergePolicy.Merge merge, MergePace pace) throws IOException {
+  private void merge(MergePolicy.Merge merge, Pace pace) throws IOException {
     // The numbers are taken first. So whatever is removed and added again after the extents are
     // listed lands in a pack with a higher number, and hides the copy made here.
     long number = nextNumber.getAndAdd(MAX_OUTPUTS);
@@ -223,7 +236,7 @@ public final class PackFiles extends RecordFiles {
       List<Range<Run>> sources,
       Set<RunFile> inputs,
       RunFile pack,
-      MergePace pace,
+      Pace pace,
       List<Unreadable> unreadable)
       throws IOException {
     try (var writer = writerOf(pack, Kind.MERGES)) {
@@ -249,8 +262,7 @@ public final class PackFiles extends RecordFiles {
    * Passes over damage, as a pack may have much. Returns false after a stop, or on damage that has
    * been dealt with since the merge began.
    */
-  private boolean copy(
-      Range<Run> source, PackWriter writer, MergePace pace, List<Unreadable> unreadable)
+  private boolean copy(Range<Run> source, PackWriter writer, Pace pace, List<Unreadable> unreadable)
       throws IOException {
     Run run = source.value();
     long offset = source.from();

@@ -3,10 +3,11 @@ package dev.baton.storage.packs;
 import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
-import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.FileKind;
+import dev.baton.storage.disk.GatheringFile;
 import dev.baton.storage.disk.Writeback;
 import dev.baton.storage.disk.WrittenBytes.Kind;
+import dev.baton.storage.host.JournalCopies.Place;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.Block;
 import dev.baton.storage.run.BlockPart;
@@ -28,7 +29,7 @@ public final class PackWriter implements Closeable {
   private final RunFile pack;
   private final StorageSettings settings;
   private final CompressionPolicy compression;
-  private final DiskFile file;
+  private final GatheringFile file;
   private final Writeback writeback;
   private final List<Run> runs = new ArrayList<>();
   private @Nullable RunWriter openRun;
@@ -47,7 +48,7 @@ public final class PackWriter implements Closeable {
     this.pack = pack;
     this.settings = settings;
     this.compression = compression;
-    file = folder.openOrCreate(draftName());
+    file = new GatheringFile(folder.openOrCreate(draftName()));
     writeback = folder.startWriteback();
   }
 
@@ -71,7 +72,11 @@ public final class PackWriter implements Closeable {
     }
   }
 
-  private void add(BatchCursor batch) throws IOException {
+  void addReference(BatchCursor batch, Place payload) throws IOException {
+    runAt(batch.partition(), batch.offset()).addReference(batch, payload);
+  }
+
+  void add(BatchCursor batch) throws IOException {
     runAt(batch.partition(), batch.offset()).add(batch);
   }
 
@@ -133,6 +138,7 @@ public final class PackWriter implements Closeable {
       openPartition = partition;
     }
     if (run.position() - sentPosition >= Writeback.STEP_BYTES) {
+      file.flush();
       writeback.add(draftName(), sentPosition, run.position());
       sentPosition = run.position();
     }

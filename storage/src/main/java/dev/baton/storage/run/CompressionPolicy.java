@@ -1,11 +1,14 @@
 package dev.baton.storage.run;
 
+import dev.baton.storage.disk.Scratch;
 import java.nio.ByteBuffer;
 
 /** Decides which of one file's blocks are worth offering to zstd. */
 public final class CompressionPolicy {
   /** What hardly shrinks, as when its producer has compressed it, is mostly followed by more. */
   private static final int BLOCKS_SKIPPED_AFTER_FAILURE = 7;
+
+  private static final ThreadLocal<Scratch> SAMPLES = ThreadLocal.withInitial(Scratch::new);
 
   private final int minBytes;
   private int blocksToSkip;
@@ -21,6 +24,14 @@ public final class CompressionPolicy {
   /** A block far short of this size gains little, and a merge will soon make it anew. */
   public static CompressionPolicy ofBlocksNear(int blockBytes) {
     return new CompressionPolicy(blockBytes / 16);
+  }
+
+  /** Whether a store that compresses would gain by it, to judge by the start of one batch. */
+  public static boolean pays(ByteBuffer payload, int sampleBytes) {
+    int bytes = Math.min(payload.limit(), sampleBytes);
+    var policy = new CompressionPolicy(0);
+    policy.apply(SAMPLES.get().take(bytes).put(0, payload, 0, bytes));
+    return policy.blocksToSkip == 0;
   }
 
   /** Whether the next block of this size is to be stored as it is. If so, it counts as stored. */

@@ -5,6 +5,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.FileKind;
+import dev.baton.storage.host.JournalCopies;
 import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.RangeMap.Range;
 import java.io.IOException;
@@ -56,6 +57,17 @@ public abstract class RecordFiles {
    * @param progress told the bytes of each batch as the write gets past it
    */
   public abstract void write(List<Unwritten> batches, IntConsumer progress) throws IOException;
+
+  /**
+   * Stores those of such batches for which it pays to keep the journal's copy, and gives the rest.
+   *
+   * @param shutOut is run first, and makes a build that knows no references refuse the store
+   */
+  public abstract List<Unwritten> refer(
+      List<Unwritten> batches, JournalCopies journal, Workers.Task shutOut, IntConsumer progress)
+      throws IOException;
+
+  public abstract boolean hasReferences();
 
   /** How many calls of {@link #write} may run at once. */
   public int maxWriters() {
@@ -201,12 +213,14 @@ public abstract class RecordFiles {
   /** Reads all that is used of a run, and stops using what cannot be read. */
   protected final void loseDamageOf(Run run) throws IOException {
     for (DamagedRecordsException damage : findDamage(extents.of(run))) {
-      synchronized (this) {
-        // A read may have found it first, and a repair have replaced it.
-        if (extents.uses(run, damage.from())) {
-          lose(damage);
-        }
-      }
+      loseIfUsed(run, damage);
+    }
+  }
+
+  /** A read may have found the damage first, and a repair have replaced it. */
+  protected final synchronized void loseIfUsed(Run run, DamagedRecordsException damage) {
+    if (extents.uses(run, damage.from())) {
+      lose(damage);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.run.RangeMap.Range;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 
 /**
@@ -36,8 +37,26 @@ public final class RunReader {
    * may reach outside the extent. Returns whether the visitor wants more.
    */
   public boolean scan(long offset, BlockVisitor visitor) throws IOException {
+    return scan(offset, visitor, /* followsReferences= */ true);
+  }
+
+  /** The size of the extent's batches, with no read of a payload that lies elsewhere. */
+  public long plainBytes() throws IOException {
+    var bytes = new LongAdder();
+    BlockVisitor adding =
+        block -> {
+          bytes.add(block.header().plainBytes());
+          return true;
+        };
+    scan(extent.from(), adding, /* followsReferences= */ false);
+    return bytes.sum();
+  }
+
+  private boolean scan(long offset, BlockVisitor visitor, boolean followsReferences)
+      throws IOException {
     Mark start = search(mark -> mark.offset() <= offset).before();
-    try (DiskFile file = openRecords()) {
+    try (DiskFile file = openRecords();
+        var references = new Reference.Reader(folder, run)) {
       var blocks = new BlockCursor(file, run.partition(), start, run.end().position());
       while (blocks.offset() < extent.to()) {
         long blockOffset = blocks.offset();
@@ -54,10 +73,14 @@ public final class RunReader {
           }
           blocks = new BlockCursor(file, run.partition(), next, run.end().position());
         } else if (blocks.offset() > offset) {
-          if (!block.isIntact()) {
+          Block whole = block.isIntact() ? block : null;
+          if (whole != null && followsReferences && Reference.isOne(run.file(), block)) {
+            whole = references.follow(block);
+          }
+          if (whole == null) {
             throw damage(blockOffset, blocks.offset());
           }
-          if (!visitor.visit(block)) {
+          if (!visitor.visit(whole)) {
             return false;
           }
         }

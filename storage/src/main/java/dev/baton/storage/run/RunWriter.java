@@ -5,6 +5,7 @@ import dev.baton.core.model.Invariants;
 import dev.baton.storage.disk.Checksums;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.Scratch;
+import dev.baton.storage.host.JournalCopies.Place;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -63,6 +64,26 @@ public final class RunWriter {
     gather(batch);
     if (openBlockBytes >= blockBytes) {
       closeBlock();
+    }
+  }
+
+  /** Adds a reference to that batch's payload. Each has an index entry, as its block would. */
+  public void addReference(BatchCursor batch, Place payload) throws IOException {
+    closeBlock();
+    openBlock = scratch.take(Block.HEADER_BYTES + Reference.BYTES);
+    ByteBuffer body = openBlock.slice(Block.HEADER_BYTES, Reference.BYTES);
+    Reference.put(body, batch, payload);
+    int entries = newEntries.size();
+    write(
+        new Block.Header(
+            batch.offset(),
+            batch.endOffset(),
+            batch.maxTimestamp(),
+            batch.bytes(),
+            Reference.BYTES,
+            Checksums.of(body)));
+    if (newEntries.size() == entries) {
+      newEntries.add(end);
     }
   }
 

@@ -16,20 +16,22 @@ import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
+import dev.baton.storage.run.RunReader;
 import dev.baton.storage.run.Unwritten;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +40,8 @@ import org.slf4j.LoggerFactory;
  * The {@code segments} format, in which small writes wait in shared files ({@link Tails}) before
  * they go to their {@link Segments}.
  *
- * <p>At a start, a segment hides a tail file whatever their numbers. That is right, because offsets
- * that any segment's file has, even removed ones, never go to a tail file.
+ * <p>At a start, a segment hides a tail file or a file of references, whatever their numbers. That
+ * is right, because offsets that any segment's file has, even removed ones, never go to those.
  */
 public final class SegmentFiles extends Segments {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
@@ -60,8 +62,7 @@ public final class SegmentFiles extends Segments {
   public static SegmentFiles open(Disk folder, StorageSettings settings) throws IOException {
     var files = new SegmentFiles(folder, settings);
     List<String> names = folder.list();
-    files.nextNumber.accumulateAndGet(
-        Pack.recoverAll(folder, names, Tails.SUFFIX, files::useTails), Math::max);
+    files.recoverPacks(names, Tails.SUFFIX, files::useTails);
     files.recoverSegments(names);
     return files;
   }
@@ -82,11 +83,7 @@ public final class SegmentFiles extends Segments {
 
   @Override
   public void write(List<Unwritten> batches, IntConsumer progress) throws IOException {
-    Map<PartitionId, List<Unwritten>> direct =
-        batches.stream()
-            .collect(
-                Collectors.groupingBy(
-                    Unwritten::partition, LinkedHashMap::new, Collectors.toList()));
+    Map<PartitionId, List<Unwritten>> direct = byPartition(batches);
     List<List<Unwritten>> quiet;
     synchronized (this) {
       quiet = direct.values().stream().filter(this::suitsATail).toList();
@@ -142,7 +139,7 @@ public final class SegmentFiles extends Segments {
     }
     deleteUnusedTails(rest);
     listFullSegmentsIfDue();
-    return false;
+    return tidyReferences(rest);
   }
 
   @Override
@@ -160,15 +157,77 @@ public final class SegmentFiles extends Segments {
   @Override
   public boolean hasDamagedLayout() {
     damaged.retainAll(tailFiles().keySet());
-    return !damaged.isEmpty() || hasUnreportedLosses();
+    return !damaged.isEmpty() || hasUnreportedLosses() || super.hasDamagedLayout();
+  }
+
+  @Override
+  protected synchronized boolean mayRefer(List<Unwritten> batches) {
+    return isNewToSegments(batches);
+  }
+
+  @Override
+  protected void takeOver(List<Run> runs, Pace pace) throws IOException {
+    try (Writeback writeback = writebacks.start()) {
+      for (Run run : runs) {
+        for (var left = extents.of(run); !left.isEmpty(); left = extents.of(run)) {
+          List<Appended> appended = moveSome(left.getFirst());
+          send(appended, writeback);
+          if (!pace.after((int) appended.stream().mapToLong(it -> it.to() - it.from()).sum())) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** Reads an extent's start with no lock, and appends it unless some has been removed by then. */
+  private List<Appended> moveSome(Range<Run> extent) throws IOException {
+    PartitionId partition = extent.value().partition();
+    var bytes = new ByteArrayOutputStream();
+    var out = Channels.newChannel(bytes);
+    var end = new AtomicLong();
+    try {
+      new RunReader(folder, extent)
+          .scan(
+              extent.from(),
+              block -> {
+                BatchCursor batch = block.batches(partition, extent.from(), extent.to());
+                for (; batch.hasBatch(); batch.next()) {
+                  out.write(batch.slice());
+                }
+                end.set(batch.offset());
+                return bytes.size() < Writeback.STEP_BYTES;
+              });
+    } catch (DamagedRecordsException damage) {
+      loseIfUsed(extent.value(), damage);
+      return List.of();
+    }
+    var batch =
+        BatchCursor.over(
+            partition, extent.from(), end.get(), ByteBuffer.wrap(bytes.toByteArray()), 0);
+    var appended = new ArrayList<Appended>();
+    synchronized (this) {
+      while (batch.hasBatch() && usesAll(extent.value(), batch.offset(), end.get())) {
+        appended.addAll(appendSome(batch, Kind.MERGES, _ -> {}));
+      }
+    }
+    return appended;
+  }
+
+  private boolean usesAll(Run run, long from, long to) {
+    return extents.of(run).stream().anyMatch(it -> it.from() <= from && to <= it.to());
   }
 
   private boolean suitsATail(List<Unwritten> batches) {
+    long bytes = batches.stream().mapToLong(Unwritten::bytes).sum();
+    return tails.takes(batches.getFirst().partition(), bytes) && isNewToSegments(batches);
+  }
+
+  private boolean isNewToSegments(List<Unwritten> batches) {
     PartitionId partition = batches.getFirst().partition();
     long from = batches.getFirst().batches().offset();
     long to = batches.getLast().batches().limitOffset();
-    return tails.takes(partition, batches.stream().mapToLong(Unwritten::bytes).sum())
-        && !anySegmentOverlaps(partition, 0, from, to);
+    return !anySegmentOverlaps(partition, 0, from, to);
   }
 
   private void writeTails(List<Unwritten> batches, IntConsumer progress) throws IOException {

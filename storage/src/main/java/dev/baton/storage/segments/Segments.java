@@ -7,8 +7,8 @@ import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.Writeback;
 import dev.baton.storage.disk.WrittenBytes.Kind;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.packs.ReferringFiles;
 import dev.baton.storage.run.RangeMap.Range;
-import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * A store's segments. A batch goes to the segment that ends at its offset, so the live end and each
  * hole being filled have a segment of their own. No file stays open between calls.
  */
-abstract class Segments extends RecordFiles {
+abstract class Segments extends ReferringFiles {
   /** The list of full segments is written again once a 64th of it has changed, or 8 entries. */
   private static final int LISTED_FOR_A_CHANGE = 64;
 
@@ -41,7 +41,6 @@ abstract class Segments extends RecordFiles {
   /** A range of a segment that has been written, and not yet sent on to the device. */
   record Appended(String name, long from, long to) {}
 
-  final StorageSettings settings;
   final Writebacks writebacks;
 
   private final Map<PartitionId, SortedMap<Long, Segment>> byPartitionAndNumber = new HashMap<>();
@@ -70,9 +69,9 @@ abstract class Segments extends RecordFiles {
 
   private Segments(Disk folder, StorageSettings settings, Queue<RunFile> unused)
       throws IOException {
-    super(folder, unused::add);
+    super(folder, settings, unused::add);
     this.unused = unused;
-    this.settings = settings;
+
     writebacks = new Writebacks(folder);
   }
 

@@ -4,6 +4,7 @@ import dev.baton.core.codec.BatchCursor;
 import dev.baton.storage.run.Block;
 import dev.baton.storage.run.BlockPart;
 import dev.baton.storage.run.Unwritten;
+import dev.baton.storage.run.Unwritten.Journaled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ final class BatchSpan {
   private long[] entries;
 
   private int count;
+  private List<Journaled> journaled = List.of();
 
   BatchSpan(BufferedPartition partition, Arena arena, long firstOffset, int expectedBatches) {
     this.partition = partition;
@@ -60,6 +62,20 @@ final class BatchSpan {
 
   boolean takesBlockAt(long offset) {
     return holdsBlocks && isOpenAt(offset);
+  }
+
+  /** Notes the journal's copy of the last batch. */
+  void noteJournaled(Journaled batch) {
+    if (journaled.isEmpty()) {
+      journaled = new ArrayList<>();
+    }
+    journaled.add(batch);
+  }
+
+  private List<Journaled> journaledIn(long from, long to) {
+    return journaled.isEmpty()
+        ? journaled
+        : journaled.stream().filter(it -> from <= it.offset() && it.offset() < to).toList();
   }
 
   void addBlock(BlockPart whole) {
@@ -107,7 +123,12 @@ final class BatchSpan {
       pieces.add(
           holdsBlocks
               ? blocks(index, Math.max(from, offsetAt(index)), end, share)
-              : new Unwritten(new Cursor(index, end), share, List.of(), isHistory));
+              : new Unwritten(
+                  new Cursor(index, end),
+                  share,
+                  List.of(),
+                  isHistory,
+                  journaledIn(offsetAt(index), end)));
     }
     return pieces;
   }
@@ -118,7 +139,11 @@ final class BatchSpan {
       blocks.add(blockAt(index, from, to));
     }
     return new Unwritten(
-        BatchCursor.over(partition.id, from, from, ByteBuffer.allocate(0), 0), share, blocks, true);
+        BatchCursor.over(partition.id, from, from, ByteBuffer.allocate(0), 0),
+        share,
+        blocks,
+        true,
+        List.of());
   }
 
   private BlockPart blockAt(int index, long from, long to) {

@@ -1,5 +1,7 @@
 package dev.baton.storage.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.Hot;
@@ -10,6 +12,7 @@ import dev.baton.core.model.ReadMemory;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.host.Backlog;
+import dev.baton.storage.host.JournalCopies;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.BlockPart;
@@ -19,6 +22,7 @@ import dev.baton.storage.run.RangeMap;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.run.Run;
+import dev.baton.storage.run.Unwritten.Journaled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -51,6 +55,8 @@ public final class BufferedStore implements RecordStore {
   private final LayoutChecks layoutChecks;
   private Consumer<PartitionId> damageListener = _ -> {};
   private boolean started;
+  private final int largeBytes;
+  private @Nullable JournalCopies journal;
 
   /** Their files are read before the replay takes a batch of theirs for held. */
   private final Set<PartitionId> unchecked = new HashSet<>();
@@ -61,6 +67,7 @@ public final class BufferedStore implements RecordStore {
 
   public BufferedStore(RecordFiles files, StorageSettings settings, Workers workers) {
     this.files = files;
+    largeBytes = settings.references().batchBytes();
 
     this.workers = workers;
     buffer = new Buffer(settings);
@@ -122,6 +129,16 @@ public final class BufferedStore implements RecordStore {
     files.ruleOutEarlierBuilds(shutOut);
   }
 
+  /** Lets the store keep the journal's copies of large batches. See {@link RecordFiles#refer}. */
+  public void referTo(JournalCopies copies, Workers.Task shutOut) {
+    journal = copies;
+    writeBehind.referTo(copies, shutOut);
+  }
+
+  public boolean hasReferences() {
+    return files.hasReferences();
+  }
+
   public long unwrittenBytes() {
     return writeBehind.unwrittenBytes();
   }
@@ -164,6 +181,9 @@ public final class BufferedStore implements RecordStore {
           BatchCursor.putHeader(
               room, roomPosition, count, leaderEpoch, maxTimestamp, checksum, length);
           room.put(roomPosition + BatchCursor.HEADER_BYTES, bytes, from, length);
+          if (length >= largeBytes) {
+            noteJournaled(state, offset, bytes, from, length);
+          }
           added();
         }
       }
@@ -486,6 +506,19 @@ public final class BufferedStore implements RecordStore {
     room = span.arena.slab(address);
     roomPosition = Arena.position(address);
     return true;
+  }
+
+  private void noteJournaled(
+      BufferedPartition state, long offset, byte[] bytes, int from, int length) {
+    long position =
+        journal == null ? JournalCopies.NOWHERE : journal.positionOf(bytes, from, length);
+    if (position != JournalCopies.NOWHERE) {
+      requireNonNull(state.inMemory().at(offset))
+          .value()
+          .noteJournaled(
+              new Journaled(
+                  offset, position, room.slice(roomPosition + BatchCursor.HEADER_BYTES, length)));
+    }
   }
 
   private void added() {

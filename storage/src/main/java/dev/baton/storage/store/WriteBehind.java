@@ -3,6 +3,7 @@ package dev.baton.storage.store;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.host.Backlog;
+import dev.baton.storage.host.JournalCopies;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.DamagedRecordsException;
@@ -47,6 +48,8 @@ final class WriteBehind {
     }
   }
 
+  private record Referring(JournalCopies journal, Workers.Task shutOut) {}
+
   private final RecordFiles files;
   private final Buffer buffer;
   private final long budgetBytes;
@@ -70,6 +73,7 @@ final class WriteBehind {
   /** The partitions for which the gathered removals free files of scheduled messages. */
   private Set<PartitionId> delivering = new HashSet<>();
 
+  private @Nullable Referring referring;
   private boolean removalsDue;
   private boolean started;
   private boolean passing;
@@ -115,6 +119,10 @@ final class WriteBehind {
     Invariants.check(!started, "only a replay writes on the protocol loop");
     runHere(nextPass(takeAll()));
     finishWriting();
+  }
+
+  void referTo(JournalCopies journal, Workers.Task shutOut) {
+    referring = new Referring(journal, shutOut);
   }
 
   void onWritten(Runnable listener) {
@@ -230,15 +238,24 @@ final class WriteBehind {
                 : toSync == null && first.isEmpty() ? List.of() : buffer.startWriting(toWrite));
     // More writers make smaller files, which then take more merging.
     int writers = isBehind ? files.maxWriters() : 1;
-    workers.inBackground(
+    Referring to =
+        pass.batches().stream().allMatch(it -> it.journaled().isEmpty()) ? null : referring;
+    Workers.Task task =
         () -> {
           Pass rest = first.isEmpty() ? pass : writeAhead(pass, first);
           applyRemovals(rest);
-          write(
-              Buffer.divided(Buffer.sorted(rest.batches()), writers),
-              writesAll,
-              () -> passed(toSync));
-        });
+          List<Unwritten> batches = Buffer.sorted(rest.batches());
+          if (to != null) {
+            batches = files.refer(batches, to.journal(), to.shutOut(), progress(writesAll));
+          }
+          write(Buffer.divided(batches, writers), writesAll, () -> passed(toSync));
+        };
+    if (to == null) {
+      workers.inBackground(task);
+    } else {
+      // Others may have committed a batch before this journal has synced it.
+      to.journal().whenDurable(() -> workers.inBackground(task));
+    }
   }
 
   /** Does some partitions' share of a pass, and gives the rest. */
@@ -265,13 +282,17 @@ final class WriteBehind {
     Function<List<Unwritten>, Workers.Task> writing =
         part ->
             () -> {
-              files.write(part, givesRoom ? new Progress() : _ -> {});
+              files.write(part, progress(givesRoom));
               if (partsLeft.decrementAndGet() == 0) {
                 workers.onLoop(done);
               }
             };
     parts.stream().skip(1).map(writing).forEach(workers::inBackground);
     writing.apply(parts.getFirst()).run();
+  }
+
+  private IntConsumer progress(boolean givesRoom) {
+    return givesRoom ? new Progress() : _ -> {};
   }
 
   private List<Unwritten> takeAll() {

@@ -11,6 +11,7 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,6 +49,7 @@ public final class MemoryDisk implements Disk {
   /** What all the folders of one disk share. */
   private final class Device {
     final SplittableRandom random;
+    final MemoryDisk root = MemoryDisk.this;
     final WrittenBytes written = new WrittenBytes();
     long changesLeft = Long.MAX_VALUE;
     long capacityBytes = Long.MAX_VALUE;
@@ -110,7 +112,8 @@ public final class MemoryDisk implements Disk {
     files.replaceAll(
         (_, file) -> {
           file.crash(device.random);
-          return file.copy(); // A half-kept pair of renames can leave one file under two names.
+          // A half-kept pair of renames can leave one file under two names.
+          return file.wasLinked ? file : file.copy();
         });
     durableFiles.putAll(files);
     folders.values().forEach(MemoryDisk::crash);
@@ -149,7 +152,7 @@ public final class MemoryDisk implements Disk {
     var copy = new MemoryDisk(device.random.nextLong());
     copy.device.births = device.births;
     copy.device.changes = device.changes;
-    copyTo(copy);
+    copyTo(copy, new IdentityHashMap<>());
     return copy;
   }
 
@@ -191,7 +194,7 @@ public final class MemoryDisk implements Disk {
 
   /** The size of all the files in and below this folder. */
   public long usedBytes() {
-    return filesByPath("").mapToLong(entry -> entry.getValue().size()).sum();
+    return allFiles().distinct().mapToLong(MemoryFile::size).sum();
   }
 
   /** How often a sync has found a file of this disk changed. */
@@ -266,6 +269,24 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public boolean link(String name, Disk otherFolder, String otherName) throws IOException {
+    MemoryFile file = files.get(name);
+    var other = (MemoryDisk) otherFolder;
+    if (file == null || !other.device.equals(device) || other.files.containsKey(otherName)) {
+      return false;
+    }
+    file.wasLinked = true;
+    other.changeNames(names -> names.put(otherName, file));
+    return true;
+  }
+
+  @Override
+  public boolean hasOtherNames(String name) throws IOException {
+    MemoryFile file = existing(name);
+    return file.wasLinked && device.root.allFiles().filter(file::equals).count() > 1;
+  }
+
+  @Override
   public boolean keepsBirths() {
     return device.births != Births.NONE;
   }
@@ -325,10 +346,16 @@ public final class MemoryDisk implements Disk {
     unsyncedNames.add(change);
   }
 
-  private void copyTo(MemoryDisk copy) {
-    files.forEach((name, file) -> copy.files.put(name, file.copy()));
+  private void copyTo(MemoryDisk copy, Map<MemoryFile, MemoryFile> copies) {
+    files.forEach(
+        (name, file) -> copy.files.put(name, copies.computeIfAbsent(file, MemoryFile::copy)));
     copy.durableFiles.putAll(copy.files);
-    folders.forEach((name, folder) -> folder.copyTo(copy.folder(name)));
+    folders.forEach((name, folder) -> folder.copyTo(copy.folder(name), copies));
+  }
+
+  private Stream<MemoryFile> allFiles() {
+    return Stream.concat(
+        files.values().stream(), folders.values().stream().flatMap(MemoryDisk::allFiles));
   }
 
   private Stream<Map.Entry<String, MemoryFile>> filesByPath(String prefix) {

@@ -24,6 +24,8 @@ final class MemoryFile {
 
   long written;
 
+  boolean wasLinked;
+
   static MemoryFile alwaysDurable() {
     var file = new MemoryFile();
     file.durable = file.visible;
@@ -105,6 +107,7 @@ final class MemoryFile {
     var copy = new MemoryFile();
     copy.created = created;
     copy.written = written;
+    copy.wasLinked = wasLinked;
     copy.visible = visible.copy();
     copy.durable = visible.copy();
     return copy;

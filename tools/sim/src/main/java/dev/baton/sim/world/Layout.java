@@ -4,6 +4,7 @@ import dev.baton.core.leg.LinkResets;
 import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.StorageSettings.ReferenceLimits;
 import dev.baton.storage.simulated.TestSettings;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,6 +45,14 @@ public record Layout(
 
   private static final List<Integer> TAILS = List.of(0, 0, 4, 8_192);
 
+  /** So low that the clients' small batches are written once, all of them or some. */
+  private static final List<ReferenceLimits> REFERENCES =
+      List.of(
+          ReferenceLimits.NEVER,
+          ReferenceLimits.NEVER,
+          new ReferenceLimits(32, 0, 0),
+          new ReferenceLimits(48, 64, 0));
+
   public static Layout of(int oldNodes, int newNodes) {
     return new Layout(
         oldNodes,
@@ -80,6 +89,21 @@ public record Layout(
     var storage = StorageSettings.fitting(new DiskSpace(0, 1L << 40), 1L << 30);
     return new Layout(
         oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 128 << 20, storage, USUAL);
+  }
+
+  public Layout with(ReferenceLimits limits) {
+    return new Layout(
+        oldNodes,
+        oldStore,
+        newNodes,
+        newStore,
+        zones,
+        hopMicros,
+        linkMicros,
+        diskMicros,
+        checkpointBytes,
+        storage.with(limits),
+        relayings);
   }
 
   public Layout with(RelaySettings... ways) {
@@ -136,9 +160,11 @@ public record Layout(
             USUAL);
     // Dice of their own, so that these draws shift no others.
     var ways = new Dice(layout.checkpointBytes());
-    return layout.with(
-        Stream.generate(() -> new RelaySettings(ways.pick(FAN_OUTS), ways.pick(TAILS)))
-            .limit(ways.between(1, 3))
-            .toArray(RelaySettings[]::new));
+    return layout
+        .with(
+            Stream.generate(() -> new RelaySettings(ways.pick(FAN_OUTS), ways.pick(TAILS)))
+                .limit(ways.between(1, 3))
+                .toArray(RelaySettings[]::new))
+        .with(ways.pick(REFERENCES));
   }
 }

@@ -36,6 +36,26 @@ final class TappedStore implements RecordStore {
     tap(key, List.of(batch), written -> store.add(key, written.getFirst()));
   }
 
+  /** It passes on the fold's own array, by which the store finds the journal's copy. */
+  @Override
+  public Appender appender(PartitionId key) {
+    Appender direct = store.appender(key);
+    return (offset, count, epoch, maxTimestamp, checksum, bytes, from, length) -> {
+      Batch batch =
+          BatchSink.batch(offset, count, epoch, maxTimestamp, checksum, bytes, from, length);
+      tap(
+          key,
+          List.of(batch),
+          written -> {
+            if (written.getFirst().equals(batch)) {
+              direct.add(offset, count, epoch, maxTimestamp, checksum, bytes, from, length);
+            } else {
+              store.add(key, written.getFirst());
+            }
+          });
+    };
+  }
+
   @Override
   public Appender concurrentAppender(PartitionId key, Appender otherwise) {
     var declined = new AtomicBoolean();
