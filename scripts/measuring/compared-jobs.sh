@@ -131,6 +131,10 @@ job_hot() {
 # Every byte is written three times and read once.
 job_batches() {
   servers_up
+  time_batches "$@"
+}
+
+time_batches() {
   run_costed load --topics 4 --partitions 12 --producers 4 --groups 4 --members 1 --lagging-groups 0 \
     --zipf 0 --min-value-bytes 10000 --max-value-bytes 10000 --rate $((MB_A_SECOND * 100)) \
     --linger-ms 200 -X batch.size=1000000 --warm-up 20s "$@"

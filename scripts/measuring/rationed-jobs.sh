@@ -30,6 +30,21 @@ job_rationed_upgrade() {
   report_usage
 }
 
+# Every node stores every byte, so a broker that writes nothing else could take its whole ration.
+job_rationed_batches() {
+  local percent amount=${RATION:-60000000}
+  prepare_machines
+  for percent in $RATION_SHARES; do
+    servers_anew
+    # shellcheck disable=SC2046
+    ration disk "$amount" $(nodes_of old)
+    meter disk
+    echo "At $percent% of $(in_units disk "$amount"):"
+    MB_A_SECOND=$((amount * percent / 100000000)) time_batches "$@"
+    echo "  Since its start, a node has written $(in_units disk "$(use_per_second disk)")"
+  done
+}
+
 upgrade_by_zones() {
   baton_local upgrade "$work/realm" --cluster old --by-zone
   echo "The upgrade ended after $(seconds_since "$began") s"
