@@ -1,4 +1,4 @@
-# Big batches: written twice, copied less
+# Big batches: copied less, and written once
 
 **Problem.** With 1 MB batches at 120 MB/s, Baton carried 68 MB/s a core and Kafka 70 (one run each). The target is twice Kafka's.
 
@@ -93,3 +93,32 @@ I/O in one file. It gains far more where a VM's host has yet to back the page ca
 
 **Wrong guesses.** The pools' powers of two, their 16 MB of spares and humongous arrays: zeroing and the collector were each under 1% of a profile.
 Lending an entry's array to the journal and the links would save about 4% by the same profile, and was not built.
+
+## Written once
+
+**Problem.** Disks did set the limit. A node that writes each byte twice carries at most half of what Kafka does on the same disk.
+
+| Option | Least batch | Verdict |
+|---|---|---|
+| Append to the partition's segment at once, sync it beside the journal, and journal a reference | About 256 KiB, as each partition in a sync costs an fsync | Uncommitted and duplicate batches must be cut out of segments again, offsets are unknown until the fold, and `packs` has no such file |
+| A shared file of payloads beside the journal | Any | Two syncs for each acknowledgement, a new journal record, and a replay that must tell a torn payload from a damaged one in a second place |
+| Clone the journal's extents into the store | A page, if aligned | ext4 cannot |
+| **The store keeps the journal's files** | Any: the limit is what reads can bear | Chosen. The journal's format, its sync and its replay are as before, and so is the protocol |
+
+A write of the store links the files in which its large payloads lie, and writes a small pack of references to them. The journal reuses no file that has another name.
+The table of steps and crashes is at the head of `ReferringFiles`. Three things keep it simple:
+
+- **Only the fold makes a reference.** So an uncommitted, refused or repeated batch lies in a kept file as dead bytes, and nothing leads to it.
+- **A reference becomes a block where runs are read.** Fetches, digests, copies, compaction and `recover` see what they saw before. A bad payload is a bad block, and is repaired from a peer.
+- **The file system counts a file's users.** Neither side keeps a list of the other's needs, and a copy that parts the links is still right.
+
+The journal finds a payload by the array that its entry was copied from, and checks both ends of the entry. A checksum as the key would let a producer craft two batches that pass for each other.
+
+**What it costs.**
+
+- A consumer that is behind the store's buffer reads from the disk, at least once, where Kafka's would find the page cache. Each batch is a read of its own. That is why the least batch is 12 KiB, just under Java's default, and not less.
+- A kept file has other entries too, so a write keeps files only if three quarters of the journal meanwhile were such batches.
+- Topics with different retentions share files. What is left of one is then read and written again, which is one read more than before.
+- Each partition in each write is a run in memory. So it needs the disk's size divided by a 2,048th of the heap, or four times that to begin: 40 KB on 80 GB with a heap of 4 GB, and 2 MB on 4 TB. Merging files of references would lower that, and is not built.
+- `packs` would lose its compression, so it tries zstd on one batch of each partition, and writes what shrinks as before.
+- A kept file is written once, so it cannot be filled with zeros first. Each sync then also commits the file system's log.
