@@ -9,9 +9,11 @@ import dev.baton.control.move.Standbys;
 import dev.baton.control.placement.AssignmentKeeper;
 import dev.baton.control.placement.Balancer;
 import dev.baton.control.placement.DiskPoller;
+import dev.baton.control.placement.HandoffQueue;
 import dev.baton.control.placement.LeaderOffload;
 import dev.baton.control.placement.PlacementClient;
 import dev.baton.control.placement.Placer;
+import dev.baton.control.placement.Priority;
 import dev.baton.control.placement.Reassigner;
 import dev.baton.control.placement.Repairer;
 import dev.baton.control.placement.SeatLoans;
@@ -32,6 +34,7 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -52,18 +55,30 @@ public final class Controller {
   /** A round looks at every partition, so a large realm has fewer of them. */
   private static final int PARTITIONS_PER_INTERVAL_MS = 100;
 
-  /** A move's own steady changes of route call for a round only this much less often. */
-  private static final int INTERVALS_IN_A_MOVE = 8;
+  /** Steady changes of route, a move's or the queue's, call for a round this much less often. */
+  private static final int INTERVALS_WHILE_BUSY = 8;
 
   /** Rounds, floors and watching every node cost what leading one in so many partitions does. */
   private static final int PARTITIONS_PER_OWN_WEIGHT = 400;
 
   private static final long NODE_CHECK_INTERVAL_MS = 500;
 
+  /** What placement makes of a node, where that changes with no event. */
+  private enum Standing {
+    GIVEN_UP,
+    DEAD,
+    DOWN,
+    DRAINING,
+    NEW,
+    WARMING_UP,
+    WARM
+  }
+
   private final Host host;
   private final Replicas replicas;
   private final CatalogCopy catalog;
   private final PlacementClient placementClient;
+  private final HandoffQueue queue;
   private final Mover mover;
   private final KafkaMover kafkaMover;
   private final Repairer repairer;
@@ -97,17 +112,17 @@ public final class Controller {
     this.host = host;
     this.replicas = replicas;
     this.catalog = catalog;
-    this.placementClient = new PlacementClient(calls, this::lookAgain);
-    this.mover = new Mover(host, placementClient, counter);
+    this.placementClient = new PlacementClient(calls, this::onWishDropped);
+    this.queue = new HandoffQueue(host, placementClient, this::lookAgain);
+    this.mover = new Mover(host, queue, counter);
     this.kafkaMover = new KafkaMover(host, catalog, placementClient, this::lookAgain);
-    this.repairer = new Repairer(host, placementClient);
+    this.repairer = new Repairer(host, queue);
     this.offload = new LeaderOffload(host);
-    this.balancer = new Balancer(host, placementClient, offload);
-    this.reassigner = new Reassigner(host, placementClient);
-    this.assignments =
-        new AssignmentKeeper(host, catalog, placementClient, balancer, this::lookAgain);
-    this.temporaryMembers = new TemporaryMembers(host, placementClient);
-    this.loans = new SeatLoans(host, placementClient);
+    this.balancer = new Balancer(host, queue, offload);
+    this.reassigner = new Reassigner(host, queue);
+    this.assignments = new AssignmentKeeper(host, catalog, queue, balancer, this::lookAgain);
+    this.temporaryMembers = new TemporaryMembers(host, queue);
+    this.loans = new SeatLoans(host, queue);
     this.upgrade = new UpgradeWatch(host, catalog);
     this.purger = new Purger(host, catalog, calls, this::lookAgain);
     this.disks = new DiskPoller(host, this::nodesToMeasure, askForDisk, this::lookAgain);
@@ -116,14 +131,24 @@ public final class Controller {
 
   /** Call this when the catalog, a link or the control leader has changed. */
   public void wake() {
-    mover.halt();
+    queue.withdrawAll();
     if (round != null) {
       round.woken = true;
     }
     lookAgain();
   }
 
+  private void onWishDropped(PartitionId partition) {
+    queue.track(partition);
+    lookAgain();
+  }
+
   private void onRouteChanged(Route route) {
+    if (!isInCharge()) {
+      queue.resign();
+      return;
+    }
+    queue.track(Routes.partition(route));
     String cluster = host.cluster();
     boolean leaving =
         route.hasPlanned()
@@ -138,7 +163,7 @@ public final class Controller {
 
   private void lookAgain() {
     hasOwnWork = true;
-    if (nextRound != null && nextRoundIsLate && !mover.isStepping()) {
+    if (nextRound != null && nextRoundIsLate && !isBusy()) {
       nextRound.cancel();
       nextRound = null;
     }
@@ -149,17 +174,15 @@ public final class Controller {
     if (round != null) {
       round.anotherIsDue = true;
     } else if (nextRound == null && isInCharge()) {
-      nextRoundIsLate = (mover.isStepping() || !hasOwnWork) && !isBehind();
-      long delayMs = intervalMs() * (nextRoundIsLate ? INTERVALS_IN_A_MOVE : 1);
+      nextRoundIsLate = isBusy() || !hasOwnWork;
+      long delayMs = intervalMs() * (nextRoundIsLate ? INTERVALS_WHILE_BUSY : 1);
       nextRound = host.scheduler().after(delayMs, this::reconcile);
     }
   }
 
-  private boolean isBehind() {
-    return placementClient.isFull()
-        || repairer.isSpent()
-        || temporaryMembers.isSpent()
-        || loans.isSpent();
+  /** Whether the queue has work that needs no round. */
+  private boolean isBusy() {
+    return !queue.isEmpty() && !queue.needsRound() && !placementClient.isFull();
   }
 
   private long intervalMs() {
@@ -194,7 +217,7 @@ public final class Controller {
       round = new Round();
       round.start();
     } else {
-      mover.halt();
+      queue.resign();
     }
   }
 
@@ -221,16 +244,22 @@ public final class Controller {
     private final MoveScope scope = new MoveScope(catalog.content().move());
     private final Placer placer =
         new Placer(host.cluster(), host.directory(), disks.latest(), List.of());
-    private final Mover.Backlog backlog = mover.new Backlog(scope);
-    private final Standbys standbys = new Standbys(host, placementClient, scope);
+    private final Mover.Backlog backlog = mover.new Backlog(scope, this::isCurrent);
+    private final Standbys standbys = new Standbys(host, queue, scope);
     private final List<Survey.Item> ours = new ArrayList<>();
-    private int copies;
+    private final List<Standing> standings = standings();
+
+    /** Of all that this cluster leads, has given to the move, or is to get from it. */
+    private long weight;
+
     private boolean someStay;
     private boolean anotherIsDue;
     private boolean woken;
     private boolean restsForUpgrade;
 
     void start() {
+      queue.withdrawAll();
+      kafkaMover.begin();
       placer.burden(host.node(), host.routes().all().size() / PARTITIONS_PER_OWN_WEIGHT);
       Survey.control(host.cluster(), host.routes()).forEach(this::survey);
       Iterator<Survey.Item> items = Survey.lazily(catalog.content(), host.routes());
@@ -238,51 +267,81 @@ public final class Controller {
     }
 
     private void survey(Survey.Item item) {
-      placer.count(placementClient.expected(item));
+      queue.track(item.id());
+      placer.count(queue.expected(item));
+      kafkaMover.survey(item);
+      boolean isHere = item.route().getLeg().getCluster().equals(host.cluster());
+      boolean isMoved = isMoving() && scope.selects(item);
+      weight += isHere || isMoved ? Routes.weight(item.route()) : 0;
       backlog.add(item, placer);
       if (isOursToSteer(item)) {
         ours.add(item);
         someStay |= item.id().isData() && !item.topic().getDeleting() && !scope.selects(item);
-        copies +=
-            Balancer.isCopying(host.directory(), item.route())
-                    && !reassigner.isBlockedMove(item.route())
-                ? 1
-                : 0;
       }
+    }
+
+    private boolean isMoving() {
+      Move move = scope.move();
+      return move.getState() == Move.State.RUNNING
+          && !move.getWithKafka()
+          && (move.getFrom().equals(host.cluster()) || move.getTo().equals(host.cluster()));
+    }
+
+    private double shareOfLeads() {
+      return (double) weight / Math.max(1, host.directory().nodesOf(host.cluster()).size());
     }
 
     private void tendAll() {
-      repairer.begin(intervalMs());
-      assignments.begin(copies);
-      temporaryMembers.begin(intervalMs());
-      loans.begin(catalog.content().maintenance(), intervalMs());
-      forOurs(item -> tend(item, scope, placer, standbys), this::reassignAll);
+      queue.onSurveyed(placer, shareOfLeads());
+      assignments.begin();
+      loans.begin(catalog.content().maintenance());
+      forOurs(item -> tend(item, scope, placer, standbys), this::move);
+    }
+
+    private void move() {
+      purger.advance(requireNonNull(replicas.control()).floors());
+      assignments.end();
+      offload.beginRound(placer);
+      if (isCurrent()) {
+        mover.advance(backlog, placer, this::reassignAll);
+      } else {
+        lookAgain();
+        end();
+      }
+    }
+
+    /** A move that was paused during the round must not be taken up again. */
+    private boolean isCurrent() {
+      return isInCharge() && scope.move().equals(catalog.content().move());
     }
 
     private void reassignAll() {
-      purger.advance(requireNonNull(replicas.control()).floors());
-      assignments.end();
-      reassigner.begin(copies);
-      forOurs(item -> reassigner.consider(item, placer), this::moveOrBalance);
+      forOurs(item -> reassigner.consider(item, placer), this::beginBalancing);
     }
 
-    private void moveOrBalance() {
-      Move move = scope.move();
-      // A move that was paused during the round must not be taken up again.
-      boolean current = isInCharge() && move.equals(catalog.content().move());
-      offload.beginRound(placer);
-      boolean unfinished = !current || mover.advance(backlog, placer) || isBehind();
-      if (unfinished) {
+    private void beginBalancing() {
+      if (mover.hasWork() || placementClient.isFull()) {
         lookAgain();
       }
-      boolean onlyOffload = unfinished || isBalancingInVain(move);
-      boolean cannotWait = offload.isNeeded() || balancer.hasUrgentSeats(placer);
-      if (onlyOffload && !(current && cannotWait && !restsForUpgrade)) {
-        end();
-      } else {
-        balancer.begin(copies, intervalMs(), onlyOffload);
+      // An upgrade's next wave waits for a moment with no handoff, and will upset the balance.
+      restsForUpgrade = upgrade.isAboutToDrain();
+      if (isCurrent() && !restsForUpgrade && balancer.begin(toBalance(), shareOfLeads(), placer)) {
         balance();
+      } else {
+        end();
       }
+    }
+
+    private Balancer.Scope toBalance() {
+      Move move = scope.move();
+      boolean isEmptied =
+          MoveScope.takesEverythingFrom(move, host.cluster())
+              && move.getState() != Move.State.PAUSED
+              && !someStay;
+      if (!queue.isClearOf(Priority.REPAIR, Priority.RESCUE, Priority.LOAN)) {
+        return Balancer.Scope.NOTHING_MORE;
+      }
+      return mover.hasWork() || isEmptied ? Balancer.Scope.EXCESS_LEADS : Balancer.Scope.EVERYTHING;
     }
 
     private void balance() {
@@ -290,20 +349,11 @@ public final class Controller {
     }
 
     private void balanceOrEnd() {
-      if (balancer.beginNextPass()) {
+      if (balancer.beginNextPass(placer)) {
         balance();
       } else {
         end();
       }
-    }
-
-    /** An upgrade's next wave waits for a moment with no handoff, and will upset the balance. */
-    private boolean isBalancingInVain(Move move) {
-      restsForUpgrade = upgrade.isAboutToDrain();
-      return restsForUpgrade
-          || (MoveScope.takesEverythingFrom(move, host.cluster())
-              && move.getState() != Move.State.PAUSED
-              && !someStay);
     }
 
     private void forOurs(Consumer<Survey.Item> work, Runnable next) {
@@ -313,13 +363,17 @@ public final class Controller {
     private void end() {
       round = null;
       disks.afterRound(placer);
-      if (woken || !isInCharge()) {
-        mover.halt();
+      if (woken && isCurrent()) {
+        // However often it is woken, each round begins some handoffs.
+        queue.send();
       }
-      if (anotherIsDue) {
+      if (woken || !isInCharge()) {
+        queue.withdrawAll();
+      }
+      if (anotherIsDue || !queue.isEmpty()) {
         scheduleRound();
       }
-      wakeLaterIf(restsForUpgrade || offload.isUnderWay() || isAnyNodeUnsettled());
+      watchNodes(standings, restsForUpgrade || offload.isUnderWay());
     }
   }
 
@@ -348,9 +402,10 @@ public final class Controller {
 
     } else if (outdatedPlan || (unaware && !move.getWithKafka() && scope.selects(item))) {
       // Once a partition has this entry, no earlier move can take it away.
-      placementClient.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
+      Plan.Builder plan = Plan.newBuilder().setMoveId(move.getId());
+      queue.note(item, plannedHere ? plan.setTarget(route.getPlanned()) : plan);
     } else if (plannedHere && host.directory().slowNodes().wouldLead(route.getPlanned())) {
-      placementClient.plan(item, route.getMoveId(), placer.seat(route.getPlanned().getNodesList()));
+      queue.propose(Priority.RESCUE, item, placer.seat(route.getPlanned().getNodesList()));
     } else if (!kafkaMover.consider(item, scope)
         && !loans.consider(item, placer)
         && !temporaryMembers.consider(item, placer)
@@ -361,20 +416,46 @@ public final class Controller {
   }
 
   /** No event marks when a node has been down or up, or a command silent, for long enough. */
-  private void wakeLaterIf(boolean needed) {
+  private void watchNodes(List<Standing> seen, boolean roundIsWanted) {
     if (nodeCheck != null) {
       nodeCheck.cancel();
+      nodeCheck = null;
     }
-    nodeCheck = needed ? host.scheduler().after(NODE_CHECK_INTERVAL_MS, this::wake) : null;
+    if (roundIsWanted
+        || seen.stream().anyMatch(it -> it != Standing.GIVEN_UP && it != Standing.WARM)) {
+      nodeCheck =
+          host.scheduler()
+              .after(
+                  NODE_CHECK_INTERVAL_MS,
+                  () -> {
+                    if (!standings().equals(seen)) {
+                      wake();
+                    } else if (isInCharge()) {
+                      if (roundIsWanted) {
+                        lookAgain();
+                      }
+                      watchNodes(seen, false);
+                    }
+                  });
+    }
   }
 
-  private boolean isAnyNodeUnsettled() {
-    return host.directory().nodes().stream()
-        .map(NodeInfo::getId)
-        .anyMatch(
-            node ->
-                host.directory().isUp(node)
-                    ? Balancer.isWarmingUp(host, node)
-                    : !Repairer.isGivenUp(host, node));
+  private List<Standing> standings() {
+    return host.directory().nodes().stream().map(node -> standingOf(node.getId())).toList();
+  }
+
+  private Standing standingOf(int node) {
+    if (!host.directory().isUp(node)) {
+      return Repairer.isGivenUp(host, node)
+          ? Standing.GIVEN_UP
+          : Repairer.isDead(host, node) ? Standing.DEAD : Standing.DOWN;
+    }
+    if (host.directory().isDraining(node)) {
+      return Standing.DRAINING;
+    }
+    if (!Balancer.isSettled(host, node) || Placer.isJoining(host.directory(), node)) {
+      return Standing.NEW;
+    }
+    return Balancer.isWarmingUp(host, node) ? Standing.WARMING_UP : Standing.WARM;
   }
 }

@@ -9,7 +9,6 @@ import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.maintenance.Wave.Verdict;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.placement.Survey;
-import dev.baton.control.placement.WaitLimit;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.UpgradeStatus;
@@ -129,10 +128,10 @@ final class Upgrades {
   /** Waits that last while no work queues are those of slow disks, and need not hold a wave. */
   private Optional<String> overloadOf(String cluster) {
     long nowMs = host.scheduler().nowMs();
-    if (WaitLimit.lacksRoom(host.directory(), cluster)) {
+    if (ClusterLoad.lacksRoom(host.directory(), cluster)) {
       lullEndsAtMs = nowMs + LONGEST_LULL_MS;
     }
-    return WaitLimit.overload(host.directory(), cluster)
+    return ClusterLoad.overload(host.directory(), cluster)
         .filter(_ -> watch.stepAgeMs() < LONGEST_BURST_MS || nowMs < lullEndsAtMs);
   }
 

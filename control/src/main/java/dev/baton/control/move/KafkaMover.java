@@ -1,8 +1,8 @@
 package dev.baton.control.move;
 
+import dev.baton.control.placement.HealthGate;
 import dev.baton.control.placement.PlacementClient;
 import dev.baton.control.placement.Survey;
-import dev.baton.control.placement.WaitLimit;
 import dev.baton.control.salvage.RecoveryJumps;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
@@ -11,12 +11,15 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Upstream;
 import dev.baton.core.proto.UpstreamChange;
+import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * Tells the partitions of an adopted Kafka which side they are meant for. The importer and the
  * envoy then take them there.
  */
 public final class KafkaMover {
+  /** A whole wave's copies at once would leave neither side room for its first cuts. */
+  private static final int COPIES_PER_LEADER = 16;
 
   private final Host host;
   private final CatalogCopy catalog;
@@ -24,8 +27,7 @@ public final class KafkaMover {
   private final Runnable lookAgain;
   private final FreshCopies freshCopies;
   private final ReturnPace pace;
-  private final MovePace copyPace = new MovePace();
-  private long copyPaceAtMs = Long.MIN_VALUE;
+  private final Int2IntCounterMap copies = new Int2IntCounterMap(0);
 
   public KafkaMover(
       Host host, CatalogCopy catalog, PlacementClient placementClient, Runnable lookAgain) {
@@ -35,6 +37,21 @@ public final class KafkaMover {
     this.lookAgain = lookAgain;
     freshCopies = new FreshCopies(host, catalog, lookAgain);
     pace = new ReturnPace(host.routes()::get);
+  }
+
+  /** Begins a round, which shows it every partition before it considers any. */
+  public void begin() {
+    copies.clear();
+  }
+
+  public void survey(Survey.Item item) {
+    Upstream upstream = item.route().getUpstream();
+    if (item.route().hasUpstream()
+        && isBehindKafka(upstream)
+        && upstream.getFault().isEmpty()
+        && (upstream.getWish().getOnBaton() || placementClient.awaits(item))) {
+      copies.incrementAndGet(item.route().getLeader());
+    }
   }
 
   /** Returns whether the partition has been sent something. */
@@ -66,7 +83,8 @@ public final class KafkaMover {
       new KafkaMove(scope.move())
           .nextWish(route, scope.selects(item), topic)
           .filter(wish -> !closesWrites(route, wish) || takeTurn(item, scope.move()))
-          .filter(wish -> !startsCopy(route, wish) || takeTurnToCopy(item, scope.move()))
+          .filter(
+              wish -> !startsCopy(route, wish) || takeTurnToCopy(route.getLeader(), scope.move()))
           .ifPresent(change::setWish);
     }
     boolean hasNews = change.getStepCase() != UpstreamChange.StepCase.STEP_NOT_SET;
@@ -83,26 +101,20 @@ public final class KafkaMover {
 
   private static boolean startsCopy(Route route, Upstream.Wish wish) {
     Upstream upstream = route.getUpstream();
-    return wish.getOnBaton()
-        && !upstream.getWish().getOnBaton()
-        && upstream.getPhase() == Upstream.Phase.SHADOWING
-        && !upstream.getCaughtUp();
+    return wish.getOnBaton() && !upstream.getWish().getOnBaton() && isBehindKafka(upstream);
   }
 
-  /** A whole wave's copies at once would leave neither side room for its first cuts. */
-  private boolean takeTurnToCopy(Survey.Item item, Move move) {
-    long nowMs = host.scheduler().nowMs();
-    if (nowMs != copyPaceAtMs) {
-      copyPaceAtMs = nowMs;
-      int nodes = host.directory().nodesOf(host.cluster()).size();
-      copyPace.refill(move, nodes, nowMs, WaitLimit.waitOf(host.directory(), move).ms(), 1);
-    }
-    if (!copyPace.allows()) {
+  private static boolean isBehindKafka(Upstream upstream) {
+    return upstream.getPhase() == Upstream.Phase.SHADOWING && !upstream.getCaughtUp();
+  }
+
+  /** A copy that catches up changes its route, which calls for another round. */
+  private boolean takeTurnToCopy(int leader, Move move) {
+    if (HealthGate.overMaxWait(move, host.directory()).isPresent()) {
       lookAgain.run();
       return false;
     }
-    copyPace.spend(item.id(), host.routes().all().size());
-    return true;
+    return copies.incrementAndGet(leader) <= COPIES_PER_LEADER;
   }
 
   private boolean takeTurn(Survey.Item item, Move move) {

@@ -1,6 +1,6 @@
 package dev.baton.control.move;
 
-import dev.baton.control.placement.PlacementClient;
+import dev.baton.control.placement.HandoffQueue;
 import dev.baton.control.placement.Placer;
 import dev.baton.control.placement.Survey;
 import dev.baton.core.leg.Host;
@@ -22,14 +22,14 @@ import java.util.Map;
  */
 public final class Standbys {
   private final Host host;
-  private final PlacementClient placementClient;
+  private final HandoffQueue queue;
   private final MoveScope scope;
   private final Move move;
   private final Map<String, Placer> placers = new HashMap<>();
 
-  public Standbys(Host host, PlacementClient placementClient, MoveScope scope) {
+  public Standbys(Host host, HandoffQueue queue, MoveScope scope) {
     this.host = host;
-    this.placementClient = placementClient;
+    this.queue = queue;
     this.scope = scope;
     this.move = scope.move();
   }
@@ -38,14 +38,13 @@ public final class Standbys {
     if (!(item.route().hasStandbys() || isOwedStandbys(item))
         || item.route().hasPlanned()
         || item.route().getMoveId() > move.getId()
-        || placementClient.awaits(item)) {
+        || queue.awaits(item)) {
       return;
     }
     Seats present = item.route().getStandbys();
     Seats wanted = move.getHold() ? withoutLeavers(item, present) : Seats.getDefaultInstance();
     if (!wanted.equals(present)) {
-      placementClient.plan(
-          item, Plan.newBuilder().setMoveId(move.getId()).setStandbys(wanted), null);
+      queue.note(item, Plan.newBuilder().setMoveId(move.getId()).setStandbys(wanted));
     }
   }
 

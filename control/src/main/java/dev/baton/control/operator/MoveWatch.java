@@ -1,9 +1,9 @@
 package dev.baton.control.operator;
 
 import dev.baton.control.inquiry.Inquiries;
-import dev.baton.control.move.MovePace;
 import dev.baton.control.move.MoveScope;
 import dev.baton.control.move.MoveScope.Phase;
+import dev.baton.control.move.Mover;
 import dev.baton.control.move.TargetHeap;
 import dev.baton.control.placement.HealthGate;
 import dev.baton.control.placement.Survey;
@@ -58,7 +58,6 @@ final class MoveWatch {
   private final NodeAdopter adopter;
   private final PartitionMap<Change> changes = new PartitionMap<>();
   private final Meter handoffs = new Meter();
-  private final Meter handoffCost = new Meter();
   private Map<Integer, NodeCount> counts = Map.of();
   private long countedMoveId;
   private long countedAtMs;
@@ -125,12 +124,7 @@ final class MoveWatch {
     }
     if (last != null && !last.cluster().equals(cluster)) {
       handoffs.add(1, nowMs);
-      handoffCost.add(costOf(partition), nowMs);
     }
-  }
-
-  private int costOf(PartitionId partition) {
-    return MovePace.costOf(partition, host.routes().all().size());
   }
 
   /** The web page asks often, so the partitions are examined in slices between requests. */
@@ -187,7 +181,7 @@ final class MoveWatch {
             MoveScope.copyBytesPerSecond(move)),
         tally.kafka.isFromKafka()
             ? tally.kafka.progress(advancing)
-            : progress(move, tally.unsealedCost, draining, advancing),
+            : progress(move, tally.unsealed, draining, advancing),
         stuck,
         tally.kafka.withGroups(tally.makeup),
         wayBack(tally));
@@ -219,12 +213,11 @@ final class MoveWatch {
     return last == null ? 0 : Math.min(host.scheduler().nowMs() - last.atMs(), sinceStartMs);
   }
 
-  private MoveStatus.Progress progress(
-      Move move, long unsealedCost, int draining, boolean advancing) {
+  private MoveStatus.Progress progress(Move move, long unsealed, int draining, boolean advancing) {
     double handoffRate = handoffs.perSecond(host.scheduler().nowMs());
     long copyRate = sum(NodeCount::getCopyBytesPerSecond);
     long bytesLeft =
-        unsealedCost + draining == 0
+        unsealed + draining == 0
             ? 0
             : sum(NodeCount::getUnsentReplicaBytes) + sum(NodeCount::getMissingBytes);
     int targetNodes = host.directory().nodesOf(move.getTo()).size();
@@ -235,11 +228,10 @@ final class MoveWatch {
                     MoveScope.copyBytesPerSecond(move), MoveScope.ASSUMED_COPY_BYTES_PER_SECOND)
             * targetNodes;
     double copySeconds = bytesLeft / (warm && copyRate > assumed * IDLE_SHARE ? copyRate : assumed);
-    double costRate = handoffCost.perSecond(host.scheduler().nowMs());
     double handoffSeconds =
-        warm && costRate >= 1
-            ? unsealedCost / costRate
-            : MovePace.secondsFor(unsealedCost, move, targetNodes);
+        warm && handoffRate >= 1
+            ? unsealed / handoffRate
+            : Mover.secondsFor(unsealed, move, targetNodes);
     return new MoveStatus.Progress(
         Math.round(handoffRate),
         copyRate,
@@ -264,7 +256,7 @@ final class MoveWatch {
     int returning;
     int withStandbys;
     int unsettled;
-    long unsealedCost;
+    long unsealed;
 
     Tally(Move move) {
       scope = new MoveScope(move);
@@ -289,7 +281,7 @@ final class MoveWatch {
         kafka.add(item);
         Phase phase = scope.phase(item.route());
         inPhase.merge(phase, 1, Integer::sum);
-        unsealedCost += phase == Phase.PLANNED || phase == Phase.SHADOWING ? costOf(item.id()) : 0;
+        unsealed += phase == Phase.PLANNED || phase == Phase.SHADOWING ? 1 : 0;
         unsettled += scope.isSettled(item.route()) ? 0 : 1;
         obstacles.examine(item, phase, stillMs(item.id(), scope.move()));
       }

@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.toCollection;
 
 import dev.baton.control.clients.MoveClients;
 import dev.baton.control.inquiry.Inquiries;
-import dev.baton.control.move.MovePace;
 import dev.baton.control.move.MoveScope;
+import dev.baton.control.move.Mover;
 import dev.baton.control.move.TargetHeap;
 import dev.baton.control.move.TargetShares;
 import dev.baton.control.placement.HealthGate;
@@ -62,7 +62,6 @@ final class Preflight {
   private final Set<Integer> topicNumbers = new TreeSet<>();
   private MoveCounts makeup = MoveCounts.NONE;
   private int moving;
-  private long cost;
 
   /** {@code misfit} says why a trial of the placement has failed, if it has. */
   Preflight(
@@ -96,7 +95,6 @@ final class Preflight {
       return;
     }
     moving++;
-    cost += MovePace.costOf(item.id(), host.routes().all().size());
     Topic topic = item.topic();
     if (placer.isTooSmallFor(item)) {
       lowered.add(item);
@@ -126,7 +124,7 @@ final class Preflight {
 
   /** {@code conflict} is the other work that keeps this move from starting, if any. */
   MovePlan plan(Optional<String> conflict, RealmStatus status, MoveClients clients) {
-    long handoffSeconds = MovePace.secondsFor(cost, move, targets.size());
+    long handoffSeconds = Mover.secondsFor(moving, move, targets.size());
     long busiestBytes = room.busiestNodesBytes();
     long copySeconds = (long) Math.ceil(COPY_OVERHEAD * busiestBytes / copyBytesPerSecond());
     long seconds = Math.max(handoffSeconds, copySeconds);

@@ -4,7 +4,6 @@ import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Assignments;
 import dev.baton.core.model.Routes;
-import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Assignment;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Duty;
@@ -34,8 +33,6 @@ public final class AssignmentKeeper {
   /** Not for ever, as one run of a tool over all topics would keep later nodes empty. */
   private static final long HOLD_MS = 24 * 3_600_000;
 
-  private static final int LEADS_PER_ROUND = 16;
-
   /** Each note is a change of the catalog, which every node must take in. */
   private static final int TOPICS_PER_ROUND = 8;
 
@@ -43,33 +40,25 @@ public final class AssignmentKeeper {
 
   private final Host host;
   private final CatalogCopy catalog;
-  private final PlacementClient placementClient;
+  private final HandoffQueue queue;
   private final Balancer balancer;
   private final Runnable lookAgain;
   private final Map<Integer, Notes> notes = new TreeMap<>();
   private int notesInFlight;
-  private int copies;
-  private int leadsLeft;
   private boolean awaitsHolders;
 
   public AssignmentKeeper(
-      Host host,
-      CatalogCopy catalog,
-      PlacementClient placementClient,
-      Balancer balancer,
-      Runnable lookAgain) {
+      Host host, CatalogCopy catalog, HandoffQueue queue, Balancer balancer, Runnable lookAgain) {
     this.host = host;
     this.catalog = catalog;
-    this.placementClient = placementClient;
+    this.queue = queue;
     this.balancer = balancer;
     this.lookAgain = lookAgain;
     host.routes().holders().onReport(_ -> onHoldersChanged());
   }
 
-  /** Begins a round, in which that many partitions are being copied already. */
-  public void begin(int copiesUnderWay) {
-    copies = copiesUnderWay;
-    leadsLeft = LEADS_PER_ROUND;
+  /** Begins a round. */
+  public void begin() {
     awaitsHolders = false;
   }
 
@@ -103,12 +92,11 @@ public final class AssignmentKeeper {
     if (route.getLeader() == asked.getNodes(0)
         || route.hasPlanned()
         || !lost.isEmpty()
-        || leadsLeft == 0
-        || !balancer.mayLead(asked.getNodes(0), asked.getNodesList(), placer)) {
+        || !queue.takes(Priority.REASSIGNMENT)
+        || !balancer.mayLead(asked.getNodes(0), asked.getNodesList())) {
       return false;
     }
-    leadsLeft--;
-    plan(item, asked.getNodesList(), placer);
+    plan(Priority.REASSIGNMENT, item, asked.getNodesList(), placer);
     return true;
   }
 
@@ -206,27 +194,24 @@ public final class AssignmentKeeper {
     boolean possible =
         members.containsAll(absent)
             && nodes.size() > absent.size()
-            && balancer.mayLead(nodes.getFirst(), nodes, placer)
+            && balancer.mayLead(nodes.getFirst(), nodes)
             && members.stream().noneMatch(host.directory()::isStopping)
             && nodes.stream()
                 .allMatch(
                     node ->
                         AssignmentTrial.takesSeats(host.directory(), node)
                             && placer.hasRoom(node, item));
-    // One that is still being copied is counted already, and a cancel must not wait for that copy.
-    if (possible && (copies < Balancer.MAX_COPIES || item.route().getUnreleased())) {
-      copies++;
-      plan(item, Stream.concat(nodes.stream(), absent.stream()).toList(), placer);
-      return true;
+    // It takes the place of a repair, so with a member down it must not wait for other copies.
+    Priority priority =
+        members.stream().allMatch(host.directory()::isUp) ? Priority.REASSIGNMENT : Priority.RESCUE;
+    if (possible && queue.takes(priority)) {
+      plan(priority, item, Stream.concat(nodes.stream(), absent.stream()).toList(), placer);
     }
-    // A raised factor looks like a want of copies, but one that is whole can wait for its turn.
-    return possible && members.stream().allMatch(host.directory()::isUp);
+    return possible;
   }
 
-  private void plan(Survey.Item item, List<Integer> nodes, Placer placer) {
-    host.observer().on(Observer.Event.RESEATED, item.id());
-    placementClient.plan(
-        item, item.route().getMoveId(), placer.reassign(item.route(), nodes, nodes.getFirst()));
+  private void plan(Priority priority, Survey.Item item, List<Integer> nodes, Placer placer) {
+    queue.propose(priority, item, placer.reassign(item.route(), nodes, nodes.getFirst()));
   }
 
   private boolean hasLapsed(Assignment asked) {

@@ -4,8 +4,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Assignments;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.peer.NodeDirectory;
-import dev.baton.core.port.Observer;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import java.util.Comparator;
 import java.util.List;
@@ -13,11 +12,12 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evens out a cluster's seats and bytes, and its leaders by weight, a few handoffs at a time. So a
- * node that was away gets its share back, first of all the partitions whose history it still holds.
+ * Evens out a cluster's seats and bytes, and its leaders by weight. So a node that was away gets
+ * its share back, first of all the partitions whose history it still holds.
  *
  * <p>Seats leave a disk that is filling up for one that is clearly emptier, whatever else is being
  * copied. Such a disk may also hold other programs' files, or records that compress less.
@@ -26,21 +26,42 @@ import org.jspecify.annotations.Nullable;
  * also spread a topic come first, or a node would get its share as the whole of a few topics.
  */
 public final class Balancer {
+  /** How much a round does, besides what is urgent. */
+  public enum Scope {
+    NOTHING_MORE,
+    /** While a move changes the counts, only a node that leads more than its share gives any up. */
+    EXCESS_LEADS,
+    EVERYTHING
+  }
+
+  /**
+   * In one round a node only gives or only takes. The queue may send any part of the round's steps,
+   * and each must narrow a gap even without those before it.
+   */
+  private static final class Roles {
+    private final IntHashSet givers = new IntHashSet();
+    private final IntHashSet takers = new IntHashSet();
+
+    boolean allow(int giver, int taker) {
+      return !takers.contains(giver) && !givers.contains(taker);
+    }
+
+    void note(int giver, int taker) {
+      givers.add(giver);
+      takers.add(taker);
+    }
+
+    void clear() {
+      givers.clear();
+      takers.clear();
+    }
+  }
+
   /** A node that has just come up may be about to fail again. */
   private static final long SETTLED_AFTER_MS = 5_000;
 
-  /**
-   * A node that has come back has yet to compile its code and fill its caches. It may lead this
-   * many partitions at first, and twice as many with each second.
-   */
-  private static final int FIRST_LEADS = 8;
-
+  /** A node that has come back has yet to compile its code and fill its caches. */
   private static final long WARM_AFTER_MS = 10_000;
-
-  static final int MAX_COPIES = 16;
-
-  /** A large cluster gets more, one for each node in a round, or a zone would be slow to return. */
-  private static final int STEPS_PER_SECOND = 160;
 
   /** Gaps within this share of the larger load are left alone. */
   private static final int TOLERANCE_PERCENT = 10;
@@ -55,30 +76,34 @@ public final class Balancer {
   private static final int[] TOPIC_GAPS = {2, 1, Integer.MIN_VALUE};
 
   private final Host host;
-  private final PlacementClient placementClient;
+  private final HandoffQueue queue;
 
   /** The nodes that seats should go to. It is worked out anew after each. */
   private @Nullable List<Integer> takers;
 
+  private final Roles ofLeads = new Roles();
+  private final Roles ofSeats = new Roles();
   private final LeaderOffload offload;
   private @Nullable TopicShares shares;
   private int pass;
   private boolean putOff;
-  private boolean onlyOffload;
-  private int copies;
-  private long stepsLeft;
+  private Scope scope = Scope.EVERYTHING;
+  private double shareOfLeads;
 
-  public Balancer(Host host, PlacementClient placementClient, LeaderOffload offload) {
+  /** Seats come after leaders, which are thus evened out as they are while copies take hours. */
+  private boolean isAtSeats;
+
+  public Balancer(Host host, HandoffQueue queue, LeaderOffload offload) {
     this.host = host;
-    this.placementClient = placementClient;
+    this.queue = queue;
     this.offload = offload;
   }
 
-  static boolean isSettled(Host host, int node) {
+  public static boolean isSettled(Host host, int node) {
     return host.directory().upForMs(node) >= SETTLED_AFTER_MS;
   }
 
-  /** Whether the balancer will treat the node differently as time passes. */
+  /** Whether the node has lately come up, or back into service. */
   public static boolean isWarmingUp(Host host, int node) {
     return host.directory().isUp(node)
         && !host.directory().isSlow(node)
@@ -93,74 +118,105 @@ public final class Balancer {
             host.directory().slowNodes().wellForMs(node)));
   }
 
-  /** Begins a round, of which there is one in each such interval. */
-  public void begin(int copiesUnderWay, long intervalMs, boolean onlyOffload) {
-    this.onlyOffload = onlyOffload;
+  /** Begins a round. Returns whether its partitions are worth considering. */
+  public boolean begin(Scope scope, double shareOfLeads, Placer placer) {
+    this.scope = scope;
+    this.shareOfLeads = shareOfLeads;
     shares = null;
     pass = 0;
     putOff = false;
+    isAtSeats = false;
+    ofLeads.clear();
+    ofSeats.clear();
     takers = null;
-    copies = copiesUnderWay;
-    long steps =
-        Math.max(
-            STEPS_PER_SECOND * intervalMs / 1000, host.directory().nodesOf(host.cluster()).size());
-    stepsLeft = Math.ceilDiv(steps, host.scheduler().scale().partitions());
+    return scope == Scope.EVERYTHING
+        || offload.isNeeded()
+        || hasUrgentSeats(placer)
+        || nodes(placer).anyMatch(node -> mayGiveLeads(node, placer));
+  }
+
+  private Stream<Integer> nodes(Placer placer) {
+    return host.directory().nodesOf(placer.cluster()).stream().map(NodeInfo::getId);
+  }
+
+  private boolean mayGiveLeads(int node, Placer placer) {
+    return scope == Scope.EVERYTHING
+        || (scope == Scope.EXCESS_LEADS
+            && isGap(placer.leads(node), (int) Math.ceil(shareOfLeads), TOLERANCE_PERCENT));
   }
 
   /** Whether seats must leave a low disk, or go back from a stand-in, even during a move. */
-  public boolean hasUrgentSeats(Placer placer) {
+  private boolean hasUrgentSeats(Placer placer) {
     return placer.reports().hasStandIns()
-        || host.directory().nodesOf(host.cluster()).stream()
-            .anyMatch(node -> isOvercommitted(node.getId(), placer));
+        || nodes(placer).anyMatch(node -> isOvercommitted(node, placer));
   }
 
-  /** Returns whether all partitions should be considered once more, with less regard for topics. */
-  public boolean beginNextPass() {
-    boolean worthwhile = putOff && stepsLeft > 0;
+  /** Returns whether all partitions should be considered once more. */
+  public boolean beginNextPass(Placer placer) {
+    boolean again = putOff;
     putOff = false;
-    pass += worthwhile ? 1 : 0;
-    return worthwhile;
+    if (again) {
+      pass++;
+      return true;
+    }
+    if (isAtSeats || scope != Scope.EVERYTHING) {
+      return false;
+    }
+    isAtSeats = true;
+    pass = 0;
+    return nodes(placer)
+        .anyMatch(
+            giver -> takers(placer).stream().anyMatch(it -> isUneven(giver, it, true, placer)));
   }
 
   /** Takes each of this cluster's partitions that may be steered now. */
   public void consider(Survey.Item item, Placer placer) {
     Route route = item.route();
-    if (stepsLeft == 0
-        || route.hasPlanned()
+    if (route.hasPlanned()
         || Routes.isLent(route)
-        || placementClient.awaits(item)
+        || queue.awaits(item)
         || item.id().topic() < PartitionId.GROUPS_TOPIC) {
       return;
     }
     List<Integer> members = Routes.nodes(route.getLeg());
-    if ((onlyOffload && !isUrgent(item, members, placer)) || spansACut(members)) {
+    boolean isUrgent = scope == Scope.EVERYTHING || isUrgent(item, members, placer);
+    if ((!isUrgent && !mayGiveLeads(route.getLeader(), placer)) || spansACut(members)) {
       return;
     }
     boolean allUp = members.stream().allMatch(this::isUp);
-    if (allUp && offload.isOverloaded(route.getLeader()) && relieve(item, members, placer)) {
-      stepsLeft--;
-    } else if (freeADisk(item, members, allUp, placer)) {
-      stepsLeft--;
-    } else if (Assignments.inForce(item.topic(), item.id().index(), route.getLeg()) != null) {
+    if (isUrgent && !isAtSeats && queue.takes(Priority.RELIEF)) {
+      if ((allUp && offload.isOverloaded(route.getLeader()) && relieve(item, members, placer))
+          || freeADisk(item, members, allUp, placer)) {
+        return;
+      }
+    }
+    if (!allUp
+        || !queue.takes(isAtSeats ? Priority.BALANCE : Priority.RETURN)
+        || Assignments.inForce(item.topic(), item.id().index(), route.getLeg()) != null) {
       return;
-    } else if (allUp && route.getUnreleased()) {
-      stepsLeft -= returnSeat(item, members, placer) ? 1 : 0;
-    } else if (onlyOffload) {
-      return;
-    } else if (allUp && copies < MAX_COPIES && evenOut(item, members, placer)) {
-      copies++;
-      stepsLeft--;
-    } else if (allUp && swapLeader(item, members, placer)) {
-      stepsLeft--;
+    }
+    if (isAtSeats) {
+      if (!route.getUnreleased()) {
+        evenOut(item, members, placer);
+      }
+    } else if (route.getUnreleased() && !isHalfMoved(route)) {
+      if (isUrgent) {
+        returnSeat(item, members, placer);
+      }
+    } else if (!(isUrgent && route.getUnreleased() && returnSeat(item, members, placer))
+        && mayGiveLeads(route.getLeader(), placer)) {
+      swapLeader(item, members, placer);
     }
   }
 
+  /** Its copy may take hours, for which a node that has restarted must not stay idle. */
+  private boolean isHalfMoved(Route route) {
+    return route.getFormerList().stream().anyMatch(it -> !it.getCluster().equals(host.cluster()));
+  }
+
   /** Whether the lead could go to the node now, and nothing would take it away again. */
-  boolean mayLead(int node, List<Integer> members, Placer placer) {
-    return isFit(node)
-        && mayLeadMore(node, placer)
-        && members.stream().allMatch(this::isUp)
-        && !spansACut(members);
+  boolean mayLead(int node, List<Integer> members) {
+    return isFit(node) && members.stream().allMatch(this::isUp) && !spansACut(members);
   }
 
   private boolean isUrgent(Survey.Item item, List<Integer> members, Placer placer) {
@@ -184,6 +240,7 @@ public final class Balancer {
     return item.id().isData()
         && members.stream().anyMatch(node -> disks.isFilling(node, 0))
         && swapSeat(
+            Priority.RELIEF,
             item,
             members,
             takers(placer),
@@ -198,6 +255,7 @@ public final class Balancer {
   private boolean returnSeat(Survey.Item item, List<Integer> members, Placer placer) {
     int standIn = placer.reports().standIn(item.id());
     return swapSeat(
+        Priority.RETURN,
         item,
         members,
         Routes.formerNodes(item.route()).stream().filter(this::isFit).toList(),
@@ -209,17 +267,21 @@ public final class Balancer {
         placer);
   }
 
-  private boolean evenOut(Survey.Item item, List<Integer> members, Placer placer) {
+  private void evenOut(Survey.Item item, List<Integer> members, Placer placer) {
     boolean hasBytes = placer.bytes(item) > 0;
-    return swapSeat(
+    swapSeat(
+        Priority.BALANCE,
         item,
         members,
         takers(placer),
         (giver, taker) ->
-            (isGap(placer.seats(giver), placer.seats(taker), TOLERANCE_PERCENT)
-                    || (hasBytes && placer.disks().isUneven(giver, taker)))
-                && isGain(item, giver, taker, placer),
+            isUneven(giver, taker, hasBytes, placer) && isGain(item, giver, taker, placer),
         placer);
+  }
+
+  private static boolean isUneven(int giver, int taker, boolean orInBytes, Placer placer) {
+    return isGap(placer.seats(giver), placer.seats(taker), TOLERANCE_PERCENT)
+        || (orInBytes && placer.disks().isUneven(giver, taker));
   }
 
   private static boolean isGain(Survey.Item item, int giver, int taker, Placer placer) {
@@ -229,6 +291,7 @@ public final class Balancer {
   }
 
   private boolean swapSeat(
+      Priority priority,
       Survey.Item item,
       List<Integer> members,
       List<Integer> candidates,
@@ -236,7 +299,8 @@ public final class Balancer {
       Placer placer) {
     for (int taker : candidates) {
       for (int giver : members) {
-        if (isWanted.test(giver, taker)
+        if (ofSeats.allow(giver, taker)
+            && isWanted.test(giver, taker)
             && placer.spread().mayReplace(members, giver, taker)
             && members.stream().noneMatch(node -> host.directory().isCut(node, taker))
             && placer.hasRoom(taker, item)
@@ -244,11 +308,13 @@ public final class Balancer {
           List<Integer> nodes = members.stream().map(node -> node == giver ? taker : node).toList();
           int leader = item.route().getLeader();
           replan(
+              priority,
               item,
               nodes,
               leader == giver ? heir(item, nodes, placer).orElse(taker) : leader,
               placer);
           takers = null;
+          ofSeats.note(giver, taker);
           return true;
         }
       }
@@ -270,18 +336,20 @@ public final class Balancer {
     return takers;
   }
 
-  private boolean swapLeader(Survey.Item item, List<Integer> members, Placer placer) {
+  private void swapLeader(Survey.Item item, List<Integer> members, Placer placer) {
     int leader = item.route().getLeader();
     int lightest = lightestLeader(members, placer).orElse(leader);
     // A busy partition must narrow the gap, and not just turn it round.
     int extraWeight = Routes.weight(item.route()) - 1;
     boolean swap =
-        isGap(placer.leads(leader), placer.leads(lightest) + extraWeight, LEAD_TOLERANCE_PERCENT)
+        ofLeads.allow(leader, lightest)
+            && isGap(
+                placer.leads(leader), placer.leads(lightest) + extraWeight, LEAD_TOLERANCE_PERCENT)
             && isDue(item, sharesOf(item).leads(leader) - sharesOf(item).leads(lightest));
     if (swap) {
-      replan(item, members, lightest, placer);
+      ofLeads.note(leader, lightest);
+      replan(Priority.RETURN, item, members, lightest, placer);
     }
-    return swap;
   }
 
   /** Group shards stay, since their members would have to find them again. */
@@ -298,7 +366,7 @@ public final class Balancer {
       return false;
     }
     offload.count(leader, heir.get(), weight);
-    replan(item, members, heir.get(), placer);
+    replan(Priority.RELIEF, item, members, heir.get(), placer);
     return true;
   }
 
@@ -316,33 +384,25 @@ public final class Balancer {
   /** A topic's partitions come one after another, so it is counted at most once in a pass. */
   private TopicShares sharesOf(Survey.Item item) {
     if (shares == null || !shares.covers(item.id())) {
-      shares = new TopicShares(host, placementClient, item);
+      shares = new TopicShares(host, queue, item);
     }
     return shares;
   }
 
   private Optional<Integer> heir(Survey.Item item, List<Integer> members, Placer placer) {
     return members.stream()
-        .filter(node -> isFit(node) && mayLeadMore(node, placer))
+        .filter(this::isFit)
         .min(Comparator.comparingInt(sharesOf(item)::leads).thenComparingInt(placer::leads));
   }
 
   private Optional<Integer> lightestLeader(List<Integer> members, Placer placer) {
-    return members.stream()
-        .filter(node -> isFit(node) && mayLeadMore(node, placer))
-        .min(Comparator.comparingInt(placer::leads));
+    return members.stream().filter(this::isFit).min(Comparator.comparingInt(placer::leads));
   }
 
-  private boolean mayLeadMore(int node, Placer placer) {
-    return !isWarmingUp(host, node)
-        || placer.leads(node) < FIRST_LEADS * StrictMath.pow(2, backForMs(host, node) / 1000.0);
-  }
-
-  private void replan(Survey.Item item, List<Integer> nodes, int leader, Placer placer) {
-    host.observer().on(Observer.Event.REBALANCED, item.id());
+  private void replan(
+      Priority priority, Survey.Item item, List<Integer> nodes, int leader, Placer placer) {
     sharesOf(item).reassign(item.route(), nodes, leader);
-    placementClient.plan(
-        item, item.route().getMoveId(), placer.reassign(item.route(), nodes, leader));
+    queue.propose(priority, item, placer.reassign(item.route(), nodes, leader));
   }
 
   /** Its leader has been chosen for its links, and another would only hand the lead back. */
@@ -363,13 +423,6 @@ public final class Balancer {
         && !HealthGate.isDiskLow(host.directory(), node)
         && !host.directory().isSlow(node)
         && !offload.spares(node);
-  }
-
-  /** A copy that waits for room or for a node must not use up the turns of those that can end. */
-  public static boolean isCopying(NodeDirectory directory, Route route) {
-    return (route.hasPlanned() || route.getFormerCount() > 0)
-        && Routes.nodes(route.getLeg()).stream()
-            .allMatch(node -> directory.isUp(node) && !HealthGate.isDiskLow(directory, node));
   }
 
   private static boolean isGap(int heavy, int light, int tolerancePercent) {

@@ -16,19 +16,21 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Hands over all that this node leads, while it is drained, is about to stop, or alone has lost an
  * adopted Kafka. Each handoff is a renewal with another member first, so nothing is copied and no
- * controller is asked.
+ * controller is asked. It keeps a window of them under way, as the controller's queue does, and a
+ * place stays taken until the clients have followed ({@link LeadWindows}).
  *
  * <pre>
  * UNDRAINED     --its duty, or a signal-->        HANDING_OVER
@@ -45,22 +47,14 @@ public final class Drainer {
   private static final long TURN_MS = 20;
   private static final long IDLE_TURN_MS = 100;
 
-  /** Nodes that drain together share these, as a whole zone at this pace would swamp the rest. */
-  private static final int HANDOFFS_PER_TURN = 4;
+  /** Nodes that drain together share these places, as a whole zone's would swamp the rest. */
+  private static final int WINDOW = 12;
 
-  /** Unless the node is about to end. Clients follow seconds later, too late to steer by alone. */
-  private static final long UNHURRIED_TURN_MS = 40;
+  /** A node that leads very many partitions has one place for so many of them. */
+  private static final int LEADS_PER_PLACE = 64;
 
-  /** A group shard sends hundreds of members looking for their coordinator. */
-  private static final long AFTER_A_SHARD_MS = 100;
-
-  /** Unless it is about to end, a node slows down while writes wait longer on a neighbour. */
-  private static final double EASY_WAIT_MS = 150;
-
-  private static final double MAX_SLOWDOWN = 5;
-
-  /** A node that leads very many partitions goes faster, to be done in this time. */
-  private static final long LONGEST_ROUND_MS = 5_000;
+  /** For a node that is about to end. */
+  private static final int HURRY = 2;
 
   private static final long RETRY_MS = 500;
 
@@ -73,6 +67,9 @@ public final class Drainer {
 
   /** What this node still leads, by the time of the next try. */
   private final SequencedMap<Replica, Lead> led = new LinkedHashMap<>();
+
+  /** When each place in the window is free again. */
+  private final Map<Replica, Long> places = new HashMap<>();
 
   private final Set<Replica> withoutHeir = new HashSet<>();
   private final List<Runnable> awaitingStop = new ArrayList<>();
@@ -104,11 +101,12 @@ public final class Drainer {
         host.directory().nodesOf(host.cluster()).stream()
             .filter(node -> host.directory().isDraining(node.getId()))
             .count();
-    long perTurn =
+    long window =
         Math.max(
-            Math.ceilDiv(HANDOFFS_PER_TURN, together), led.size() * TURN_MS / LONGEST_ROUND_MS);
+            Math.ceilDiv(host.scheduler().scale().ofPartitions(WINDOW), Math.max(1, together)),
+            led.size() / LEADS_PER_PLACE);
     // A whole cluster's signals come at once, and the pause lets its nodes hear of each other's.
-    placer.countAll(host, () -> host.scheduler().after(IDLE_TURN_MS, () -> turn(placer, perTurn)));
+    placer.countAll(host, () -> host.scheduler().after(IDLE_TURN_MS, () -> turn(placer, window)));
   }
 
   /** Drains for the rest of this run, and answers when waiting longer would help nobody. */
@@ -145,10 +143,11 @@ public final class Drainer {
           led.remove(replica);
           withoutHeir.remove(replica);
           ledAtMs = host.scheduler().nowMs();
+          places.replace(replica, ledAtMs + LeadWindows.CLIENTS_FOLLOW_MS);
         });
   }
 
-  private void turn(Placer placer, long perTurn) {
+  private void turn(Placer placer, long window) {
     if (!isWanted()) {
       led.values().forEach(lead -> lead.term().handOverTo(0));
       led.clear();
@@ -157,21 +156,18 @@ public final class Drainer {
       return;
     }
     long nowMs = host.scheduler().nowMs();
-    long pauseMs = isStopping() ? TURN_MS : UNHURRIED_TURN_MS;
-    long paced = 0;
-    while (paced < perTurn && !led.isEmpty() && led.firstEntry().getValue().nextTryMs() <= nowMs) {
+    places.values().removeIf(freeAtMs -> freeAtMs <= nowMs);
+    while (!led.isEmpty()
+        && led.firstEntry().getValue().nextTryMs() <= nowMs
+        && (!led.firstEntry().getValue().isPaced() || hasPlace(window))) {
       Replica replica = led.firstEntry().getKey();
       Lead lead = led.firstEntry().getValue();
       led.putLast(replica, new Lead(lead.term(), nowMs + RETRY_MS, true));
-      lead.term().handOverTo(chooseHeir(replica, placer));
-      if (!lead.isPaced()) {
-        continue;
+      int heir = chooseHeir(replica, placer);
+      if (lead.isPaced() && heir != 0) {
+        places.put(replica, nowMs + RETRY_MS);
       }
-      paced++;
-      if (replica.id().topic() == PartitionId.GROUPS_TOPIC && !isStopping()) {
-        pauseMs = AFTER_A_SHARD_MS;
-        break;
-      }
+      lead.term().handOverTo(heir);
     }
     boolean shed =
         nowMs - ledAtMs >= MIN_SHEDDING_MS
@@ -183,19 +179,17 @@ public final class Drainer {
       awaitingStop.forEach(Runnable::run);
       awaitingStop.clear();
     }
-    long nextMs = led.isEmpty() ? IDLE_TURN_MS : (long) (pauseMs * slowdown());
-    host.scheduler().after(nextMs, () -> turn(placer, perTurn));
+    long nextMs = led.isEmpty() ? IDLE_TURN_MS : TURN_MS;
+    host.scheduler().after(nextMs, () -> turn(placer, window));
   }
 
-  private double slowdown() {
-    int waitMs =
-        host.directory().neighbours().stream()
-            .flatMap(node -> Stream.ofNullable(host.directory().nodeState(node)))
-            .mapToInt(NodeState::getWriteWaitMs)
-            .max()
-            .orElse(0);
-    double excess = waitMs / EASY_WAIT_MS;
-    return isStopping() ? 1 : Math.clamp(excess * excess, 1, MAX_SLOWDOWN);
+  /** A group shard sends hundreds of members looking for their coordinator, so it goes alone. */
+  private boolean hasPlace(long window) {
+    return isStopping()
+        ? places.size() < HURRY * window
+        : places.size() < window
+            && places.keySet().stream()
+                .noneMatch(it -> it.id().topic() == PartitionId.GROUPS_TOPIC);
   }
 
   private boolean isStopping() {

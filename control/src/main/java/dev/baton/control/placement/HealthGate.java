@@ -12,6 +12,7 @@ import dev.baton.core.proto.Unplaced;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Holds a move back while its target is in no state to take more. The gate is worked out afresh
@@ -55,11 +56,9 @@ public final class HealthGate {
     if (stranded.isPresent()) {
       return stranded;
     }
-    Optional<String> tooLong = WaitLimit.waitOf(directory, move).over(WaitLimit.limitMs(move));
+    Optional<Closure> tooLong = overMaxWait(move, directory);
     if (tooLong.isPresent()) {
-      return closed(
-          tooLong.get(),
-          "see baton status, lower the load, or raise the limit with move limit --max-wait");
+      return tooLong;
     }
     if (move.getIgnoresHealth()) {
       return Optional.empty();
@@ -77,6 +76,24 @@ public final class HealthGate {
                 closed(
                     "%s has no quorum on %s".formatted(item.name(), target),
                     "see baton status, or repeat move start with --accept health"));
+  }
+
+  public static Optional<Closure> overMaxWait(Move move, NodeDirectory directory) {
+    return Stream.of(move.getFrom(), move.getTo())
+        .filter(_ -> move.getMaxWaitMs() > 0)
+        .flatMap(cluster -> directory.nodesOf(cluster).stream().map(NodeInfo::getId))
+        .filter(
+            node -> {
+              NodeState state = directory.nodeState(node);
+              return state != null && state.getWriteWaitMs() > move.getMaxWaitMs();
+            })
+        .findFirst()
+        .flatMap(
+            node ->
+                closed(
+                    "writes on node %d wait longer than the limit of %d ms"
+                        .formatted(node, move.getMaxWaitMs()),
+                    "see baton status, lower the load, or raise the limit with move limit --max-wait"));
   }
 
   /** This gate stays closed after the last handoff too, since the move is not over for them. */

@@ -1,7 +1,5 @@
 package dev.baton.control.placement;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.baton.core.call.Calls;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
@@ -17,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ public final class PlacementClient {
   private record Sent(long routeVersion, @Nullable Seats target) {}
 
   private final Calls calls;
-  private final Runnable lookAgain;
+  private final Consumer<PartitionId> onDropped;
   private final Map<PartitionId, Sent> sent = new HashMap<>();
 
   /** At most one for each partition. */
@@ -38,9 +37,10 @@ public final class PlacementClient {
   private boolean sendingDeletions;
   private int inFlight;
 
-  public PlacementClient(Calls calls, Runnable lookAgain) {
+  /** {@code onDropped} hears of each wish that no route will answer. */
+  public PlacementClient(Calls calls, Consumer<PartitionId> onDropped) {
     this.calls = calls;
-    this.lookAgain = lookAgain;
+    this.onDropped = onDropped;
   }
 
   public boolean isFull() {
@@ -49,27 +49,29 @@ public final class PlacementClient {
 
   /** Whether a wish has been sent that this route does not answer yet. */
   public boolean awaits(Survey.Item item) {
-    Sent wish = sent.get(item.id());
-    if (wish != null && wish.routeVersion() < item.route().getVersion()) {
-      sent.remove(item.id());
-      return false;
-    }
-    return wish != null;
+    return wishBeyond(item.id(), item.route()) != null;
   }
 
   /** The route as it will be if the wish on its way is granted. */
-  public Route expected(Survey.Item item) {
-    Seats target = awaits(item) ? requireNonNull(sent.get(item.id())).target() : null;
-    return target == null ? item.route() : item.route().toBuilder().setPlanned(target).build();
+  public Route expected(PartitionId partition, Route route) {
+    Sent wish = wishBeyond(partition, route);
+    Seats target = wish == null ? null : wish.target();
+    return target == null ? route : route.toBuilder().setPlanned(target).build();
   }
 
-  public void plan(Survey.Item item, long moveId, @Nullable Seats target) {
-    plan(item, Plan.newBuilder().setMoveId(moveId), target);
+  private @Nullable Sent wishBeyond(PartitionId partition, Route route) {
+    Sent wish = sent.get(partition);
+    if (wish != null && wish.routeVersion() < route.getVersion()) {
+      sent.remove(partition);
+      return null;
+    }
+    return wish;
   }
 
-  public void plan(Survey.Item item, Plan.Builder plan, @Nullable Seats target) {
+  /** A plan with a target is a handoff, which only the {@link HandoffQueue} sends. */
+  void plan(Survey.Item item, Plan.Builder plan) {
     plan.setPlacementVersion(item.route().getPlacementVersion());
-    send(item, target, Requests.plan(target == null ? plan : plan.setTarget(target)));
+    send(item, plan.hasTarget() ? plan.getTarget() : null, Requests.plan(plan));
   }
 
   public void changeUpstream(Survey.Item item, UpstreamChange change) {
@@ -111,7 +113,7 @@ public final class PlacementClient {
           inFlight--;
           if (!Replies.isOk(reply) || entry.hasSeal()) {
             sent.remove(partition, wish);
-            lookAgain.run();
+            onDropped.accept(partition);
           }
           sendDeletions();
         });

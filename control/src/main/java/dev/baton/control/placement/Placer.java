@@ -111,7 +111,7 @@ public final class Placer {
   }
 
   /** It keeps partitions, but its Kafka port is closed until it has the catalog. */
-  static boolean isJoining(NodeDirectory directory, int node) {
+  public static boolean isJoining(NodeDirectory directory, int node) {
     NodeState stands = directory.nodeState(node);
     return stands != null && stands.getStage() == NodeState.Stage.ADMITTED;
   }
@@ -430,7 +430,7 @@ public final class Placer {
   }
 
   /** The node is to lead a partition that is seated here only if no other member can. */
-  void spare(int node) {
+  public void spare(int node) {
     spared.add(node);
   }
 

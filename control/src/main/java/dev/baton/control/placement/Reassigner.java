@@ -2,44 +2,35 @@ package dev.baton.control.placement;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Routes;
-import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Unplaced;
 import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * Moves seats that are in the wrong place, a few at a time: those of a node that is being
- * decommissioned, and those that share a zone or a host needlessly, as after a repair, or once a
- * zone has been added.
+ * Moves seats that are in the wrong place: those of a node that is being decommissioned, and those
+ * that share a zone or a host needlessly, as after a repair, or once a zone has been added.
  */
 public final class Reassigner {
   private final Host host;
-  private final PlacementClient placementClient;
-  private int copies;
+  private final HandoffQueue queue;
 
-  public Reassigner(Host host, PlacementClient placementClient) {
+  public Reassigner(Host host, HandoffQueue queue) {
     this.host = host;
-    this.placementClient = placementClient;
-  }
-
-  /** Begins a round, in which that many partitions are being copied already. */
-  public void begin(int copiesUnderWay) {
-    copies = copiesUnderWay;
+    this.queue = queue;
   }
 
   /** Takes each of this cluster's partitions that may be steered now. */
   public void consider(Survey.Item item, Placer placer) {
-    if (copies < Balancer.MAX_COPIES
+    if (queue.takes(Priority.REASSIGNMENT)
         && (!item.route().hasPlanned() || isHeldUpByAMove(item.route()))
-        && !placementClient.awaits(item)
-        && reassign(item, placer)) {
-      copies++;
+        && !queue.awaits(item)) {
+      reassign(item, placer);
     }
   }
 
   /** Such a plan stays until the other cluster has the nodes for a new one. */
-  public boolean isBlockedMove(Route route) {
+  private boolean isBlockedMove(Route route) {
     return route.hasPlanned()
         && !Routes.isPlannedOn(route, host.cluster())
         && Routes.wouldSeat(route, node -> Repairer.isLostToPlans(host, node));
@@ -50,7 +41,7 @@ public final class Reassigner {
         && Routes.nodes(route.getLeg()).stream().anyMatch(host.directory().duties()::isLeaving);
   }
 
-  private boolean reassign(Survey.Item item, Placer placer) {
+  private void reassign(Survey.Item item, Placer placer) {
     Route route = item.route();
     List<Integer> members = Routes.nodes(route.getLeg());
     List<Integer> staying =
@@ -60,7 +51,7 @@ public final class Reassigner {
     if (!misplaced
         || !staying.stream().allMatch(node -> isUp(item, node))
         || members.stream().anyMatch(host.directory()::isStopping)) {
-      return false;
+      return;
     }
     // A cluster that shrinks below five nodes keeps control on three: four would outlast no zone.
     int count = placer.replicas(item.id(), item.topic().getReplicas());
@@ -78,12 +69,10 @@ public final class Reassigner {
     if (chosen.size() < count
         || undrained(chosen).size() <= count / 2
         || !(leaving || placer.spread().isBetterSpread(chosen, members))) {
-      return false;
+      return;
     }
-    host.observer().on(Observer.Event.RESEATED, item.id());
     int leader = chosen.contains(route.getLeader()) ? route.getLeader() : chosen.getFirst();
-    placementClient.plan(item, route.getMoveId(), placer.reassign(route, chosen, leader));
-    return true;
+    queue.propose(Priority.REASSIGNMENT, item, placer.reassign(route, chosen, leader));
   }
 
   private List<Integer> undrained(List<Integer> nodes) {

@@ -1,11 +1,9 @@
 package dev.baton.control.placement;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.Headroom;
 import dev.baton.core.model.Routes;
-import dev.baton.core.peer.NodeDirectory;
-import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Duty;
+import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Unplaced;
 import java.util.LinkedHashSet;
@@ -23,25 +21,15 @@ public final class Repairer {
   /** A node that was drained first is expected back, so its partitions are not copied so soon. */
   private static final long DRAINED_GRACE_MS = 300_000;
 
-  /**
-   * A dead node has thousands of seats, and its neighbours have just taken on its clients. Handoffs
-   * that all began at once would hold writes for seconds. So each replacement uses up some of a
-   * round's time, and more if a node that must do the work has little headroom.
-   */
-  private static final double REPLACEMENT_MS = 2;
-
-  private static final double MAX_SLOWDOWN = 10;
-
   private final Host host;
-  private final PlacementClient placementClient;
-  private double budgetMs = REPLACEMENT_MS;
+  private final HandoffQueue queue;
 
-  public Repairer(Host host, PlacementClient placementClient) {
+  public Repairer(Host host, HandoffQueue queue) {
     this.host = host;
-    this.placementClient = placementClient;
+    this.queue = queue;
   }
 
-  static boolean isDead(Host host, int node) {
+  public static boolean isDead(Host host, int node) {
     return host.directory().downForMs(node) >= DEAD_AFTER_MS;
   }
 
@@ -59,16 +47,6 @@ public final class Repairer {
     return host.directory().downForMs(node) >= (expected ? DRAINED_GRACE_MS : DEAD_AFTER_MS);
   }
 
-  /** Begins a round, of which there is one in each such interval. */
-  public void begin(long intervalMs) {
-    budgetMs = (double) intervalMs / host.scheduler().scale().partitions();
-  }
-
-  /** Whether replacements may be left for the next round. */
-  public boolean isSpent() {
-    return budgetMs <= 0;
-  }
-
   public void repair(Survey.Item item, Placer placer) {
     Route route = item.route();
     if (route.hasPlanned() && isViable(route)) {
@@ -77,7 +55,8 @@ public final class Repairer {
     List<Integer> members = Routes.nodes(route.getLeg());
     int count = Math.max(placer.replicas(item.id(), item.topic().getReplicas()), members.size());
     List<Integer> kept = members.stream().filter(node -> !isGivenUp(host, node)).toList();
-    if ((kept.size() == count && !route.hasPlanned()) || (isSpent() && item.id().isData())) {
+    if ((kept.size() == count && !route.hasPlanned())
+        || (!queue.takes(Priority.REPAIR) && item.id().isData())) {
       return;
     }
     List<Integer> chosen =
@@ -92,31 +71,11 @@ public final class Repairer {
       // Dead members that nobody can replace keep their seats, for they may come back.
       var nodes = new LinkedHashSet<>(chosen);
       members.stream().takeWhile(_ -> nodes.size() < count).forEach(nodes::add);
-      budgetMs -= costMs(route, chosen);
-      host.observer().on(Observer.Event.MEMBER_REPLACED, item.id());
       int leader = nodes.contains(route.getLeader()) ? route.getLeader() : nodes.getFirst();
-      placementClient.plan(
-          item, route.getMoveId(), placer.reassign(route, List.copyOf(nodes), leader));
+      queue.propose(Priority.REPAIR, item, placer.reassign(route, List.copyOf(nodes), leader));
     } else if (Routes.isPlannedOn(route, host.cluster())) {
-      placementClient.plan(item, route.getMoveId(), null);
+      queue.note(item, Plan.newBuilder().setMoveId(route.getMoveId()));
     }
-  }
-
-  /** One with no quorum will be tried again and again, and must not use up the others' turns. */
-  private double costMs(Route route, List<Integer> chosen) {
-    NodeDirectory directory = host.directory();
-    if (!directory.isUp(route.getLeader())
-        || HealthGate.lacksQuorumOn(host.cluster(), route, directory)) {
-      return 0;
-    }
-    int free =
-        chosen.stream()
-            .filter(
-                node -> node == route.getLeader() || Routes.member(route.getLeg(), node) == null)
-            .mapToInt(node -> directory.headroom(node).least())
-            .min()
-            .orElse(0);
-    return REPLACEMENT_MS * Math.clamp(2.0 * Headroom.RESERVE / free, 1, MAX_SLOWDOWN);
   }
 
   /**

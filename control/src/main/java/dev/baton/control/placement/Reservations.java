@@ -5,13 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
-import dev.baton.core.proto.Route;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 
 /**
  * The seats that a move keeps for its large partitions. Disks end up even only if the largest are
@@ -26,7 +24,7 @@ public final class Reservations {
   /** Choosing seats looks at every node, and these are all chosen in one turn of the loop. */
   private static final int MAX_NEW_IN_A_ROUND = 250;
 
-  /** How far above the mean a node's seats may go, to spare a congested one. */
+  /** How far above the mean a node's seats may go, to spare a full one. */
   private static final double MAX_EXCESS = 0.1;
 
   private final NodeDirectory directory;
@@ -61,51 +59,31 @@ public final class Reservations {
   /** The partition's members, reserved or not, or none if too few nodes can take it. */
   public List<Integer> take(Survey.Item item, Placer placer) {
     List<Integer> reserved = giveBack(item, placer);
-    return areStillFit(reserved, item, placer) ? reserved : placer.chooseForMove(item);
+    return areStillFit(reserved, item, placer)
+        ? reserved
+        : roundFullNodes(placer.chooseForMove(item), item, placer);
   }
 
   /**
-   * Keeps the seats that were taken for a partition whose handoff must wait. Otherwise a node that
-   * holds back its handoffs would seem the emptiest, and be chosen for all the others.
+   * Other seats than the chosen ones, if those would wait for a full node and others can take them.
+   * A partition stays with nodes that have some of its history.
    */
-  public void keep(Survey.Item item, List<Integer> nodes, Placer placer) {
-    reserve(item, nodes, placer, seats);
-  }
-
-  /**
-   * Keeps seats on nodes that are not congested in place of a partition's present ones, if there
-   * are any. A large partition stays, as disks are even only by its place, and so does one that its
-   * nodes have begun to copy.
-   */
-  public boolean divert(Survey.Item item, IntPredicate isCongested, Placer placer) {
-    List<Integer> kept = seats.getOrDefault(item.id(), List.of());
-    if (kept.isEmpty()
-        || placer.bytes(item) > LARGE * placer.loads().meanBytes()
-        || kept.stream().anyMatch(node -> Routes.names(item.route(), node))) {
-      return false;
+  private List<Integer> roundFullNodes(List<Integer> chosen, Survey.Item item, Placer placer) {
+    if (chosen.stream().noneMatch(node -> Windows.isFull(directory, node))
+        || chosen.stream().anyMatch(node -> Routes.names(item.route(), node))) {
+      return chosen;
     }
     double maxSeats = (1 + MAX_EXCESS) * placer.loads().meanSeats();
     List<Integer> others =
         placer.choose(
-            kept.size(),
+            chosen.size(),
             List.of(),
             List.of(),
             node ->
-                !isCongested.test(node)
-                    && (kept.contains(node) || placer.seats(node) + 1 <= maxSeats)
+                !Windows.isFull(directory, node)
+                    && (chosen.contains(node) || placer.seats(node) + 1 <= maxSeats)
                     && isFit(node, item, placer));
-    if (others.size() < kept.size() || placer.spread().isCrowded(others)) {
-      return false;
-    }
-    giveBack(item, placer);
-    keep(item, others, placer);
-    return true;
-  }
-
-  /** Counts the seats that a partition has got by now, in place of any that were reserved. */
-  public void replace(Survey.Item item, Route latest, Placer placer) {
-    giveBack(item, placer);
-    placer.count(latest);
+    return others.size() < chosen.size() || placer.spread().isCrowded(others) ? chosen : others;
   }
 
   private List<Integer> giveBack(Survey.Item item, Placer placer) {

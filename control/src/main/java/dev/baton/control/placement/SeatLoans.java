@@ -5,7 +5,6 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Headroom;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
-import dev.baton.core.port.Observer;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
@@ -25,19 +24,13 @@ import java.util.List;
  * </pre>
  */
 public final class SeatLoans {
-  /** As a drain hands over its leaders, and faster in a large cluster. */
-  private static final int HANDOFFS_PER_SECOND = 100;
-
-  private static final int HANDOFFS_PER_NODE_SECOND = 5;
-
   private final Host host;
-  private final PlacementClient placementClient;
+  private final HandoffQueue queue;
   private List<Integer> wave = List.of();
-  private long stepsLeft = 1;
 
-  public SeatLoans(Host host, PlacementClient placementClient) {
+  public SeatLoans(Host host, HandoffQueue queue) {
     this.host = host;
-    this.placementClient = placementClient;
+    this.queue = queue;
   }
 
   /** The nodes whose seats are to be lent now. */
@@ -64,17 +57,9 @@ public final class SeatLoans {
             .anyMatch(node -> !members.contains(node) && isSpare(directory, route, node));
   }
 
-  /** Begins a round, of which there is one in each such interval. */
-  public void begin(MaintenanceTable table, long intervalMs) {
+  /** Begins a round. */
+  public void begin(MaintenanceTable table) {
     wave = waveOf(table);
-    int nodes = host.directory().nodesOf(host.cluster()).size();
-    stepsLeft =
-        Math.max(HANDOFFS_PER_SECOND, HANDOFFS_PER_NODE_SECOND * nodes) * intervalMs / 1_000;
-  }
-
-  /** Whether handoffs may be left for the next round. */
-  public boolean isSpent() {
-    return stepsLeft <= 0;
   }
 
   /** Returns whether the partition has been dealt with for this round. */
@@ -90,7 +75,7 @@ public final class SeatLoans {
       return false;
     }
     // Clients follow one change of leader, by the drain, and the loan makes no second.
-    if (!isSpent() && !wave.contains(route.getLeader())) {
+    if (queue.takes(Priority.LOAN) && !wave.contains(route.getLeader())) {
       lend(item, placer);
     }
     return true;
@@ -118,8 +103,7 @@ public final class SeatLoans {
     List<Integer> away = owners.stream().filter(node -> !members.contains(node)).toList();
     if (owners.stream()
         .anyMatch(node -> Repairer.isGivenUp(host, node) || directory.duties().isLeaving(node))) {
-      placementClient.plan(
-          item, Plan.newBuilder().setMoveId(route.getMoveId()).setLends(false), null);
+      queue.note(item, Plan.newBuilder().setMoveId(route.getMoveId()).setLends(false));
       return true;
     }
     if (away.isEmpty()
@@ -127,7 +111,7 @@ public final class SeatLoans {
         || !members.stream().allMatch(directory::isUp)) {
       return false;
     }
-    if (!isSpent()) {
+    if (queue.takes(Priority.LOAN)) {
       plan(item, Plan.newBuilder(), owners, placer);
     }
     return true;
@@ -136,10 +120,11 @@ public final class SeatLoans {
   private void plan(Survey.Item item, Plan.Builder plan, List<Integer> nodes, Placer placer) {
     Route route = item.route();
     int leader = nodes.contains(route.getLeader()) ? route.getLeader() : nodes.getFirst();
-    stepsLeft--;
-    host.observer().on(Observer.Event.RESEATED, item.id());
-    placementClient.plan(
-        item, plan.setMoveId(route.getMoveId()), placer.reassign(route, nodes, leader));
+    queue.propose(
+        Priority.LOAN,
+        item,
+        plan.setMoveId(route.getMoveId()),
+        placer.reassign(route, nodes, leader));
   }
 
   /** A quorum, and one more. */

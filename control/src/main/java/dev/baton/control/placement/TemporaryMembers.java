@@ -5,7 +5,6 @@ import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.peer.NodeDirectory;
-import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import java.util.LinkedHashSet;
@@ -18,16 +17,12 @@ import java.util.function.IntPredicate;
  * stopping nodes wait for that. The balancer gives the seats back.
  */
 public final class TemporaryMembers {
-  /** As many in a second as a repair replaces. */
-  private static final int MS_PER_HANDOFF = 2;
-
   private final Host host;
-  private final PlacementClient placementClient;
-  private long stepsLeft = 1;
+  private final HandoffQueue queue;
 
-  public TemporaryMembers(Host host, PlacementClient placementClient) {
+  public TemporaryMembers(Host host, HandoffQueue queue) {
     this.host = host;
-    this.placementClient = placementClient;
+    this.queue = queue;
   }
 
   /** Whether this node, which is stopping, would help the partition by staying a little longer. */
@@ -51,16 +46,6 @@ public final class TemporaryMembers {
                 .filter(node -> stays(directory, route, node.getId()))
                 .count()
             >= (hasQuorumThatStays(directory, route) ? needed : members / 2 + 1);
-  }
-
-  /** Begins a round, of which there is one in each such interval. */
-  public void begin(long intervalMs) {
-    stepsLeft = intervalMs / MS_PER_HANDOFF / host.scheduler().scale().partitions();
-  }
-
-  /** Whether handoffs may be left for the next round. */
-  public boolean isSpent() {
-    return stepsLeft <= 0;
   }
 
   /** Returns whether the partition has been dealt with for this round. */
@@ -96,14 +81,11 @@ public final class TemporaryMembers {
     if (chosen.size() < (staying.size() < majority ? majority : needed)) {
       return false;
     }
-    if (!isSpent()) {
-      stepsLeft--;
+    if (queue.takes(Priority.RESCUE)) {
       var nodes = new LinkedHashSet<>(chosen);
       members.stream().takeWhile(_ -> nodes.size() < members.size()).forEach(nodes::add);
       int leader = chosen.contains(route.getLeader()) ? route.getLeader() : chosen.getFirst();
-      host.observer().on(Observer.Event.RESEATED, item.id());
-      placementClient.plan(
-          item, route.getMoveId(), placer.reassign(route, List.copyOf(nodes), leader));
+      queue.propose(Priority.RESCUE, item, placer.reassign(route, List.copyOf(nodes), leader));
     }
     return true;
   }

@@ -13,7 +13,7 @@ final class TopicShares {
   private final Int2IntCounterMap seats = new Int2IntCounterMap(0);
   private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
 
-  TopicShares(Host host, PlacementClient placementClient, Survey.Item any) {
+  TopicShares(Host host, HandoffQueue queue, Survey.Item any) {
     topic = any.id().topic();
     for (int index = 0; ; index++) {
       var id = new PartitionId(topic, index);
@@ -21,7 +21,7 @@ final class TopicShares {
       if (route == null) {
         return;
       }
-      route = placementClient.expected(new Survey.Item(id, any.topic(), route));
+      route = queue.expected(new Survey.Item(id, any.topic(), route));
       List<Integer> planned = route.getPlanned().getNodesList();
       if (planned.isEmpty()) {
         count(Routes.nodes(route.getLeg()), route.getLeader(), 1);

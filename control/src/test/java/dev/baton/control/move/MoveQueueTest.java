@@ -37,6 +37,7 @@ class MoveQueueTest {
   }
 
   private static void add(MoveQueue queue, PartitionId id) {
-    queue.add(new Survey.Item(id, Topic.getDefaultInstance(), Route.getDefaultInstance()), true);
+    queue.add(
+        new Survey.Item(id, Topic.getDefaultInstance(), Route.getDefaultInstance()), true, false);
   }
 }

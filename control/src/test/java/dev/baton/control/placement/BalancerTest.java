@@ -62,22 +62,15 @@ class BalancerTest {
                   route ->
                       new Survey.Item(Routes.partition(route), Topic.getDefaultInstance(), route))
               .toList();
-      var balancer =
-          new Balancer(
-              controller.host,
-              new PlacementClient(controller.calls, () -> {}),
-              new LeaderOffload(controller.host));
+      var queue =
+          new HandoffQueue(
+              controller.host, new PlacementClient(controller.calls, _ -> {}), () -> {});
+      var balancer = new Balancer(controller.host, queue, new LeaderOffload(controller.host));
       Placer placer = placer();
-      balancer.begin(
-          (int)
-              routes.values().stream()
-                  .filter(it -> Balancer.isCopying(controller.host.directory(), it))
-                  .count(),
-          50,
-          /* onlyRelief= */ false);
+      balancer.begin(Balancer.Scope.EVERYTHING, 0, placer);
       do {
         items.forEach(item -> balancer.consider(item, placer));
-      } while (balancer.beginNextPass());
+      } while (balancer.beginNextPass(placer));
       realm.scheduler.runFor(10);
       List<PeerMessage> plans = nodes.stream().flatMap(node -> node.received.stream()).toList();
       nodes.forEach(node -> node.received.clear());
@@ -99,7 +92,6 @@ class BalancerTest {
     int handoffs = 0;
     for (int plans = bed.balance(); plans > 0; plans = bed.balance()) {
       handoffs += plans;
-      assertThat(plans).isLessThanOrEqualTo(8);
       assertThat(handoffs).isLessThanOrEqualTo(5 * partitions);
     }
 
@@ -124,7 +116,9 @@ class BalancerTest {
     assertThat(bed.placer().seats(4)).isZero();
 
     bed.realm.scheduler.runFor(SETTLED_MS);
-    bed.balance();
+    while (bed.balance() > 0) {
+      assertThat(bed.placer().seats(4)).isLessThanOrEqualTo(3);
+    }
     assertThat(bed.placer().seats(4)).isEqualTo(3);
   }
 

@@ -20,6 +20,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.AdoptedKafka;
 import dev.baton.core.proto.AdoptionChange;
 import dev.baton.core.proto.Commit;
@@ -41,6 +42,7 @@ import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -96,7 +98,7 @@ class AdoptionStoriesTest extends Stories {
   }
 
   @Test
-  void aWavesCopiesStartAFewAtATimeAndNotWhileWritesWait() {
+  void aWavesCopiesStartAFewAtATimeAsOthersCatchUp() {
     Topic wide =
         Topic.newBuilder()
             .setName("wide")
@@ -115,13 +117,24 @@ class AdoptionStoriesTest extends Stories {
     startHeldMove(0);
     assertThat(copying.getAsLong()).isBetween(10L, 50L);
 
-    for (int step = 0; step < 100; step++) {
-      realm.machines().forEach(it -> it.process().broker().noteWriteWait(1_500));
-      scenario.runFor(100);
-    }
-    assertThat(copying.getAsLong()).isLessThan(60);
+    scenario.runFor(10_000);
+    assertThat(copying.getAsLong()).isBetween(10L, 50L);
 
-    scenario.runUntil("all are being copied", () -> copying.getAsLong() == 202);
+    var caughtUp = new HashSet<PartitionId>();
+    for (int round = 0; round < 10; round++) {
+      via.broker().routes().stream()
+          .filter(it -> it.getUpstream().getWish().getOnBaton())
+          .map(Routes::partition)
+          .filter(caughtUp::add)
+          .toList()
+          .forEach(
+              each -> {
+                step(each, it -> it.getEpochBuilder().setEpoch(EPOCH).setKafkaLeader(0));
+                step(each, it -> it.getCaughtUpBuilder().setEpoch(EPOCH).setCaughtUp(true));
+              });
+      scenario.runFor(500);
+    }
+    assertThat(copying.getAsLong()).isEqualTo(202);
   }
 
   @Test

@@ -121,16 +121,19 @@ class CrowdStoriesTest {
   void aMoveKeepsItsPaceBetweenSurveysAndAPauseStopsIt() {
     Scenario scenario = Scenario.start(1, Layout.wide(3, 3));
     scenario.createTopic("orders", 600);
-    var request = new MoveRequest("old", "new", List.of(), 100, 0);
+    var request = new MoveRequest("old", "new", List.of(), 50, 0);
     scenario.order("start move", (operator, done) -> operator.startMove(request, done));
-    scenario.runFor(2_000);
-    assertThat(moved(scenario)).isBetween(170L, 215L);
+    scenario.runFor(5_000);
+    long warm = moved(scenario);
+    assertThat(warm).as("the target starts gently").isLessThan(200);
+    scenario.runFor(4_000);
+    assertThat(moved(scenario) - warm).isBetween(170L, 215L);
 
     scenario.order("pause move", (operator, done) -> operator.pauseMove(done));
     scenario.runFor(200);
     long paused = moved(scenario);
     scenario.runFor(2_000);
-    assertThat(moved(scenario)).isEqualTo(paused).isLessThan(260);
+    assertThat(moved(scenario)).isEqualTo(paused).isLessThan(warm + 260);
   }
 
   @Test

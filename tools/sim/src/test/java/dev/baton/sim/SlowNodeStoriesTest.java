@@ -21,6 +21,7 @@ import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -238,14 +239,20 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   void norDoesOneThatLagsOnlyBehindItsRelay() {
     startBusy(3, 3, PARTITIONS);
     keepBehind(List.of(realm.cluster(NEW).getFirst()), realm.cluster(NEW).getLast());
-    long startMs = realm.timeline().nowMs();
+    var shadowedMs = new HashMap<PartitionId, Long>();
 
     scenario.startMove(OLD, NEW);
-    scenario.runUntil(
-        "all have moved", () -> realm.cluster(OLD).stream().allMatch(old -> leads(old) == 0));
+    for (int step = 0; step < 300; step++) {
+      scenario.runFor(100);
+      scenario.clients().partitions().stream()
+          .filter(it -> scenario.route(it).hasPlanned())
+          .filter(it -> scenario.route(it).getLeg().getCluster().equals(OLD))
+          .forEach(it -> shadowedMs.merge(it, 100L, Long::sum));
+    }
 
+    assertThat(realm.cluster(OLD)).map(this::leads).containsOnly(0L);
     assertThat(isAnySlow()).isFalse();
-    assertThat(realm.timeline().nowMs() - startMs).isLessThan(6_000);
+    assertThat(shadowedMs.values()).isNotEmpty().allMatch(ms -> ms < 6_000);
   }
 
   @ParameterizedTest
@@ -510,7 +517,7 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     Machine busy = realm.cluster(OLD).getLast();
 
     assertThatAllButItMoveAtThePace(busy);
-    assertThat(leads(busy)).as("its own partitions go slowly").isPositive();
+    assertThat(leads(busy)).as("it has been relieved too").isZero();
   }
 
   @Test

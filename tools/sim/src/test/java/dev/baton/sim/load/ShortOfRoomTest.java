@@ -90,9 +90,6 @@ class ShortOfRoomTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copies and former members take what live writes need",
-      withExceptions = AssertionError.class)
   void aMoveOnASharedDiskKeepsThreeSeconds() {
     assertHoldsForAFewSeeds(Property.THREE_SECONDS, SHARED_DISK);
   }

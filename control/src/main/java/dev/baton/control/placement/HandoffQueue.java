@@ -1,0 +1,253 @@
+package dev.baton.control.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.control.placement.Windows.Kind;
+import dev.baton.control.placement.Windows.Window;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Plan;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seats;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A controller's one queue of handoffs. Planners only propose. The queue sends each plan when its
+ * nodes have a place for it ({@link Windows}), by priority and then in the order of proposal.
+ *
+ * <p>A proposal waits in the line of the window that was last closed to it, so a node that is slow
+ * holds up only the handoffs that it takes part in. Each round of the controller replaces all
+ * proposals, and makes enough of them for many turns of the windows.
+ */
+public final class HandoffQueue {
+  /** A limit that is no node's, such as an operator's. */
+  public interface Gate {
+    Gate OPEN = () -> true;
+
+    boolean isOpen();
+
+    default void onPassed() {}
+
+    default boolean acceptsFullNodes() {
+      return false;
+    }
+  }
+
+  /** Each priority may propose for so many partitions in a round, or for this part of all. */
+  private static final int MIN_PROPOSALS = 1_000;
+
+  private static final int PART_PROPOSED = 8;
+
+  /** No event marks when clients have followed, a node has room again, or a gate opens. */
+  private static final long TICK_MS = 20;
+
+  /** Bounds the work of one look at a line whose proposals all wait for other windows. */
+  private static final int MAX_PASSED_OVER = 32;
+
+  /** The proposals of one priority. */
+  private static final class Lane {
+    /** No line is empty. */
+    final Map<Window, Queue<Proposal>> lines = new LinkedHashMap<>();
+
+    int proposed;
+
+    void add(Window window, Proposal proposal) {
+      lines
+          .computeIfAbsent(
+              window, _ -> new PriorityQueue<>(Comparator.comparingLong(Proposal::number)))
+          .add(proposal);
+    }
+  }
+
+  private final Host host;
+  private final PlacementClient client;
+  private final Runnable lookAgain;
+  private final LeadWindows leadWindows;
+  private final Windows windows;
+  private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
+  private final Map<Priority, Gate> gates = new EnumMap<>(Priority.class);
+  private final Map<PartitionId, Proposal> waiting = new HashMap<>();
+  private Scheduler.@Nullable Timer tick;
+  private boolean isDueSoon;
+  private long proposals;
+
+  /** {@code lookAgain} asks for a round, once a priority that had more to propose has run dry. */
+  public HandoffQueue(Host host, PlacementClient client, Runnable lookAgain) {
+    this.host = host;
+    this.client = client;
+    this.lookAgain = lookAgain;
+    leadWindows = new LeadWindows(host);
+    windows = new Windows(host, leadWindows);
+  }
+
+  /** Drops what has not been sent, as the facts behind it may have changed. */
+  public void withdrawAll() {
+    lanes.clear();
+    waiting.clear();
+  }
+
+  /** For a controller that is no longer in charge. */
+  public void resign() {
+    withdrawAll();
+    windows.clear();
+    gates.clear();
+  }
+
+  /** Takes each route that changes, and each that a round surveys. */
+  public void track(PartitionId partition) {
+    Route route = host.routes().get(partition);
+    if (route != null && windows.update(client.expected(partition, route))) {
+      sendSoon();
+    }
+  }
+
+  /** Call this when a round has surveyed and counted all partitions. See {@link LeadWindows}. */
+  public void onSurveyed(Placer placer, double shareOfLeads) {
+    windows.forgetPurged();
+    leadWindows.recount(placer, shareOfLeads);
+  }
+
+  /** It holds until another replaces it. */
+  public void setGate(Priority priority, Gate gate) {
+    gates.put(priority, gate);
+  }
+
+  /** Whether the round may propose more of that priority. */
+  public boolean takes(Priority priority) {
+    int least = host.scheduler().scale().ofPartitions(MIN_PROPOSALS);
+    return lane(priority).proposed < Math.max(least, host.routes().all().size() / PART_PROPOSED);
+  }
+
+  public boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  /** Whether the round has proposed nothing of these priorities. */
+  public boolean isClearOf(Priority... priorities) {
+    return Stream.of(priorities).allMatch(it -> lane(it).proposed == 0);
+  }
+
+  /** Whether some priority had more to propose, and has nothing left to send. */
+  public boolean needsRound() {
+    return lanes.keySet().stream().anyMatch(it -> lane(it).lines.isEmpty() && !takes(it));
+  }
+
+  /** Whether something is proposed or sent for the partition that its route does not answer yet. */
+  public boolean awaits(Survey.Item item) {
+    return waiting.containsKey(item.id()) || client.awaits(item);
+  }
+
+  /** The route as it will be if that is granted. */
+  public Route expected(Survey.Item item) {
+    Proposal proposal = waiting.get(item.id());
+    return proposal != null ? proposal.expected() : client.expected(item.id(), item.route());
+  }
+
+  public void propose(Priority priority, Survey.Item item, Seats target) {
+    propose(priority, item, Plan.newBuilder().setMoveId(item.route().getMoveId()), target);
+  }
+
+  public void propose(Priority priority, Survey.Item item, Plan.Builder plan, Seats target) {
+    var proposal = new Proposal(proposals++, priority, item, plan.setTarget(target).build());
+    Lane lane = lane(priority);
+    lane.proposed++;
+    lane.add(new Window(Kind.SENDING, item.route().getLeader()), proposal);
+    waiting.put(item.id(), proposal);
+    sendSoon();
+  }
+
+  /** Sends at once a plan that begins no handoff. */
+  public void note(Survey.Item item, Plan.Builder plan) {
+    client.plan(item, plan);
+  }
+
+  private Lane lane(Priority priority) {
+    return lanes.computeIfAbsent(priority, _ -> new Lane());
+  }
+
+  private void sendSoon() {
+    if (!isDueSoon && !isEmpty()) {
+      isDueSoon = true;
+      host.scheduler()
+          .soon(
+              () -> {
+                isDueSoon = false;
+                send();
+              });
+    }
+  }
+
+  /** Sends all that the windows have places for. */
+  public void send() {
+    if (isEmpty()) {
+      return;
+    }
+    for (Lane lane : List.copyOf(lanes.values())) {
+      lane.lines.entrySet().stream()
+          .sorted(Comparator.comparingLong(it -> it.getValue().element().number()))
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(window -> send(lane, window));
+    }
+    if (needsRound()) {
+      lookAgain.run();
+    }
+    if (tick == null && !isEmpty()) {
+      tick = host.scheduler().after(TICK_MS, this::onTick);
+    }
+  }
+
+  private void onTick() {
+    tick = null;
+    send();
+  }
+
+  private void send(Lane lane, Window window) {
+    Queue<Proposal> line = requireNonNull(lane.lines.get(window));
+    Gate gate = gates.getOrDefault(line.element().priority(), Gate.OPEN);
+    int passedOver = 0;
+    while (!line.isEmpty() && passedOver < MAX_PASSED_OVER && !client.isFull() && gate.isOpen()) {
+      Proposal first = line.element();
+      Window closed =
+          windows.closedTo(first, first.priority().waitsForRoom() && !gate.acceptsFullNodes());
+      if (window.equals(closed)) {
+        break;
+      }
+      line.remove();
+      if (closed != null) {
+        lane.add(closed, first);
+        passedOver++;
+      } else if (waiting.remove(first.item().id(), first) && isCurrent(first.item())) {
+        gate.onPassed();
+        begin(first);
+      }
+    }
+    if (line.isEmpty()) {
+      lane.lines.remove(window);
+    }
+  }
+
+  /** If it is not, the change of its route has called for another round. */
+  private boolean isCurrent(Survey.Item item) {
+    Route route = host.routes().get(item.id());
+    return route != null && route.getVersion() == item.route().getVersion();
+  }
+
+  private void begin(Proposal proposal) {
+    windows.begin(proposal);
+    if (proposal.priority().event != null) {
+      host.observer().on(proposal.priority().event, proposal.item().id());
+    }
+    client.plan(proposal.item(), proposal.plan().toBuilder());
+  }
+}

@@ -1,0 +1,279 @@
+package dev.baton.control.placement;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Room;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.proto.Route;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The handoffs that each node has under way, and whether it may begin another. A place is freed by
+ * a completion, so a node that is short of anything takes longer over each, and is given fewer.
+ *
+ * <pre>
+ * SENDING, TAKING  from the plan until the next leg opens: at the leader, and at each new member
+ * ALL              the same for the whole cluster, as every node must take in each route
+ * LEADING          at the next leader, until the clients have followed too ({@link LeadWindows})
+ * COPYING          from the plan until the release, at each node that stores the partition
+ * ROOM             closed at a new member that is full, to a handoff that can wait
+ * </pre>
+ *
+ * <p>A priority that has nothing under way at a node may always begin one, so none starves. What is
+ * under way is read from the routes, so a new controller knows it too.
+ */
+final class Windows {
+  enum Kind {
+    SENDING,
+    TAKING,
+    ALL,
+    LEADING,
+    COPYING,
+    ROOM
+  }
+
+  /** One window. That of the whole cluster has node zero. */
+  record Window(Kind kind, int node) {}
+
+  private static final Window OF_ALL = new Window(Kind.ALL, 0);
+
+  private static final int SENT_AT_ONCE = 8;
+
+  /** More, so that one leader whose shadows cannot catch up does not hold up the others. */
+  private static final int TAKEN_AT_ONCE = 16;
+
+  /** These also bound the partitions that a cut can catch at their seal. */
+  private static final int ALL_AT_ONCE = 128;
+
+  private static final int ALL_FOR_EACH_NODE = 4;
+
+  private static final int COPIED_AT_ONCE = 16;
+
+  /** A move may have more: this many, or this part of the partitions that a target is to lead. */
+  private static final int HALF_MOVED = 32;
+
+  private static final double PART_HALF_MOVED = 0.5;
+
+  /** The percentage of its disk and link that a node needs spare to go beyond that. */
+  private static final int ROOM_TO_RUN_AHEAD = 50;
+
+  /** With less of some resource spare, a node is full. The rest is for bursts. */
+  private static final int RESERVE = 15;
+
+  private static final int NEARLY_FULL = 2 * RESERVE;
+
+  private record Flight(Priority priority, List<Window> windows) {}
+
+  private final Host host;
+  private final NodeDirectory directory;
+  private final LeadWindows leadWindows;
+  private final Map<PartitionId, Flight> flights = new HashMap<>();
+  private final Map<Window, Integer> used = new HashMap<>();
+  private final Map<Priority, Map<Window, Integer>> usedBy = new EnumMap<>(Priority.class);
+
+  Windows(Host host, LeadWindows leadWindows) {
+    this.host = host;
+    this.directory = host.directory();
+    this.leadWindows = leadWindows;
+  }
+
+  /** A window that has no place for the handoff now, or null if it may begin. */
+  @Nullable Window closedTo(Proposal proposal, boolean waitsForRoom) {
+    Route route = proposal.item().route();
+    if (isExempt(route)) {
+      return null;
+    }
+    for (int node : Proposal.takers(route, proposal.plan().getTarget())) {
+      if (waitsForRoom && isFullerThan(node, route.getLeader())) {
+        return new Window(Kind.ROOM, node);
+      }
+    }
+    boolean mayCopy = !proposal.priority().waitsForCopies() || isCopying(route);
+    Map<Window, Integer> own = usedBy.getOrDefault(proposal.priority(), Map.of());
+    for (Window window : windowsOf(proposal.expected(), true)) {
+      if (!(mayCopy && window.kind() == Kind.COPYING)
+          && own.containsKey(window)
+          && used.getOrDefault(window, 0) >= size(window, proposal)) {
+        return window;
+      }
+    }
+    return changesLeader(proposal)
+            && !leadWindows.allows(proposal.nextLeader(), proposal.priority())
+        ? new Window(Kind.LEADING, proposal.nextLeader())
+        : null;
+  }
+
+  void begin(Proposal proposal) {
+    PartitionId id = proposal.item().id();
+    if (!isExempt(proposal.item().route())) {
+      enter(id, proposal.priority(), windowsOf(proposal.expected(), true));
+      if (changesLeader(proposal)) {
+        leadWindows.begin(proposal);
+      }
+    }
+  }
+
+  /** Takes a route as it is, or is about to be. Returns whether a place has been freed. */
+  boolean update(Route route) {
+    PartitionId id = Routes.partition(route);
+    Flight known = flights.get(id);
+    if (!route.hasPlanned()) {
+      if (known != null && !route.getOpen() && !route.getDeleted() && directory.isLed(route)) {
+        // It is sealed, and its writes wait for the next leg.
+        return false;
+      }
+      leadWindows.onOpened(id);
+      if (known == null && route.getFormerCount() == 0) {
+        return false;
+      }
+    }
+    List<Window> windows = isExempt(route) ? List.of() : windowsOf(route, false);
+    enter(id, known != null ? known.priority() : guessPriority(route), windows);
+    return known != null && !windows.containsAll(known.windows());
+  }
+
+  /** A purged partition has no last route to say so. */
+  void forgetPurged() {
+    List.copyOf(flights.keySet()).stream()
+        .filter(id -> host.routes().get(id) == null)
+        .forEach(id -> enter(id, Priority.MOVE, List.of()));
+  }
+
+  void clear() {
+    flights.clear();
+    used.clear();
+    usedBy.clear();
+  }
+
+  /** Control and the catalog are few, and all else depends on them. */
+  private static boolean isExempt(Route route) {
+    return route.getDeleted() || Routes.partition(route).topic() < PartitionId.GROUPS_TOPIC;
+  }
+
+  static boolean isFull(NodeDirectory directory, int node) {
+    return directory.usualRoom(node).least() < RESERVE;
+  }
+
+  /** Where both are full, as on shared machines, the other windows let the work go on slowly. */
+  private boolean isFullerThan(int taker, int giver) {
+    return (isFull(directory, taker) || directory.room(taker).loop() < RESERVE)
+        && directory.usualRoom(giver).least() >= NEARLY_FULL;
+  }
+
+  private static boolean changesLeader(Proposal proposal) {
+    return proposal.nextLeader() != proposal.item().route().getLeader();
+  }
+
+  private Priority guessPriority(Route route) {
+    boolean crosses =
+        !route.getLeg().getCluster().equals(host.cluster())
+            || route.getFormerList().stream()
+                .anyMatch(it -> !it.getCluster().equals(host.cluster()));
+    return crosses ? Priority.MOVE : Priority.REASSIGNMENT;
+  }
+
+  /** One that waits for a node, or for room on a disk, must not take the places of the others. */
+  private List<Window> windowsOf(Route route, boolean isNew) {
+    boolean isPlanned = Routes.isPlannedOn(route, host.cluster());
+    if (!isPlanned && !route.getLeg().getCluster().equals(host.cluster())) {
+      return List.of();
+    }
+    var windows = new LinkedHashSet<Window>();
+    List<Integer> next = isPlanned ? route.getPlanned().getNodesList() : List.of();
+    List<Integer> takers = isPlanned ? Proposal.takers(route, route.getPlanned()) : List.of();
+    if (isPlanned && (isNew || (!route.getCopyFirst() && canBeSealed(route, takers)))) {
+      windows.add(new Window(Kind.SENDING, route.getLeader()));
+      takers.forEach(node -> windows.add(new Window(Kind.TAKING, node)));
+      windows.add(new Window(Kind.TAKING, next.getFirst()));
+      windows.add(OF_ALL);
+    }
+    List<Integer> keepers = isPlanned ? next : Routes.nodes(route.getLeg());
+    if ((!takers.isEmpty() || isCopying(route))
+        && !route.hasLoan()
+        && keepers.stream()
+            .allMatch(node -> directory.isUp(node) && !HealthGate.isDiskLow(directory, node))) {
+      Stream.of(keepers, Routes.nodes(route.getLeg()), Routes.formerNodes(route))
+          .flatMap(List::stream)
+          .filter(directory::isUp)
+          .forEach(node -> windows.add(new Window(Kind.COPYING, node)));
+    }
+    return List.copyOf(windows);
+  }
+
+  private boolean canBeSealed(Route route, List<Integer> takers) {
+    return directory.isLed(route)
+        && !HealthGate.lacksQuorumOn(route.getLeg().getCluster(), route, directory)
+        && takers.stream()
+            .allMatch(node -> Placer.takesSeats(directory, node, PartitionId.CATALOG));
+  }
+
+  private boolean isCopying(Route route) {
+    return route.getFormerCount() > 0 && route.getLeg().getCluster().equals(host.cluster());
+  }
+
+  private int size(Window window, Proposal proposal) {
+    int size =
+        switch (window.kind()) {
+          case SENDING -> SENT_AT_ONCE;
+          case TAKING -> TAKEN_AT_ONCE;
+          case ALL ->
+              Math.max(ALL_AT_ONCE, ALL_FOR_EACH_NODE * directory.nodesOf(host.cluster()).size());
+          case COPYING ->
+              proposal.priority() == Priority.MOVE
+                  ? halfMoved(proposal, window.node())
+                  : COPIED_AT_ONCE;
+          case LEADING, ROOM -> throw new IllegalArgumentException(window + " counts no flights");
+        };
+    return host.scheduler().scale().ofPartitions(size);
+  }
+
+  /**
+   * A history can take hours to copy, and the source's loops are relieved only as its leaders go.
+   * But both sides store all that is written to a partition that is half moved, so leaders go far
+   * ahead of the copy only where disks and links have room for that, or the source needs it.
+   */
+  private int halfMoved(Proposal proposal, int node) {
+    Room room = directory.usualRoom(node);
+    Room source = directory.usualRoom(proposal.item().route().getLeader());
+    // A target's copies take whatever is spare, and yield it to the leaders that it is given.
+    boolean isRelief = Math.min(source.loop(), source.link()) < NEARLY_FULL;
+    boolean hasRoom =
+        proposal.plan().getTarget().getNodesList().contains(node)
+            ? !proposal.plan().getCopyFirst()
+                && (isRelief || Math.min(room.disk(), room.link()) >= ROOM_TO_RUN_AHEAD)
+            : room.disk() >= NEARLY_FULL;
+    if (hasRoom) {
+      return Integer.MAX_VALUE;
+    }
+    double share = leadWindows.share() * host.scheduler().scale().partitions();
+    return Math.max(HALF_MOVED, (int) (PART_HALF_MOVED * share));
+  }
+
+  private void enter(PartitionId id, Priority priority, List<Window> windows) {
+    Flight next = windows.isEmpty() ? null : new Flight(priority, windows);
+    Flight last = next == null ? flights.remove(id) : flights.put(id, next);
+    count(last, -1);
+    count(next, 1);
+  }
+
+  private void count(@Nullable Flight flight, int change) {
+    if (flight != null) {
+      Map<Window, Integer> own = usedBy.computeIfAbsent(flight.priority(), _ -> new HashMap<>());
+      for (Window window : flight.windows()) {
+        used.merge(window, change, Windows::sumOrNull);
+        own.merge(window, change, Windows::sumOrNull);
+      }
+    }
+  }
+
+  private static @Nullable Integer sumOrNull(int one, int other) {
+    return one + other == 0 ? null : one + other;
+  }
+}
