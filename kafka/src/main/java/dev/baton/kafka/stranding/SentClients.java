@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  *
  * A client is stranded only once it does work by a detour, so one that has exited or is idle bars
  * nothing. Its host then gets a detour too, if no other client of that host has arrived. If one
- * has, the client must also miss a probe: among thousands of clients some dial is always slow, and
- * each would halt the move.
+ * has, the client must also miss a long probe: among thousands of clients some dial is always slow,
+ * and each would halt the move.
  *
  * <p>All of this is soft state: if it is lost, a client stalls once more, and is noticed again. All
  * loops share it. They take its lock only when something changes, or for a stranded client.
@@ -53,6 +53,12 @@ public final class SentClients {
 
   /** From a lookup until the first request at the new node, with a login in between. */
   static final long DIALLING_MS = 1_500;
+
+  /**
+   * The same for the try that decides whether a client is stranded, which stops a move. It is a
+   * stock client's time to connect, since on a busy host or node one that can arrive takes seconds.
+   */
+  static final long DECIDING_MS = 10_000;
 
   /** A client that writes or polls more rarely is taken to do so this often. */
   static final long LONGEST_GAP_MS = 30_000;
@@ -222,6 +228,7 @@ public final class SentClients {
     if (hostHasArrived
         || nowMs >= known.probeAtMs + (node == detour.getNode() ? 0 : FIRST_PROBE_MS)) {
       known.probeAtMs = nowMs + restMs;
+      long diallingMs = isConfirmed(known) ? DIALLING_MS : DECIDING_MS;
       // Java fetches ahead as poll returns, and dials only in the next one. Were the probe over by
       // then, a consumer that polls rarely would never try the node.
       long pollMs = isFetch ? Math.min(known.fetchGapMs, LONGEST_GAP_MS) : 0;
@@ -232,7 +239,7 @@ public final class SentClients {
               .setPartition(route.getPartition())
               .setState(State.PROBING)
               .setDismissed(canBeDismissed)
-              .setPatienceMs(canBeDismissed ? (int) (DIALLING_MS + pollMs) : detour.getPatienceMs())
+              .setPatienceMs(canBeDismissed ? (int) (diallingMs + pollMs) : detour.getPatienceMs())
               .clearAgeMs()
               .build();
       announce(detour, nowMs);
@@ -252,6 +259,11 @@ public final class SentClients {
       stranded.remove(detour.getClient());
     } else if (detour.getState() == State.PROBING && forwarded != null) {
       forwarded.wasProbed = true;
+      if (!isConfirmed(forwarded)) {
+        // A client has one detour, so another try by any node would cut this one short.
+        forwarded.probeAtMs =
+            Math.max(forwarded.probeAtMs, nowMs + detour.getPatienceMs() + FIRST_PROBE_MS);
+      }
     }
     if (detour.getState() == State.ENDED && firstOnAtMs == NEVER) {
       detours.remove(detour.getClient());

@@ -79,17 +79,36 @@ class SentClientsTest {
 
     assertThat(worksAt(14_000)).isFalse();
     sent.lookedUp(client.key(), Lookup.LEADERS, 14_100);
-    missAt(16_000);
-    assertThat(worksAt(17_000)).isTrue();
+    missAt(24_100);
+    assertThat(worksAt(25_000)).isTrue();
 
     assertThat(sent.summary().getCount()).isOne();
-    assertThat(sent.risks(true, 17_000)).containsEntry(client.key(), ClientRisk.STRANDED);
+    assertThat(sent.risks(true, 25_000)).containsEntry(client.key(), ClientRisk.STRANDED);
+  }
+
+  @Test
+  void aSecondTryThatIsOnlySlowStrandsNobody() {
+    workWhileItsHostHasArrived();
+    assertThat(worksAt(14_000)).isFalse();
+    sent.lookedUp(client.key(), Lookup.LEADERS, 14_100);
+
+    // Meanwhile its other partitions' writes go on through their stand-ins.
+    Route other = Route.newBuilder().setLeader(2002).build();
+    for (long nowMs = 15_000; nowMs < 22_000; nowMs += 1_000) {
+      missAt(nowMs);
+      sent.worksByDetour(client, sent.detourOf(client), other, true, false, nowMs);
+      assertThat(sent.summary().getCount()).isZero();
+    }
+    sent.due(25_000).forEach(it -> sent.arrived(it, 25_000));
+
+    assertThat(state()).isEqualTo(State.ENDED);
   }
 
   @Test
   void aConsumersProbeLastsUntilItsNextPoll() {
     takeDetour();
     fetchesAt(4_000);
+    missAt(4_000);
     fetchesAt(9_000);
 
     assertThat(fetchesAt(14_000)).isFalse();
