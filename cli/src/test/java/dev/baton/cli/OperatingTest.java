@@ -413,7 +413,7 @@ class OperatingTest {
             sealed,
             "",
             new MoveStatus.Terms(List.of(), List.of(), 0, false, false, false, 0, 1),
-            new MoveStatus.Progress(0, 0, 0, 0, 0),
+            new MoveStatus.Progress(0, 0, 0, 0, 0, null),
             List.of(),
             null,
             null));

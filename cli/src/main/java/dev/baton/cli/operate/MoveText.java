@@ -93,6 +93,9 @@ public final class MoveText {
             .formatted(
                 progress.handoffsPerSecond(),
                 terms.handoffsPerSecond() == 0 ? "" : ", limit " + terms.handoffsPerSecond()));
+    if (progress.waitsFor() != null) {
+      text.add("The next handoffs wait for " + progress.waitsFor());
+    }
     text.add(
         "History%s: %s copied and %s left, at %s/s, limit %s/s for each node"
             .formatted(
@@ -136,6 +139,9 @@ public final class MoveText {
     }
     if (!move.state().equals("running")) {
       return line + " (" + state(move) + ")";
+    }
+    if (move.progress().waitsFor() != null && move.progress().handoffsPerSecond() == 0) {
+      return line + " (waits for " + move.progress().waitsFor() + ")";
     }
     long seconds = move.progress().secondsLeft();
     return seconds > 0 ? line + ", about " + time(seconds) + " left" : line;

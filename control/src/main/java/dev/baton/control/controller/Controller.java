@@ -212,6 +212,7 @@ public final class Controller {
   private void reconcile() {
     nextRound = null;
     hasOwnWork = false;
+    mover.publishBottleneck();
     if (isInCharge()) {
       copyBlocks();
       round = new Round();

@@ -101,7 +101,8 @@ final class KafkaWatch {
         rate,
         copied,
         left,
-        advancing && (left == 0 || rate > 0) ? secondsLeft : -1);
+        advancing && (left == 0 || rate > 0) ? secondsLeft : -1,
+        null);
   }
 
   /**

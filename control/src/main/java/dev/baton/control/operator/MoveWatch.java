@@ -232,12 +232,16 @@ final class MoveWatch {
         warm && handoffRate >= 1
             ? unsealed / handoffRate
             : Mover.secondsFor(unsealed, move, targetNodes);
+    String waitsFor = HealthGate.ofController(host, move.getTo()).getMoveWaitsFor();
     return new MoveStatus.Progress(
         Math.round(handoffRate),
         copyRate,
         sum(NodeCount::getCopiedBytes),
         bytesLeft,
-        advancing ? (long) Math.ceil(Math.max(copySeconds, handoffSeconds)) : -1);
+        advancing ? (long) Math.ceil(Math.max(copySeconds, handoffSeconds)) : -1,
+        waitsFor.isEmpty() || unsealed == 0 || move.getState() != Move.State.RUNNING
+            ? null
+            : waitsFor);
   }
 
   private long sum(ToLongFunction<NodeCount> figure) {

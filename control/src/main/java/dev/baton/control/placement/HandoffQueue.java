@@ -137,6 +137,16 @@ public final class HandoffQueue {
     return Stream.of(priorities).allMatch(it -> lane(it).proposed == 0);
   }
 
+  /** What most of that priority's handoffs wait for, or nothing if none waits for a node. */
+  public String bottleneck(Priority priority) {
+    return lane(priority).lines.entrySet().stream()
+        .filter(_ -> gates.getOrDefault(priority, Gate.OPEN).isOpen())
+        .filter(it -> it.getKey().equals(closedTo(it.getValue().element())))
+        .max(Comparator.comparingInt(it -> it.getValue().size()))
+        .map(it -> windows.describe(it.getKey()))
+        .orElse("");
+  }
+
   /** Whether some priority had more to propose, and has nothing left to send. */
   public boolean needsRound() {
     return lanes.keySet().stream().anyMatch(it -> lane(it).lines.isEmpty() && !takes(it));
@@ -218,8 +228,7 @@ public final class HandoffQueue {
     int passedOver = 0;
     while (!line.isEmpty() && passedOver < MAX_PASSED_OVER && !client.isFull() && gate.isOpen()) {
       Proposal first = line.element();
-      Window closed =
-          windows.closedTo(first, first.priority().waitsForRoom() && !gate.acceptsFullNodes());
+      Window closed = closedTo(first);
       if (window.equals(closed)) {
         break;
       }
@@ -235,6 +244,12 @@ public final class HandoffQueue {
     if (line.isEmpty()) {
       lane.lines.remove(window);
     }
+  }
+
+  private @Nullable Window closedTo(Proposal proposal) {
+    Priority priority = proposal.priority();
+    boolean acceptsFull = gates.getOrDefault(priority, Gate.OPEN).acceptsFullNodes();
+    return windows.closedTo(proposal, priority.waitsForRoom() && !acceptsFull);
   }
 
   /** If it is not, the change of its route has called for another round. */

@@ -119,10 +119,7 @@ public final class HealthGate {
 
   /** What the cluster's controller has last found no room for, for that purpose. */
   public static Optional<Closure> lackOfRoom(Host host, String cluster, Unplaced.Purpose purpose) {
-    Route control = host.routes().get(PartitionId.control(cluster));
-    NodeState controller = control == null ? null : host.directory().nodeState(control.getLeader());
-    List<Unplaced> unplaced = controller == null ? List.of() : controller.getUnplacedList();
-    return unplaced.stream()
+    return ofController(host, cluster).getUnplacedList().stream()
         .filter(it -> it.getPurpose() == purpose)
         .findFirst()
         .map(
@@ -130,6 +127,13 @@ public final class HealthGate {
                 new Closure(
                     PlacementTrial.describe(it, cluster),
                     "add nodes to " + cluster + ", enlarge its disks, or shorten retention"));
+  }
+
+  /** What the cluster's controller says of itself, which is nothing if there is none. */
+  public static NodeState ofController(Host host, String cluster) {
+    Route control = host.routes().get(PartitionId.control(cluster));
+    NodeState state = control == null ? null : host.directory().nodeState(control.getLeader());
+    return state == null ? NodeState.getDefaultInstance() : state;
   }
 
   public static boolean isDiskLow(NodeDirectory directory, int node) {

@@ -15,8 +15,14 @@ import java.util.List;
  * history, the partition stays degraded: a full disk would stop the others too.
  */
 public final class Repairer {
-  /** Long enough for most restarts, which need only a renewal. */
+  /** A plan that needs a node that has been down so long is made anew. */
   private static final long DEAD_AFTER_MS = 3_000;
+
+  /**
+   * When a dead member's seats go to others. A longer time spares an outage its handoffs, but until
+   * then one more fault stops the partition. See journal/one-queue-of-handoffs.md.
+   */
+  private static final long REPLACE_AFTER_MS = 3_000;
 
   /** A node that was drained first is expected back, so its partitions are not copied so soon. */
   private static final long DRAINED_GRACE_MS = 300_000;
@@ -44,7 +50,7 @@ public final class Repairer {
   public static boolean isGivenUp(Host host, int node) {
     boolean expected =
         host.directory().isDraining(node) && !host.directory().duties().isLeaving(node);
-    return host.directory().downForMs(node) >= (expected ? DRAINED_GRACE_MS : DEAD_AFTER_MS);
+    return host.directory().downForMs(node) >= (expected ? DRAINED_GRACE_MS : REPLACE_AFTER_MS);
   }
 
   public void repair(Survey.Item item, Placer placer) {

@@ -110,6 +110,23 @@ final class Windows {
         : null;
   }
 
+  /** What follows "waits for", when that window is closed. */
+  String describe(Window window) {
+    int node = window.node();
+    Room room = directory.usualRoom(node);
+    String spare = "%d%% of its %s is spare".formatted(room.least(), room.scarcest());
+    int count = used.getOrDefault(window, 0);
+    return switch (window.kind()) {
+      case SENDING -> "node %d to hand over %d partitions (%s)".formatted(node, count, spare);
+      case TAKING -> "node %d to catch up with %d partitions (%s)".formatted(node, count, spare);
+      case ALL -> "the %d handoffs that are under way".formatted(count);
+      case LEADING -> "clients to follow the last leaders to node %d (%s)".formatted(node, spare);
+      case COPYING ->
+          "the history of %d partitions on node %d to be copied (%s)".formatted(count, node, spare);
+      case ROOM -> "room on node %d (%s)".formatted(node, spare);
+    };
+  }
+
   void begin(Proposal proposal) {
     PartitionId id = proposal.item().id();
     if (!isExempt(proposal.item().route())) {

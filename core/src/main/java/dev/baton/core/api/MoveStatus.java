@@ -52,13 +52,15 @@ public record MoveStatus(
    * Rates are of the last few seconds, and bytes are summed over the nodes.
    *
    * @param secondsLeft until the target has everything, or -1 while something holds the move up
+   * @param waitsFor the node and resource that pace its handoffs, or null if none does
    */
   public record Progress(
       long handoffsPerSecond,
       long copyBytesPerSecond,
       long copiedBytes,
       long bytesLeft,
-      long secondsLeft) {}
+      long secondsLeft,
+      @Nullable String waitsFor) {}
 
   /**
    * Partitions that wait for the same thing.

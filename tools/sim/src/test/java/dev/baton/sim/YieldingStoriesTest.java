@@ -48,6 +48,8 @@ class YieldingStoriesTest extends OperatorStories {
 
     // An idle disk shows that it is slow only once it has some.
     assertThat(partitionsOn(NEW)).hasSizeLessThan(6);
+    assertThat(status().progress().waitsFor())
+        .matches("room on node 1\\d .* of its disk is spare.");
     realm.heal();
     scenario.runUntil("all have moved", () -> partitionsOn(OLD).isEmpty());
   }
