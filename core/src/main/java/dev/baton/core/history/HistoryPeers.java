@@ -31,7 +31,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** Reads history from other nodes' stores, and serves them from this one. */
 public final class HistoryPeers {
@@ -72,6 +74,7 @@ public final class HistoryPeers {
 
   private PeerReads.Source searcher = (_, _, _, done) -> done.accept(HistoryReply.newBuilder());
   private Predicate<PartitionId> isWhole = _ -> false;
+  private ToLongFunction<PartitionId> stoodInFrom = _ -> 0;
   private StoredCheck isStored = (_, _, _, done) -> done.accept(false);
   private Predicate<PartitionId> isCompacted = _ -> false;
   private final PendingReplies<HistoryReply> replies = new PendingReplies<>(NOTHING);
@@ -227,9 +230,20 @@ public final class HistoryPeers {
     }
   }
 
-  /** Names what answers other nodes' {@link #askIfWhole}. */
-  void onAskedIfWhole(Predicate<PartitionId> answer) {
-    isWhole = answer;
+  /** Gives an offset before which a node has no record, as it has only stood in, or else zero. */
+  void askWhereItStoodIn(int node, PartitionId partition, LongConsumer done) {
+    if (host.directory().isUp(node)) {
+      var request = HistoryRequest.newBuilder().setIfWhole(true);
+      askOnLink(node, partition, request, reply -> done.accept(reply.getStoodInFrom()));
+    } else {
+      done.accept(0);
+    }
+  }
+
+  /** Names what answers other nodes' {@link #askIfWhole} and {@link #askWhereItStoodIn}. */
+  void onAskedIfWhole(Predicate<PartitionId> whole, ToLongFunction<PartitionId> from) {
+    isWhole = whole;
+    stoodInFrom = from;
   }
 
   /** See {@link BatchCopies}. */
@@ -325,7 +339,7 @@ public final class HistoryPeers {
           request.getOffset(),
           stored -> send(from, reply.setWhole(stored)));
     } else if (request.getIfWhole()) {
-      send(from, reply.setWhole(isWhole.test(key)));
+      send(from, reply.setWhole(isWhole.test(key)).setStoodInFrom(stoodInFrom.applyAsLong(key)));
     } else if (request.hasDigestTo()) {
       var asked = new AskedDigest(from, request.getId());
       digests.add(asked);

@@ -11,6 +11,7 @@ import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.HistoryHeld;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
@@ -77,6 +78,12 @@ public final class HistoryRepair {
     /** The chunks that copies have gone into, and that nothing else is going to check. */
     final SequencedSet<Piece> unchecked = new LinkedHashSet<>(0);
 
+    /** Whether it has waited as a stand-in. */
+    boolean hasStoodIn;
+
+    /** The first offset of any chunk of plain records that a copy has gone into. */
+    long copiedFrom = Long.MAX_VALUE;
+
     boolean unflushed;
 
     /** From the start of a copy until the flush after it has ended. */
@@ -114,7 +121,7 @@ public final class HistoryRepair {
     this.verifier = new Verifier(host, peers, pacer);
     this.copier = new Copier(host, peers, verifier, pacer, limits, this::onNoRoom);
     this.standIns = new StandIns(host, peers);
-    peers.onAskedIfWhole(this::isWhole);
+    peers.onAskedIfWhole(this::isWhole, this::stoodInFrom);
     this.reclaimer = new Reclaimer(host, folder);
     host.store().onDamage(this::onDamage);
   }
@@ -176,6 +183,7 @@ public final class HistoryRepair {
     if (holed) {
       if (state.waitedInLeg != leg && standIns.isWorthWaiting(replica)) {
         Runnable resume = occupy(replica, state);
+        state.hasStoodIn = true;
         standIns.await(
             replica,
             () -> {
@@ -270,6 +278,20 @@ public final class HistoryRepair {
     return replica != null && !replica.isDropped() && verifier.firstHole(replica, Map.of()) == null;
   }
 
+  /** See {@link HistoryPeers#askWhereItStoodIn}. Records that are set aside may yet come back. */
+  private long stoodInFrom(PartitionId partition) {
+    Replica replica = replicas.get(partition);
+    Progress state = progress.get(partition);
+    if (replica == null
+        || state == null
+        || !state.hasStoodIn
+        || state.copiedFrom != Long.MAX_VALUE
+        || reclaimer.mayHelp(replica)) {
+      return 0;
+    }
+    return Math.min(host.store().firstHeld(partition, 0), replica.state().data().endOffset());
+  }
+
   private Progress progressOf(Replica replica) {
     return progress.computeIfAbsent(replica.id(), _ -> new Progress());
   }
@@ -311,6 +333,11 @@ public final class HistoryRepair {
   private void noteHoles(Replica replica, Progress state) {
     state.unflushed = true;
     state.atRiskInACrash = true;
+    pieces(replica)
+        .filter(piece -> piece.key().equals(replica.id()) && !verifier.isHeld(piece))
+        .findFirst()
+        .ifPresent(
+            piece -> state.copiedFrom = Math.min(state.copiedFrom, piece.chunk().getFirstOffset()));
     // An open chunk is another piece with each batch that joins it.
     state.unchecked.removeIf(piece -> !verifier.isHeld(piece));
     pieces(replica)
@@ -359,10 +386,32 @@ public final class HistoryRepair {
     return replica.state().content().histories().stream().map(History::key).toList();
   }
 
-  /** A report lets others delete their copies, so it speaks only of what a crash would keep. */
+  /** When a seat goes back, the members need not read what its stand-in never had. */
   private void confirm(Replica replica, Progress state, Runnable done) {
+    if (pieces(replica).noneMatch(piece -> isCheckedForRelease(replica, piece))) {
+      confirm(replica, state, 0, done);
+      return;
+    }
+    Leg asked = replica.leg();
+    standIns.findFirstReleased(
+        replica,
+        offset -> {
+          if (replica.isDropped() || !replica.leg().equals(asked)) {
+            done.run();
+          } else {
+            confirm(replica, state, Math.min(offset, state.copiedFrom), done);
+          }
+        });
+  }
+
+  /** A report lets others delete their copies, so it speaks only of what a crash would keep. */
+  private void confirm(Replica replica, Progress state, long checkFrom, Runnable done) {
     long leg = replica.route().getLeg().getNumber();
-    List<Piece> due = pieces(replica).filter(piece -> isCheckedForRelease(replica, piece)).toList();
+    List<Piece> due =
+        pieces(replica)
+            .filter(piece -> isCheckedForRelease(replica, piece))
+            .filter(piece -> !piece.key().equals(replica.id()) || piece.endOffset() > checkFrom)
+            .toList();
     state.verified.retainAll(pieces(replica).collect(Collectors.toSet()));
     Runnable held =
         () -> {

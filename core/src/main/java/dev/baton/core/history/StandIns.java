@@ -8,6 +8,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.state.History;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Puts off the copy of a history while this node stands in for a member that may only be
@@ -60,6 +61,19 @@ public final class StandIns {
   /** Runs {@code done} once the copy should begin, or is no longer needed. */
   void await(Replica replica, Runnable done) {
     new Wait(replica, done).askMembers();
+  }
+
+  /**
+   * Gives the offset before which the release takes no copy of a record away. That is zero unless
+   * its one former member has only stood in.
+   */
+  void findFirstReleased(Replica replica, LongConsumer done) {
+    List<Integer> former = Routes.formerNodes(replica.route());
+    if (former.size() == 1 && !replica.route().hasStandbys()) {
+      peers.askWhereItStoodIn(former.getFirst(), replica.id(), done);
+    } else {
+      done.accept(0);
+    }
   }
 
   private static long bytes(Replica replica) {

@@ -2,10 +2,14 @@ package dev.baton.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Member;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Witness;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +53,28 @@ class StandInStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void theMembersReadNoOldHistoryToLetTheStandInGo() {
+    List<Integer> digested = digestsOfFirstChunk();
+
+    away.start();
+    scenario.runUntil("it is a member again", () -> members().contains(away));
+    awaitRelease();
+
+    assertThat(digested).isEmpty();
+  }
+
+  @Test
+  void aMemberThatComesBackEmptyChecksWhatItCopies() {
+    List<Integer> digested = digestsOfFirstChunk();
+
+    away.wipe();
+    away.start();
+    awaitRelease();
+
+    assertThat(digested).contains(members().contains(away) ? away.id() : standIn.id());
+  }
+
+  @Test
   void theCopyBeginsIfItStaysAway() {
     scenario.runFor(12_000);
     assertThat(count(Event.HISTORY_COPIED)).isZero();
@@ -80,6 +106,21 @@ class StandInStoriesTest extends MaintenanceStories {
   void itBeginsAtOnceIfTheNodeIsDecommissioned() {
     expectACopyAfter(
         _ -> order((core, done) -> core.beginDecommission(ids(away), List.of(), done)));
+  }
+
+  /** The nodes that check it from now on. */
+  private List<Integer> digestsOfFirstChunk() {
+    var nodes = new ArrayList<Integer>();
+    realm.addWitness(
+        new Witness() {
+          @Override
+          public void digesting(Member by, PartitionId key, long fromOffset) {
+            if (key.equals(partition) && fromOffset == 0) {
+              nodes.add(by.getNode());
+            }
+          }
+        });
+    return nodes;
   }
 
   private void expectACopyAfter(Consumer<Machine> trouble) {

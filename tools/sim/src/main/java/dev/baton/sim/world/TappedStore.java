@@ -214,6 +214,7 @@ final class TappedStore implements RecordStore {
 
   @Override
   public void digest(PartitionId key, long fromOffset, long toOffset, LongConsumer done) {
+    realm.witnesses().forEach(witness -> witness.digesting(member, key, fromOffset));
     store.digest(key, fromOffset, toOffset, done);
   }
 

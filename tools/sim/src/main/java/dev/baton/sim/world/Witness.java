@@ -30,6 +30,8 @@ public interface Witness {
 
   default void read(Member by, PartitionId key, List<Batch> batches) {}
 
+  default void digesting(Member by, PartitionId key, long fromOffset) {}
+
   default void removed(Member by, PartitionId key, long fromOffset, long toOffset) {}
 
   /** A store begins to flush these keys. What this returns is run once it has done so. */
