@@ -61,11 +61,19 @@ public final class Routes {
   }
 
   public static List<Integer> formerNodes(Route route) {
-    return route.getFormerList().stream().flatMap(seats -> seats.getNodesList().stream()).toList();
+    return switch (route.getFormerCount()) {
+      case 0 -> List.of();
+      case 1 -> route.getFormer(0).getNodesList();
+      default ->
+          route.getFormerList().stream().flatMap(seats -> seats.getNodesList().stream()).toList();
+    };
   }
 
   /** The nodes outside the leg that hold history: former members, and then standbys. */
   public static List<Integer> otherHolders(Route route) {
+    if (!route.hasStandbys()) {
+      return formerNodes(route);
+    }
     return Stream.concat(formerNodes(route).stream(), route.getStandbys().getNodesList().stream())
         .distinct()
         .toList();
