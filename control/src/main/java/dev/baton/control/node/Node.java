@@ -46,6 +46,7 @@ import dev.baton.core.flow.Intake;
 import dev.baton.core.health.DiskWatch;
 import dev.baton.core.health.PeerLatencyProbes;
 import dev.baton.core.history.BackgroundPacer;
+import dev.baton.core.history.CatchingUp;
 import dev.baton.core.history.EarlyCopies;
 import dev.baton.core.history.HistoryPeers;
 import dev.baton.core.history.HistoryRepair;
@@ -306,6 +307,7 @@ public final class Node {
             new AccessFences(host, replicas, calls, shared, catalog),
             new TopicAdmin(host, catalog),
             reader,
+            new CatchingUp(scheduler, replicas, reader, pacer),
             staleRoutes,
             counter,
             inquiries,

@@ -20,6 +20,7 @@ import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.catalog.AccessFences;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.flow.Rank;
+import dev.baton.core.history.CatchingUp;
 import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
@@ -70,6 +71,7 @@ record NodeBroker(
     AccessFences fences,
     Broker.Topics topics,
     Reader reader,
+    CatchingUp catchingUp,
     StaleRoutes staleRoutes,
     NodeCounter counter,
     Inquiries inquiries,
@@ -377,6 +379,17 @@ record NodeBroker(
   public void read(
       PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
     reader.read(partition, offset, maxBytes, memory, done);
+  }
+
+  @Override
+  public void fetch(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      boolean committed,
+      ReadMemory memory,
+      Consumer<Reading> done) {
+    catchingUp.fetch(partition, offset, maxBytes, committed, memory, done);
   }
 
   @Override

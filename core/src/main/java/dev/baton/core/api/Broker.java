@@ -297,7 +297,25 @@ public interface Broker extends RealmView {
     read(partition, offset, maxBytes, memory, done);
   }
 
-  /** The same in the place of {@link #readAtLeader}. */
+  /**
+   * {@link #read} or {@link #readCommitted} for a consumer. One that is far behind may get no
+   * records for a while, if the node has nothing to spare.
+   */
+  default void fetch(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      boolean committed,
+      ReadMemory memory,
+      Consumer<Reading> done) {
+    if (committed) {
+      readCommitted(partition, offset, maxBytes, memory, done);
+    } else {
+      read(partition, offset, maxBytes, memory, done);
+    }
+  }
+
+  /** As {@link #readCommitted}, in the place of {@link #readAtLeader}. */
   default void readCommittedAtLeader(
       PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
     readAtLeader(partition, offset, maxBytes, memory, done);

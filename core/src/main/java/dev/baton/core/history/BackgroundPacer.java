@@ -23,6 +23,8 @@ public final class BackgroundPacer {
   /** How long unused allowance is kept. */
   private static final long BURST_MS = 50;
 
+  private static final long LATELY_MS = 5_000;
+
   private static final double LEAST_OF_A_NODE = 1e6;
   private static final double FIRST_OF_A_NODE = 20e6;
 
@@ -36,6 +38,11 @@ public final class BackgroundPacer {
     COMPACTION(16),
     /** The store's merges and deletions. */
     TIDYING(16),
+    /**
+     * Consumers that are far behind. They may always read as fast as the node writes, or they would
+     * fall further behind until retention took their records.
+     */
+    CATCHING_UP(32),
     VERIFY(4),
     SCRUB(2);
 
@@ -100,6 +107,11 @@ public final class BackgroundPacer {
     heldBack = false;
   }
 
+  /** Whether a queue has stood in front of the resource in the last seconds. */
+  boolean wasShortLately() {
+    return rate.calmForMs() < LATELY_MS;
+  }
+
   /** One user's share of the rate. */
   public final class Flow {
     private final Work work;
@@ -158,7 +170,9 @@ public final class BackgroundPacer {
 
     private double share() {
       int weights = Math.max(work.weight, Math.max(weightAsking, weightAskingBefore));
-      return rate.bytesPerSecond() * work.weight / weights / scheduler.scale().traffic();
+      double least = work == Work.CATCHING_UP ? rate.liveBytesPerSecond() : 0;
+      return Math.max(least, rate.bytesPerSecond() * work.weight / weights)
+          / scheduler.scale().traffic();
     }
 
     /** What the flow may use in so long a time, at its present rate. */

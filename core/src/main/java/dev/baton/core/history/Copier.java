@@ -104,7 +104,7 @@ final class Copier {
   }
 
   void onInterval() {
-    links.onInterval();
+    links.onInterval(largeAnswerBytes);
   }
 
   Meter copied() {
@@ -297,7 +297,8 @@ final class Copier {
             .setOffset(hole.offset())
             .setMaxBytes(askedBytes)
             .setTakesBlocks(host.store().takesBlocks())
-            .setUrgent(isUrgent),
+            .setUrgent(isUrgent)
+            .setBytesPerSecond(isUrgent ? 0 : (long) links.from(source).bytesIn(1_000)),
         job.skip(),
         batches -> {
           reads.remove(beganAtMs);

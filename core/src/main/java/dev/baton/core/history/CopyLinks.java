@@ -23,6 +23,14 @@ final class CopyLinks {
   /** A queue has to stand, and a heartbeat has to pass it. */
   private static final long FEEDBACK_MS = 200;
 
+  /**
+   * From this round trip on, half the queue is the limit. A sender that shapes its own traffic
+   * keeps a full link's queue that short, and TCP is slow to regain its share of a long path.
+   */
+  private static final long DISTANT_MS = 10;
+
+  private static final double MAX_ANSWER_MS = 2_000;
+
   /** A holder's round trips count for this long after it was last wanted. */
   private static final long WANTED_FOR_MS = 2_000;
 
@@ -59,7 +67,8 @@ final class CopyLinks {
     return way.flow;
   }
 
-  void onInterval() {
+  /** An answer that is under way keeps its rate, so large ones make the feedback slower. */
+  void onInterval(long answerBytes) {
     long nowMs = host.scheduler().nowMs();
     for (Way way : ways.values()) {
       way.wantedAtMs.values().removeIf(atMs -> nowMs - atMs > WANTED_FOR_MS);
@@ -76,7 +85,8 @@ final class CopyLinks {
       int queuePercent =
           median(links.stream().mapToInt(this::queuePercent))
               .orElse(way.wantedAtMs.isEmpty() ? 0 : 99);
-      way.pacer.onInterval(queuePercent, FEEDBACK_MS + 2 * roundTripMs, 0);
+      long answerMs = (long) Math.min(answerBytes / way.flow.bytesIn(1), MAX_ANSWER_MS);
+      way.pacer.onInterval(queuePercent, FEEDBACK_MS + 2 * roundTripMs + answerMs / 2, 0);
     }
   }
 
@@ -84,7 +94,8 @@ final class CopyLinks {
   private int queuePercent(Link link) {
     NodeState own = host.directory().nodeState();
     int atTheEnds = own.getQueues().getLinkPercent() + link.nodeState.getQueues().getLinkPercent();
-    return Math.max(0, link.delay.percent() - atTheEnds);
+    int percent = Math.max(0, link.delay.percent() - atTheEnds);
+    return link.delay.roundTripMs() < DISTANT_MS ? percent : 2 * percent;
   }
 
   private Way newWay(long roundTripMs) {

@@ -355,18 +355,14 @@ public final class HistoryPeers {
               });
     } else if (request.getBackground()) {
       int bytes = bytesToServe(request.getMaxBytes());
-      served.add(
-          bytes,
-          spent -> {
-            reads.add(from, key, request.toBuilder().setMaxBytes(bytes).build());
-            spent.accept(bytes);
-          });
+      HistoryRequest smaller = request.toBuilder().setMaxBytes(bytes).build();
+      served.add(bytes, spent -> reads.add(from, key, smaller, spent));
     } else {
       boolean needsState =
           request.hasTimestamp()
               || request.getCommitted()
               || (request.getForConsumer() && isCompacted.test(key));
-      (needsState ? searches : reads).add(from, key, request);
+      (needsState ? searches : reads).add(from, key, request, _ -> {});
     }
   }
 

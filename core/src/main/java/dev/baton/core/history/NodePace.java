@@ -28,11 +28,8 @@ public final class NodePace {
     long liveBytes = host.journal().position() - journalPosition;
     journalPosition += liveBytes;
     Queues own = host.directory().nodeState().getQueues();
-    int disk = Math.max(own.getDiskPercent(), liveBytes == 0 ? diskOfHost() : 0);
-    pacer.onInterval(
-        Math.max(disk, Math.max(own.getLoopPercent(), own.getLinkPercent())),
-        FEEDBACK_MS,
-        liveBytes);
+    int queuePercent = own.getIdle() ? queueOfHost() : queueOfWrites(own);
+    pacer.onInterval(Math.max(queuePercent, own.getLinkPercent()), FEEDBACK_MS, liveBytes);
   }
 
   /** The store's threads keep to a rate by themselves, and the flow hears of it afterwards. */
@@ -46,16 +43,20 @@ public final class NodePace {
     }
   }
 
-  /** A node with no writes has no syncs to time, but others on its host may use the same disk. */
-  private int diskOfHost() {
+  /** A node with no writes of its own makes way for those that may share its cores and its disk. */
+  private int queueOfHost() {
     String ownHost = host.directory().selfInfo().getHost();
     int most = 0;
     for (NodeInfo node : host.directory().nodes()) {
       NodeState state = host.directory().nodeState(node.getId());
-      if (state != null && node.getHost().equals(ownHost)) {
-        most = Math.max(most, state.getQueues().getDiskPercent());
+      if (state != null && node.getHost().equals(ownHost) && !state.getQueues().getIdle()) {
+        most = Math.max(most, queueOfWrites(state.getQueues()));
       }
     }
     return most;
+  }
+
+  private static int queueOfWrites(Queues queues) {
+    return Math.max(queues.getLoopPercent(), queues.getDiskPercent());
   }
 }

@@ -11,9 +11,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * Reads records for other nodes, which may ask for far more than their links can carry. Requests
@@ -35,7 +38,8 @@ final class PeerReads {
         Consumer<HistoryReply.Builder> done);
   }
 
-  private record Read(Member from, PartitionId key, HistoryRequest request, long bytes) {}
+  private record Read(
+      Member from, PartitionId key, HistoryRequest request, long bytes, LongConsumer onRead) {}
 
   private static final class Peer {
     final Deque<Read> urgent = new ArrayDeque<>();
@@ -61,10 +65,12 @@ final class PeerReads {
     this.source = source;
   }
 
-  void add(Member from, PartitionId key, HistoryRequest request) {
+  /** {@code onRead} is told the size of the answer, which is zero if a reset drops the request. */
+  void add(Member from, PartitionId key, HistoryRequest request, LongConsumer onRead) {
     Peer peer = peers.computeIfAbsent(from.getNode(), _ -> new Peer());
     int bytes = Math.clamp(request.getMaxBytes(), MIN_READ_BYTES, MAX_READ_BYTES);
-    (request.getUrgent() ? peer.urgent : peer.others).add(new Read(from, key, request, bytes));
+    (request.getUrgent() ? peer.urgent : peer.others)
+        .add(new Read(from, key, request, bytes, onRead));
     startSome(peer);
   }
 
@@ -72,8 +78,10 @@ final class PeerReads {
   void onReset(int node) {
     Peer peer = peers.get(node);
     if (peer != null) {
+      List<Read> dropped = Stream.concat(peer.urgent.stream(), peer.others.stream()).toList();
       peer.urgent.clear();
       peer.others.clear();
+      dropped.forEach(read -> read.onRead().accept(0));
     }
   }
 
@@ -103,9 +111,11 @@ final class PeerReads {
         memory,
         reply -> {
           if (reply.getBatchesCount() == 0 && memory.refusedCost() > 0) {
-            peer.urgent.addFirst(new Read(read.from(), read.key(), request, memory.refusedCost()));
+            peer.urgent.addFirst(
+                new Read(read.from(), read.key(), request, memory.refusedCost(), read.onRead()));
           } else {
             answer(peer, read.from(), reply.setId(request.getId()), memory.usedBytes());
+            read.onRead().accept(memory.usedBytes());
           }
           release(peer, read.bytes());
         });

@@ -58,6 +58,15 @@ final class SpareRate {
     return bytesPerSecond;
   }
 
+  double liveBytesPerSecond() {
+    return live;
+  }
+
+  /** For how long no queue has stood. */
+  double calmForMs() {
+    return calmForMs;
+  }
+
   /** Notes the rates of background and of live work in an interval. */
   void onCarried(double backgroundBytesPerSecond, double liveBytesPerSecond) {
     used += (backgroundBytesPerSecond - used) * INTERVAL_MS / USED_OVER_MS;
@@ -80,8 +89,9 @@ final class SpareRate {
       // A queue that shrinks shows that the rate is low enough.
       if (sinceFallMs >= feedbackMs && queuePercent >= lastQueuePercent) {
         sinceFallMs = 0;
-        bytesPerSecond =
-            (heldBack ? bytesPerSecond : Math.min(bytesPerSecond, used)) * kept(queuePercent);
+        // Work in large steps may seem to use nothing between them.
+        double inUse = Math.clamp(used, bytesPerSecond / 2, bytesPerSecond);
+        bytesPerSecond = (heldBack ? bytesPerSecond : inUse) * kept(queuePercent);
       }
     } else {
       calmForMs += INTERVAL_MS;

@@ -34,6 +34,9 @@ public final class OwnQueues {
   /** A store fills its buffer and writes it about once in this time, at a load that matters. */
   private static final double WRITING_OVER_MS = 2_000;
 
+  /** The journal of a node with no producers still has an entry now and then. */
+  private static final double IDLE_BYTES_PER_SECOND = 20_000;
+
   private final NodeDirectory directory;
   private final Scheduler scheduler;
   private final Journal journal;
@@ -41,6 +44,7 @@ public final class OwnQueues {
   private final QueueDelay syncs = new QueueDelay(SYNC_SLICE_MS, SYNC_LIMIT_MS);
   private long sampledAtMs;
   private long journalPosition;
+  private double recentBytes;
   private double writingShare;
   private double usualLoop;
   private double usualDisk;
@@ -53,12 +57,16 @@ public final class OwnQueues {
     this.journal = journal;
     this.store = store;
     sampledAtMs = scheduler.nowMs();
+    journalPosition = journal.position();
   }
 
   /** To be called several times a second, when the node's state has a fresh time of a sync. */
   public void sample() {
     long nowMs = scheduler.nowMs();
     NodeState state = directory.nodeState();
+    long bytes = (journal.position() - journalPosition) * scheduler.scale().traffic();
+    journalPosition = journal.position();
+    recentBytes = recentBytes * (1 - weight(nowMs, WRITING_OVER_MS)) + bytes;
     int loop = loopPercent(state);
     int disk = diskPercent(state, nowMs);
     int link = linkPercent(nowMs);
@@ -70,7 +78,7 @@ public final class OwnQueues {
     usualLink += weight * (Math.min(link, 200) - usualLink);
     directory.setNodeState(
         state.toBuilder()
-            .setQueues(queues(loop, disk, link))
+            .setQueues(queues(loop, disk, link).setIdle(isIdle()))
             .setUsualQueues(queues((int) usualLoop, (int) usualDisk, (int) usualLink)));
   }
 
@@ -89,11 +97,14 @@ public final class OwnQueues {
     int loopPercent = 100 * 4 * state.getLagMs() / (int) SYNC_LIMIT_MS;
     syncs.add(state.getSyncMs(), nowMs);
     // With no live writes, nothing waits for a store that is always busy.
-    boolean competes = store.isWriting() && journal.position() != journalPosition;
-    journalPosition = journal.position();
+    boolean competes = store.isWriting() && !isIdle();
     writingShare += weight(nowMs, WRITING_OVER_MS) * ((competes ? 1 : 0) - writingShare);
     double behind = Math.max(writingShare / WRITING_LIMIT, journal.backlog() / BACKLOG_LIMIT);
     return Math.max(syncs.percent() - loopPercent, (int) (100 * behind));
+  }
+
+  private boolean isIdle() {
+    return recentBytes * 1000 / WRITING_OVER_MS < IDLE_BYTES_PER_SECOND;
   }
 
   /** That of the latest sample in a moving average. */
@@ -114,11 +125,7 @@ public final class OwnQueues {
     return links > 1 ? least : 0;
   }
 
-  private static Queues queues(int loop, int disk, int link) {
-    return Queues.newBuilder()
-        .setLoopPercent(loop)
-        .setDiskPercent(disk)
-        .setLinkPercent(link)
-        .build();
+  private static Queues.Builder queues(int loop, int disk, int link) {
+    return Queues.newBuilder().setLoopPercent(loop).setDiskPercent(disk).setLinkPercent(link);
   }
 }

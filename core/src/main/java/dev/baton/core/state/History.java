@@ -130,6 +130,16 @@ public final class History {
     return closed.isEmpty() ? open() : closed.getFirst();
   }
 
+  /** The end of the last closed chunk that was complete by that time, or zero. */
+  public long endOfChunksBefore(long wallClockMs) {
+    for (Chunk chunk : closed.reversed()) {
+      if (chunk.getLastAppendMs() < wallClockMs) {
+        return chunk.getEndOffset();
+      }
+    }
+    return 0;
+  }
+
   /** The chunk that the next batch would join. */
   public @Nullable Chunk open() {
     return isOpen ? openChunk().build() : null;

@@ -82,7 +82,14 @@ public final class MemoryStore implements RecordStore {
   @Override
   public void read(
       PartitionId partition, long offset, int maxBytes, PackedBatches answer, Runnable done) {
-    throw new UnsupportedOperationException();
+    read(
+        partition,
+        offset,
+        maxBytes,
+        batches -> {
+          answer.offer(PackedBatches.of(batches).batches(partition, 0, Long.MAX_VALUE));
+          done.run();
+        });
   }
 
   @Override

@@ -397,7 +397,8 @@ final class LongPoll {
     Read read =
         atLeader
             ? (readCommitted ? Broker::readCommittedAtLeader : Broker::readAtLeader)
-            : (readCommitted ? Broker::readCommitted : Broker::read);
+            : (core, partition, from, bytes, memory, done) ->
+                core.fetch(partition, from, bytes, readCommitted, memory, done);
     mirror.<Leased>ask(
         (core, done) ->
             read.start(

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
@@ -22,6 +23,8 @@ import java.util.zip.CRC32C;
  * again, framed as {@link EnvelopeCodec} are. Anything amiss closes it, and so does a long silence.
  */
 abstract class TransferChannel extends ChannelInboundHandlerAdapter {
+  static final int STEP_MS = 10;
+
   final Channel channel;
   private final Consumer<Throwable> fatal;
 
@@ -49,6 +52,11 @@ abstract class TransferChannel extends ChannelInboundHandlerAdapter {
 
   /** The bytes must stay as they are until the result is known. */
   final ChannelFuture send(ByteBuffer body) {
+    return send(body, body.remaining());
+  }
+
+  /** The same, with so many bytes in each {@link #STEP_MS}. */
+  final ChannelFuture send(ByteBuffer body, int stepBytes) {
     var _ =
         channel.write(
             channel
@@ -56,7 +64,29 @@ abstract class TransferChannel extends ChannelInboundHandlerAdapter {
                 .ioBuffer(EnvelopeCodec.HEADER_BYTES)
                 .writeInt(body.remaining())
                 .writeInt(checksum(body)));
-    return channel.writeAndFlush(wrappedBuffer(body));
+    ChannelPromise sent = channel.newPromise();
+    sendSteps(body.slice(), stepBytes, sent);
+    return sent;
+  }
+
+  /** A step waits for the last, so that none is still being written when a failure is told. */
+  private void sendSteps(ByteBuffer rest, int stepBytes, ChannelPromise sent) {
+    if (rest.remaining() <= stepBytes) {
+      var _ = channel.writeAndFlush(wrappedBuffer(rest), sent);
+      return;
+    }
+    ByteBuffer later = rest.slice(stepBytes, rest.remaining() - stepBytes);
+    Runnable next = () -> sendSteps(later, stepBytes, sent);
+    channel
+        .writeAndFlush(wrappedBuffer(rest.slice(0, stepBytes)))
+        .addListener(
+            step -> {
+              if (step.isSuccess()) {
+                var _ = channel.eventLoop().schedule(next, STEP_MS, TimeUnit.MILLISECONDS);
+              } else {
+                sent.setFailure(step.cause());
+              }
+            });
   }
 
   final void close() {

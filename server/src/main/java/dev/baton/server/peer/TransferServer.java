@@ -7,6 +7,7 @@ import dev.baton.server.net.ProtocolLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,6 +25,9 @@ public final class TransferServer {
 
   /** The heap for batches that are larger than a buffer. Any room will do for one more. */
   static final long MAX_OUTGROWN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
+
+  /** A paced answer keeps its buffer, and its rate, for a few seconds at most. */
+  private static final int MAX_STEPS = 400;
 
   private static final int MAX_REQUEST_BYTES = 1 << 10;
 
@@ -62,6 +66,18 @@ public final class TransferServer {
         && !waiting.isEmpty()) {
       waiting.remove().run();
     }
+  }
+
+  /**
+   * Sent at once, a batch of a megabyte fills a narrow link's buffer for half a second, and the
+   * producers' connections lose packets.
+   */
+  private static int stepBytes(TransferRequest request, int bytes) {
+    if (request.getBytesPerSecond() <= 0 || bytes <= 2L * request.getMaxBytes()) {
+      return bytes;
+    }
+    long paced = request.getBytesPerSecond() / (1000 / TransferChannel.STEP_MS);
+    return Math.clamp(paced, Math.ceilDiv(bytes, MAX_STEPS), bytes);
   }
 
   private final class Connection extends TransferChannel {
@@ -113,7 +129,8 @@ public final class TransferServer {
               end.run();
             } else {
               asked = false;
-              send(answer.bytes()).addListener(_ -> end.run());
+              ByteBuffer bytes = answer.bytes();
+              send(bytes, stepBytes(request, bytes.remaining())).addListener(_ -> end.run());
             }
           };
       LoopBridge.run(

@@ -82,6 +82,18 @@ class TransferTest {
         .isSameAs(transferLoop.next());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchFarLargerThanWasAskedForComesAtTheReadersRate(boolean tls) throws Exception {
+    start(tls ? tls() : Encryption.NONE);
+    assertThat(fetch(150_000, 1).get()).contains(List.of(batch(150_000)));
+    long startNanos = System.nanoTime();
+
+    assertThat(fetch(1_000_000, 2_000_000).get()).contains(List.of(batch(1_000_000)));
+
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(MILLISECONDS.toNanos(450));
+  }
+
   @Test
   void moreFetchesThanTheHolderHasBuffersAreAllAnswered() throws Exception {
     start(Encryption.NONE);
@@ -219,7 +231,16 @@ class TransferTest {
   }
 
   private CompletableFuture<Optional<List<Batch>>> fetch(long offset) {
-    var request = TransferRequest.newBuilder().setOffset(offset).setMaxBytes(100_000).build();
+    return fetch(offset, 0);
+  }
+
+  private CompletableFuture<Optional<List<Batch>>> fetch(long offset, long bytesPerSecond) {
+    TransferRequest request =
+        TransferRequest.newBuilder()
+            .setOffset(offset)
+            .setMaxBytes(100_000)
+            .setBytesPerSecond(bytesPerSecond)
+            .build();
     var answer = new CompletableFuture<Optional<List<Batch>>>();
     loop.execute(
         () ->

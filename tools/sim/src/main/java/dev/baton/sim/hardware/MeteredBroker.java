@@ -40,7 +40,7 @@ final class MeteredBroker implements InvocationHandler {
                   (PartitionId) args[0],
                   (Request) args[1],
                   (Consumer<Reply>) args[args.length - 1]);
-      case "read", "readAtLeader" ->
+      case "read", "fetch", "readAtLeader" ->
           args[args.length - 1] = read((Consumer<Broker.Reading>) args[args.length - 1]);
       default -> {}
     }
