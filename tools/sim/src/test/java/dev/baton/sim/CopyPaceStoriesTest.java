@@ -80,8 +80,8 @@ class CopyPaceStoriesTest extends OperatorStories {
 
     realm.cluster(OLD).forEach(it -> it.drive().slowDownEvenly(300));
     for (int i = 0; i < 30; i++) {
- keepWriting(new Producer(scenario.clients(), partition));
-}
+      keepWriting(new Producer(scenario.clients(), partition));
+    }
     scenario.runFor(5_000);
 
     assertThat(fetchesPutOffOf(end)).isZero();
