@@ -309,11 +309,20 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
       close();
       return;
     }
-    int wanted = handshake == null ? SocketLoop.READ_BYTES : Handshake.STEP_BYTES;
-    int count = recvAddress(loop.incoming.address(), 0, wanted);
+    ByteBuffer room = tls == null && handshake == null ? owner.roomToGather() : null;
+    int usual = handshake == null ? SocketLoop.READ_BYTES : Handshake.STEP_BYTES;
+    int wanted = room == null ? usual : room.remaining();
+    int count =
+        room == null
+            ? recvAddress(loop.incoming.address(), 0, wanted)
+            : recv(room, room.position(), room.limit());
     readable = count == wanted || (hungUp && count > 0);
     if (count > 0) {
       unansweredSinceNanos = unansweredSinceNanos == 0 ? System.nanoTime() : unansweredSinceNanos;
+      if (room != null) {
+        owner.gathered(count);
+        return;
+      }
       ByteBuffer bytes = loop.incoming.bytes().limit(count).position(0);
       if (!pastIntroductions && takeIntroduction(bytes)) {
         return;

@@ -15,6 +15,16 @@ public interface ClientStream extends TcpState {
     /** The bytes last only until this returns. */
     void received(ByteBuffer bytes);
 
+    /**
+     * Direct memory in which it would gather the next bytes, if it awaits many. A stream may read
+     * straight into that, and then calls {@link #gathered} in place of {@link #received}.
+     */
+    default @Nullable ByteBuffer roomToGather() {
+      return null;
+    }
+
+    default void gathered(int bytes) {}
+
     /** It has become writable again. */
     void drained();
 

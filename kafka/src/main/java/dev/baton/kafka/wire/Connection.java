@@ -60,6 +60,12 @@ final class Connection implements ClientStream.Owner {
   /** A request gets this much memory on its word, and the rest as it arrives. */
   private static final int TRUSTED_BYTES = 2 << 20;
 
+  /** A request that lacks so many is read straight into its buffer. */
+  private static final int MANY_BYTES = 64 << 10;
+
+  /** In one read, so that the loop's other connections do not wait for long. */
+  private static final int MAX_GATHERED_BYTES = 512 << 10;
+
   private final ClientStream socket;
   private final ClientLoop loop;
   private final Map<ApiKeys, Api> apis;
@@ -143,11 +149,49 @@ final class Connection implements ClientStream.Owner {
 
   @Override
   public void received(ByteBuffer bytes) {
+    if (!noteArrival()) {
+      return;
+    }
+    while (unread != null && bytes.hasRemaining()) {
+      // A large request is completed by itself, so that its buffer need not grow for the next.
+      int missing = reservedBytes > 0 ? Math.max(missingBytes(), 0) : 0;
+      int taken = missing > 0 ? Math.min(missing, bytes.remaining()) : bytes.remaining();
+      makeRoom(unread, taken, missing);
+      unread.writeBytes(bytes.slice(bytes.position(), taken));
+      bytes.position(bytes.position() + taken);
+      startRequests();
+    }
+    if (bytes.hasRemaining()) {
+      startRequests(bytes);
+    }
+  }
+
+  @Override
+  public @Nullable ByteBuffer roomToGather() {
+    if (unread == null || reservedBytes == 0 || missingBytes() < MANY_BYTES) {
+      return null;
+    }
+    int missing = missingBytes();
+    makeRoom(unread, MANY_BYTES, missing);
+    int bytes = Math.min(Math.min(missing, unread.writableBytes()), MAX_GATHERED_BYTES);
+    return unread.nioBuffer(unread.writerIndex(), bytes);
+  }
+
+  @Override
+  public void gathered(int bytes) {
+    if (noteArrival()) {
+      requireNonNull(unread).writerIndex(unread.writerIndex() + bytes);
+      startRequests();
+    }
+  }
+
+  /** False if the bytes are not wanted. */
+  private boolean noteArrival() {
     if (clients.isTooStarvedFor(client)) {
       hangUp();
     }
     if (state == State.GONE) {
-      return;
+      return false;
     }
     if (!hasSpoken) {
       hasSpoken = true;
@@ -156,19 +200,13 @@ final class Connection implements ClientStream.Owner {
     }
     arrivals.received(
         /* behindOthers= */ unread != null || socket.wereBytesHeld(), socket.hasUnread());
-    while (unread != null && bytes.hasRemaining()) {
-      // A large request is completed by itself, so that its buffer need not grow for the next.
-      int missing = reservedBytes > 0 ? Math.max(missingBytes(), 0) : 0;
-      int taken = missing > 0 ? Math.min(missing, bytes.remaining()) : bytes.remaining();
-      if (unread.discardSomeReadBytes().writableBytes() < taken) {
-        unread.ensureWritable(Math.min(missing, Math.max(TRUSTED_BYTES, unread.readableBytes())));
-      }
-      unread.writeBytes(bytes.slice(bytes.position(), taken));
-      bytes.position(bytes.position() + taken);
-      startRequests();
-    }
-    if (bytes.hasRemaining()) {
-      startRequests(bytes);
+    return true;
+  }
+
+  private static void makeRoom(ByteBuf buffer, int bytes, int missingBytes) {
+    if (buffer.discardSomeReadBytes().writableBytes() < bytes) {
+      buffer.ensureWritable(
+          Math.min(missingBytes, Math.max(TRUSTED_BYTES, buffer.readableBytes())));
     }
   }
 
