@@ -57,6 +57,26 @@ together, and each has its own columns. The first row was also the machine's fir
 - **The load's workers** paused for 5 to 17 ms every 3 s, with under 1 MB surviving. Their young generation is now twice as large. That was not timed by itself.
 - **Not traced:** in four of eleven runs, a worker sent 30 to 120 ms late for a moment, which is longer than its pauses. That sets the slowest write.
 
+## Fewer objects gain no time
+
+The aim was no allocation at all from the socket to the protocol loop. A loop now keeps its reader, its writer and the topics' names and ids. A request's checks and usual steps need no objects of their own,
+and a socket asks epoll about room only once it has been full, as Netty makes two objects for an event of both kinds. These were not timed one by one.
+
+`IN_MEMORY=yes TRAIN=no SECONDS_TIMED=10 scripts/measure share --rate 50000 --warm-up 18s`, in turns on an idle 32-core machine:
+
+| For a message | Before | After |
+|---|---|---|
+| Bytes allocated, by all threads | 6,832, 6,978, 6,851 | 6,316, 6,205, 6,220 |
+| Client loops, user µs | 17.6, 16.2, 18.5 | 16.6, 16.9, 19.2 |
+| Client loops, system µs | 28.4, 27.2, 28.6 | 28.0, 27.4, 32.1 |
+| System calls | 4.97, 5.23, 5.14 | 4.86, 4.91, 4.91 |
+| The load's µs, which show the host's drift | 57, 54, 58 | 55, 53, 64 |
+
+So 640 bytes went, and no time that these runs can show. In a profile no method of a client loop has over 1.5% of it, and the highest are the first to touch a cold object. Of the system calls, 3.7 are one read and one send for each request.
+
+About 1.1 KB is left for a Produce, of which a third is the Protobuf request that the protocol loop takes, and about as much for a Fetch. These are estimates from a sampled profile. Pooling them was not built.
+Timers and late replies refer to a request after its answer, so a pooled one could answer for another. Commits and heartbeats are a fiftieth of the messages, and still use Kafka's classes.
+
 ## Wrong guesses
 
 - **That extending Netty's `Socket` was free.** It saves a cache miss for each call, but inherits equality by descriptor. A second close of a socket took the one that had

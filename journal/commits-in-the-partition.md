@@ -60,6 +60,24 @@ A profile showed the groups' own code at about 2% of a node's CPU under many com
 Both together, in three alternating runs of `SECONDS_TIMED=4 scripts/measure commit --warm-up 10s` on 20 cores: 53, 50 and 62 µs before, and 32, 44 and 35 after. A commit allocates
 6.2 KB, from 12.1. That load commits automatically every 25 ms, so many of its offsets are unchanged. The two were not timed apart.
 
+## A commit of 1,200 partitions
+
+Kafka takes 3.8 µs for an offset, as it appends one batch to one log. Here three nodes and a Java consumer on four crowded cores took 19 to 29 ms for the commit, or 16 to 24 µs. Each node leads 400 of its entries and follows 800.
+
+| Share of a protocol loop's samples, % | The coordinator's node | The two others |
+|---|--:|--:|
+| Replication (`core/leg`) | 39 | 46, 48 |
+| Links and their sockets | 22 | 27, 24 |
+| The fold | 5 | 7, 6 |
+| Calls and routes | 8 | 2, 3 |
+| `groups` | 9 | |
+
+The client loop adds a seventeenth of the coordinator's loop. So the port and the groups' code are about 6% of the whole, and tuning them was not tried. The rest is the price of any entry.
+The coordinator's first turn, which makes all 1,200 calls before any is sent, is a quarter of its loop's time.
+
+Kafka's figure needs one entry in the group's shard, an answer at its commit, and the partitions' entries afterwards. That was not built. A partition's refusals would come after the answer,
+and a seal would no longer carry all of its partition's offsets.
+
 ## A slow link
 
 On real machines deliveries waited up to 8 s for commits, while no write waited 1.5 s and no node was down. A write needs either of two links, and a commit one particular link. With one link of three nodes

@@ -35,6 +35,10 @@ It followed [three without](overload.md#six-runs-under-storms) on one 32-core AM
 
 It shows no gain over the two quiet runs, and still misses 3 s. The compilers' own CPU was not recorded.
 
+**It has a price.** With `PerMethodTrapLimit=0` the JVM gives up its intrinsic for `Unsafe.allocateInstance`, so each closure that captures a value is made by a native call.
+In a loop that only makes closures, one took 40 to 70 ns, against 4 to 10 with a limit of 1 or the default. In `share` on four cores, after a minute, those calls were 6.8% of the protocol loops and 1.1% of the client loops.
+A small named class avoids them. A limit of 1 would too, but lets a method be discarded once for a new branch, and has not been tried in a move.
+
 ## A target compiles while it waits
 
 In a move's first seconds the compilers of `stress` still took 6 to 7 of 32 cores, and the sources' protocol loops waited for a core 40% of the time. Yet the targets had been idle for a minute.

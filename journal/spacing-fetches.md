@@ -28,6 +28,21 @@ Single runs of 12 s on an idle 32-core AMD EPYC virtual machine, and of 11 s at 
 So it stays out of the way where there is room, and **none of these runs shows a gain.** The limit of 95,000 did not bind: the guess was that the queue counts both directions,
 and it counts only what a node receives. The job's default is now 55,000, which has not been run. In the small runs the CPU was the limit.
 
+## Counting from the first record
+
+A gap after the last answer mostly passes with nothing to gather. Holding the first record for 8 ms has the same longest wait, and leaves 1 / (1 + 0.008 r) fetches for a message, at r messages a second for a consumer.
+It was built, and is last in the parent of "Space fetches from the last answer again".
+
+`IN_MEMORY=yes TRAIN=no SECONDS_TIMED=10 scripts/measure share --rate 50000 --warm-up 18s`, in turns on an idle 32-core machine:
+
+| 8 ms | Fetches | Packets | Client loops' system µs | Server µs | The load's µs | Delivery p50, ms | Delivery p99, ms |
+|---|--:|--:|---|---|---|---|---|
+| After the last answer (kept) | 0.90 | 5.04 | 28.0, 27.4, 32.1 | 91, 90, 107 | 55, 53, 64 | 13, 12, 13 | 22, 21, 24 |
+| After the first record | 0.72 | 4.67 | 25.6, 25.4, 25.2 | 87, 82, 87 | 54, 49, 50 | 20, 20, 20 | 28, 28, 28 |
+
+It saves a fifth of the fetches, 7% of the packets and some 3 µs. But nearly every delivery then waits the whole 8 ms, on a node that has room. Where packets are short the gap grows anyway,
+and there a hold would keep more fetches past the 40 ms of the next section.
+
 ## Bare acknowledgements
 
 Linux waits 40 ms for an answer to carry its acknowledgement. So a gap of 50 ms costs more packets than one of 38, and gaps from 38 to 60 are not used.

@@ -9,6 +9,10 @@
 **Fix.** A thread beside each client loop runs the handshakes, the oldest first (`HandshakeQueue`). A connection is in that queue only while its bytes wait, so silent ones hold no place, and one that has hung up costs no signature.
 Neither the handshake's limit nor the login's counts a wait for the node.
 
+**Afterwards.** Three nodes and the clients shared four cores. With two client threads all 8,000 were in after 27 s, for 63 CPU seconds, and none was closed.
+With none, and beside 1,000 silent and 200 trickling connections, it took 51 s for 75 CPU seconds. Some 3,300 clients gave up after their 30 s and came again. The node kept its leads, and connected clients waited 0.26 s at most.
+A client that dials during a storm waits its turn like the others: in an earlier run some writes waited 28 s, which ended once the load made its connections beforehand.
+
 **Not chosen.** A limit on the logins under way, as slow clients would fill it. Slices of time on the loop, as one signature takes 6 ms, and on a small node that loop also replicates.
 
 **Tests.** `ClientSocketTest.handshakesTakeTurnsBesideTheLoopAndThoseThatLeftCostNothing` and `LoginTest.aWaitForTheNodeDoesNotCountAgainstALogin`.
