@@ -45,6 +45,10 @@ to the journal's pages, into a block, and to the store's pages. It takes three c
 `O_DIRECT` cost a small C program 0.2 ms of CPU for a megabyte, against 0.45. That would save a node under a tenth, and send every reader that
 is a little behind to the disk, so it was not built then. [The second attempt](#a-second-attempt) built it.
 
+**At the port.** A large request without TLS is read straight into its buffer, up to 512 KiB at a time. In one profile each of `batches` at 60 MB a second on four crowded cores,
+reading fell from 13.2% of the client loops to 10.4%. Those loops are an eighth of a node, so the node's 1.80 and 1.76 cores are within the drift.
+The other steps were sized from these profiles, and not built: the copy into a batch's own array and the one into an answer are 0.7% of a node each, and the port's second checksum 0.2%.
+
 ## Twice or once
 
 A payload is written to the journal, and again to the store. 523e046 leaves large payloads out of the journal and syncs the store in the
