@@ -218,11 +218,18 @@ public final class NodeCounter {
       }
       if (replica.leadership() != null) {
         int members = target.replicas(item.id(), item.topic().getReplicas());
-        return bytes(replica) * Math.max(0, members - copiesOnTarget(item.route()));
+        return bytes(replica) * Math.max(0, members - copiesOnTarget(item.route()))
+            + withheldBytes(replica);
       }
       return host.cluster().equals(to) && Routes.otherHolders(item.route()).contains(host.node())
-          ? missingBytes(host, replica)
+          ? missingBytes(host, replica) + withheldBytes(replica)
           : 0;
+    }
+
+    /** A holder that lags does not know what it lacks. This goes by the mean size of an entry. */
+    private static long withheldBytes(Replica replica) {
+      long entries = replica.withheldEntries();
+      return entries == 0 ? 0 : entries * Math.ceilDiv(bytes(replica), replica.state().index());
     }
 
     long copiesOnTarget(Route route) {

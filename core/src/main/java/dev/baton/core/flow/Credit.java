@@ -167,7 +167,14 @@ public final class Credit {
       }
     }
     oldestAtMs = lots.isEmpty() ? Long.MAX_VALUE : lots.element().atMs;
+    long wasOut = 0;
     for (Window window : windows) {
+      wasOut += window.unreturned();
+    }
+    for (Window window : windows) {
+      if (delayMs > roundTripMs + Rank.BACKGROUND.queueMs) {
+        window.limitIfUnused(wasOut + floor(window.rank));
+      }
       window.resize(floor(window.rank), sized(Window.BURST_BYTES), sized(Window.MAX_BYTES));
     }
     serveSoon();

@@ -65,6 +65,17 @@ final class Window {
     worth += bytes / Math.max(partOfTime, 1 / MAX_GROWTH);
   }
 
+  /** One that is not in use learns from the others that the node takes no burst. */
+  void limitIfUnused(long bytes) {
+    if (unreturned == 0) {
+      size = Math.min(size, (double) bytes);
+    }
+  }
+
+  long unreturned() {
+    return unreturned;
+  }
+
   void resize(long floor, long burst, long most) {
     if (returning == 0) {
       return;

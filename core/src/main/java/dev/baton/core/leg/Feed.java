@@ -15,11 +15,13 @@ final class Feed {
   int waitsIn;
 
   boolean reviewDue;
+  boolean lagIsWatched;
 
-  /** The log has moved on without the receiver, at that time. */
+  /** The receiver has been too slow for entries, since that time, and is due a snapshot. */
   boolean isLeftBehind;
 
   long leftBehindAtMs;
+  long broughtBackAtMs = Long.MIN_VALUE;
 
   /** A member gets a leader's whole log. A shadow gets only what has committed. */
   boolean toMember;

@@ -4,6 +4,7 @@ import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.flow.Credit;
 import dev.baton.core.flow.Rank;
 import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Member;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,11 @@ final class FeedCredit {
 
   private static final long REVIEW_MS = 250;
 
-  /** A member that stays short is still brought back this often, which shows what it lacks. */
+  /** A receiver that stays short is brought back this often, and no more often. */
   private static final long MAX_LEFT_BEHIND_MS = 30_000;
+
+  /** A receiver that has been behind for so long is told, and then counts as out of sync. */
+  private static final long MAX_LAG_MS = 5_000;
 
   private FeedCredit() {}
 
@@ -34,12 +38,14 @@ final class FeedCredit {
 
   /** The rank that a feed tries first. */
   static Rank usualRank(Replica replica, Feed feed) {
+    Leadership term = replica.leadership();
     if (feed.isBackground) {
       // Consumers may not yet have left the former leader.
-      Leadership term = replica.leadership();
       return term != null && term.isNew() ? Rank.SPARE_COPY : Rank.BACKGROUND;
     }
-    return feed.toMember && areAllShort(replica, feed) ? Rank.LIVE : Rank.SPARE_COPY;
+    boolean isLive =
+        feed.toMember && ((term != null && term.hasUrgentHandoff()) || areAllShort(replica, feed));
+    return isLive ? Rank.LIVE : Rank.SPARE_COPY;
   }
 
   /**
@@ -63,18 +69,16 @@ final class FeedCredit {
 
   /** Whether the feed may send a snapshot now. If not, the replica is flushed again in time. */
   static boolean admitsSnapshot(Replica replica, Feed feed) {
-    if (!appliesTo(replica) || takesOver(replica, feed) || isNeeded(replica, feed)) {
+    if (!appliesTo(replica)
+        || takesOver(replica, feed)
+        || isNeeded(replica, feed, replica.persistent().commitIndex(), Rank.LIVE)) {
       return true;
     }
     if (feed.receiver != null && feed.wantedSnapshot < 0 && !feed.isLeftBehind) {
-      feed.isLeftBehind = true;
-      feed.leftBehindAtMs = replica.host().scheduler().taskMs();
+      leaveBehind(replica, feed);
+      watchLag(replica, feed);
     }
-    // It would only fall behind again, with one more hole.
-    if (feed.isLeftBehind
-        && (feed.toMember || feed.isBackground)
-        && (feed.credit.isShort() || feed.credit.isAwaited(Rank.BACKGROUND))
-        && replica.host().scheduler().taskMs() - feed.leftBehindAtMs < MAX_LEFT_BEHIND_MS) {
+    if (feed.isLeftBehind && !isAwaitedByHandoff(replica, feed) && wouldFallAgain(replica, feed)) {
       reviewLater(replica, feed);
       return false;
     }
@@ -84,6 +88,19 @@ final class FeedCredit {
       return false;
     }
     return true;
+  }
+
+  private static boolean isAwaitedByHandoff(Replica replica, Feed feed) {
+    Leadership term = replica.leadership();
+    return feed.toMember ? term != null && term.isHandingOff() : !feed.isBackground;
+  }
+
+  /** Each snapshot leaves one more hole, which then has to be copied. */
+  private static boolean wouldFallAgain(Replica replica, Feed feed) {
+    long longAgoMs = replica.host().scheduler().taskMs() - MAX_LEFT_BEHIND_MS;
+    return feed.broughtBackAtMs > longAgoMs
+        || (feed.leftBehindAtMs > longAgoMs
+            && (feed.credit.isShort() || feed.credit.isAwaited(Rank.BACKGROUND)));
   }
 
   static void spend(Replica replica, Feed feed, Rank rank, AppendMessage append) {
@@ -101,6 +118,8 @@ final class FeedCredit {
     int bit = 1 << rank.index;
     if ((feed.waitsIn & bit) == 0) {
       feed.waitsIn |= bit;
+      replica.report(Observer.Event.AWAITED_CREDIT);
+      watchLag(replica, feed);
       Runnable resume =
           () -> {
             feed.waitsIn &= ~bit;
@@ -112,17 +131,22 @@ final class FeedCredit {
 
   /** Whether a member that is behind should have live credit. */
   static boolean isLive(Replica replica, Feed member) {
-    return member.hasReaders || isNeeded(replica, member);
+    return member.hasReaders
+        || isNeeded(replica, member, replica.persistent().log().lastIndex(), Rank.SPARE_COPY);
   }
 
-  /** Whether writes would wait for this feed. */
-  private static boolean isNeeded(Replica replica, Feed feed) {
+  /**
+   * Whether writes would wait for this feed. Other members are counted on if they have been sent
+   * the log through an index, and are not overdue in a rank.
+   */
+  private static boolean isNeeded(Replica replica, Feed feed, long index, Rank rank) {
     Leadership term = replica.leadership();
     if (!feed.toMember || term == null) {
       return false;
     }
     if (term.copies().isAwaited()
-        || !term.members().isReached(node -> standIn(replica, node, feed))) {
+        || !term.members()
+            .isReached(node -> node == feed.node ? null : ifAhead(replica, node, index, rank))) {
       return true;
     }
     // Nothing tells a partition that the member on which it counts has stalled.
@@ -145,18 +169,15 @@ final class FeedCredit {
     return true;
   }
 
-  /** The incarnation, if the quorum can count on that node in place of one that is behind. */
-  private static @Nullable Member standIn(Replica replica, int node, Feed behind) {
+  private static @Nullable Member ifAhead(Replica replica, int node, long index, Rank rank) {
     if (node == replica.host().node()) {
       return replica.host().self();
     }
-    Feed other = replica.feeds().to(node);
-    long lastIndex = replica.persistent().log().lastIndex();
+    Feed feed = replica.feeds().to(node);
     boolean isAhead =
-        other != null
-            && node != behind.node
-            && (other.matchIndex == lastIndex
-                || (other.sentIndex == lastIndex && !other.credit.isOverdue(Rank.SPARE_COPY)));
+        feed != null
+            && (feed.matchIndex == replica.persistent().log().lastIndex()
+                || (feed.sentIndex >= index && !feed.credit.isOverdue(rank)));
     return isAhead ? replica.participant(node) : null;
   }
 
@@ -167,6 +188,46 @@ final class FeedCredit {
 
   private static boolean isClientWrite(Entry.BodyCase body) {
     return body == Entry.BodyCase.RECORDS || body == Entry.BodyCase.COMMIT;
+  }
+
+  private static void watchLag(Replica replica, Feed feed) {
+    if (!feed.lagIsWatched) {
+      feed.lagIsWatched = true;
+      long index = replica.persistent().commitIndex();
+      replica
+          .host()
+          .scheduler()
+          .after(
+              MAX_LAG_MS,
+              () -> {
+                feed.lagIsWatched = false;
+                if (feed.sentIndex < index) {
+                  onLongLag(replica, feed);
+                }
+                if (feed.waitsIn != 0) {
+                  watchLag(replica, feed);
+                }
+              });
+    }
+  }
+
+  /**
+   * A former member that cannot keep up would keep its link or disk full. The copy of the history,
+   * which ends the handoff, would then never find room.
+   */
+  private static void onLongLag(Replica replica, Feed feed) {
+    replica.takeResets();
+    replica.feeds().tellOfLag(feed);
+    if (feed.isBackground && replica.route().getUnreleased() && !feed.isLeftBehind) {
+      leaveBehind(replica, feed);
+      feed.broughtBackAtMs = feed.leftBehindAtMs;
+    }
+  }
+
+  private static void leaveBehind(Replica replica, Feed feed) {
+    feed.isLeftBehind = true;
+    feed.leftBehindAtMs = replica.host().scheduler().taskMs();
+    replica.report(Observer.Event.LEFT_BEHIND);
   }
 
   private static void reviewLater(Replica replica, Feed feed) {

@@ -242,7 +242,7 @@ final class Feeds {
     feed.sentIndex = Math.max(feed.sentIndex, index);
     feed.windowStart = Math.max(feed.windowStart, index);
     feed.relayed = ack.relayed;
-    feed.isLeftBehind &= needsSnapshot(feed);
+    feed.isLeftBehind &= feed.isBackground || feed.sentIndex < log.baseIndex();
     if (!feed.unreached.equals(ack.unreached)) {
       feed.unreached = ack.unreached;
       if (feed.unreached.stream().anyMatch(node -> replica.participant(node) != null)) {
@@ -298,6 +298,34 @@ final class Feeds {
       replica.host().scheduler().after(Math.max(MIN_REST_MS, feeds.size()), this::endRest);
     }
     return commitUnsent;
+  }
+
+  /**
+   * The committed entries that former members and standbys lack for want of credit, all added up.
+   */
+  long withheldEntries() {
+    return feeds.stream()
+        .filter(feed -> feed.isBackground && (feed.waitsIn != 0 || feed.isLeftBehind))
+        .mapToLong(feed -> (persistent.commitIndex() - feed.sentIndex) * (1 + feed.relayTo.size()))
+        .sum();
+  }
+
+  /** Has a shadow take a snapshot in place of the entries that it lacks. */
+  void skipAhead(int node) {
+    Feed feed = to(node);
+    if (feed != null && !feed.toMember && feed.sentIndex < persistent.commitIndex()) {
+      feed.wantedSnapshot = Math.max(feed.wantedSnapshot, 0);
+      replica.flushSoon();
+    }
+  }
+
+  /** An empty append that does not continue the receiver's log shows it that it is behind. */
+  void tellOfLag(Feed feed) {
+    if (!replica.isDropped() && feeds.contains(feed)) {
+      AppendMessage notice = append(feed, persistent.commitIndex());
+      notice.quiet = true;
+      replica.host().peers().send(feed.node, notice);
+    }
   }
 
   /** Answers a replica that is in an earlier leg with all the facts that it lacks. */
@@ -396,7 +424,7 @@ final class Feeds {
   }
 
   private boolean needsSnapshot(Feed feed) {
-    return feed.wantedSnapshot >= 0 || feed.sentIndex < log.baseIndex();
+    return feed.wantedSnapshot >= 0 || feed.isLeftBehind || feed.sentIndex < log.baseIndex();
   }
 
   private boolean isCrowd() {
@@ -436,7 +464,10 @@ final class Feeds {
   private void sendSnapshot(Feed feed) {
     feed.wantedSnapshot = -1;
     feed.awaitsSnapshot = true;
-    feed.isLeftBehind = false;
+    if (feed.isLeftBehind) {
+      feed.isLeftBehind = false;
+      feed.broughtBackAtMs = replica.host().scheduler().taskMs();
+    }
     feed.rewoundInRound = ++round;
     feed.sentIndex = persistent.commitIndex();
     feed.windowStart = feed.sentIndex;

@@ -176,6 +176,8 @@ final class Follower {
       feederLeads = isOfOwnLeg(append);
       if (!caughtUp && continues && persistent.commitIndex() >= append.commitIndex) {
         setCaughtUp(true);
+      } else if (append.quiet && append.previousIndex > persistent.log().lastIndex()) {
+        setCaughtUp(false);
       }
     }
     relay.onAppend(from, append);

@@ -49,6 +49,7 @@ final class Handoff {
   private final Replica replica;
   private final Host host;
   private @Nullable Leg next;
+  private @Nullable UrgentHandoff urgent;
   private long firstLapStartMs;
   private long lapStartMs;
 
@@ -74,6 +75,10 @@ final class Handoff {
 
   boolean isUnderWay() {
     return next != null;
+  }
+
+  @Nullable UrgentHandoff urgent() {
+    return urgent;
   }
 
   void setHeir(int node) {
@@ -134,6 +139,10 @@ final class Handoff {
     }
     if (!Objects.equals(wanted, next)) {
       next = wanted;
+      urgent =
+          wanted != null && UrgentHandoff.isCalledFor(replica, wanted)
+              ? new UrgentHandoff(replica, wanted)
+              : null;
       firstLapStartMs = host.scheduler().nowMs();
       // A slow node can drop out for a moment, again and again, which must not raise the bar.
       if (!route.hasPlanned() || !route.getPlanned().equals(awaitedPlan)) {

@@ -90,6 +90,22 @@ public final class Leadership {
     return !sealing && !ended;
   }
 
+  /**
+   * Unless it is zero, a client's write should ask again after so long. See {@link UrgentHandoff}.
+   */
+  public long writeWaitMs() {
+    UrgentHandoff urgent = handoff.urgent();
+    return urgent == null || !takesWrites() ? 0 : urgent.writeWaitMs();
+  }
+
+  boolean isHandingOff() {
+    return handoff.isUnderWay();
+  }
+
+  boolean hasUrgentHandoff() {
+    return handoff.urgent() != null;
+  }
+
   /** Whether an entry could commit without the members that are out of reach, or are leaving. */
   public boolean hasQuorumThatStays() {
     return !host.directory().isLeaving(self)

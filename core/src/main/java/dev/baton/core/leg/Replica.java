@@ -147,6 +147,11 @@ public final class Replica {
     return follower.hasCaughtUp();
   }
 
+  /** See {@link Feeds#withheldEntries}. */
+  public long withheldEntries() {
+    return feeds.withheldEntries();
+  }
+
   /** Whether the store may yet get some of the history from what is set aside on this disk. */
   public boolean isReclaiming() {
     return reclaiming;

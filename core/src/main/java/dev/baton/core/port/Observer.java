@@ -43,6 +43,8 @@ public interface Observer {
     REFUSED_FOR_DISK,
     SKIPPED_FOR_DISK,
     ENTRIES_DECLINED,
+    AWAITED_CREDIT,
+    LEFT_BEHIND,
     /** A batch or an entry arrived with a payload that fails its checksum. */
     DAMAGE_REFUSED,
     /** The node has stopped, since another has a past that its own lacks. */

@@ -57,7 +57,7 @@ final class WriteBudget {
   }
 
   Account open(Leadership term) {
-    var account = new Account(term.members());
+    var account = new Account(term.members(), term::writeWaitMs);
     term.whenEnded(account::close);
     return account;
   }
@@ -87,7 +87,7 @@ final class WriteBudget {
         return;
       }
       Account next = turns.getFirst();
-      long waitMs = next.waiters.getFirst().first().leftMs();
+      long waitMs = Math.max(next.waiters.getFirst().first().leftMs(), next.handoff.leftMs());
       if (waitMs > 0) {
         turns.removeFirst().rest(waitMs);
         continue;
@@ -110,12 +110,14 @@ final class WriteBudget {
   /** One term's part of the budget. */
   final class Account {
     private final Quorum members;
+    @Hot private final Wait handoff;
     @Hot private final Deque<Waiter> waiters = new ArrayDeque<>(0);
     private long bytesHeld;
     private boolean closed;
     private boolean rests;
 
-    Account(Quorum members) {
+    Account(Quorum members, Wait handoff) {
+      this.handoff = handoff;
       this.members = members;
     }
 
@@ -130,6 +132,7 @@ final class WriteBudget {
         abandoned.run();
       } else if (waiters.isEmpty()
           && first.leftMs() <= 0
+          && handoff.leftMs() <= 0
           && hasCredit()
           && (small || (turns.isEmpty() && hasShareFor(bytes) && fits(bytes)))) {
         start.run();

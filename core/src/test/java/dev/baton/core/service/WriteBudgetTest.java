@@ -34,7 +34,8 @@ class WriteBudgetTest {
   }
 
   private WriteBudget.Account write(long bytes) {
-    WriteBudget.Account account = budget.new Account(new Quorum(Leg.getDefaultInstance()));
+    WriteBudget.Account account =
+        budget.new Account(new Quorum(Leg.getDefaultInstance()), WriteBudget.Wait.NONE);
     account.whenRoomFor(bytes, () -> account.take(bytes), () -> {});
     realm.settle();
     return account;

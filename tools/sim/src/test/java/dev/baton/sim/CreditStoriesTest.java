@@ -1,0 +1,146 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.Operator.MoveLimits;
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.Digests;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Request;
+import dev.baton.kafka.routing.ShownReplicas;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One partition takes 1 MB a second, and some of its nodes can take less. */
+class CreditStoriesTest extends OperatorStories {
+  private static final int BATCH_BYTES = 10_000;
+  private static final int HALF = 500_000;
+
+  private int unanswered;
+  private long acknowledged;
+  private long worstWaitMs;
+
+  @Test
+  void aMemberThatLagsDelaysNoWriteAndIsShownOutOfSyncUntilItHasCaughtUp() {
+    begin(0);
+    Machine weak = follower(0);
+    Wires.Mend narrow = wires.narrow(weak, HALF / 5);
+    write(10);
+
+    scenario.runFor(18_000);
+    assertThat(worstWaitMs).isLessThan(50);
+    assertThat(isInSync(weak)).isFalse();
+
+    narrow.mend();
+    assertThat(realm.timeline().runUntil(() -> isInSync(weak), 2_000)).isTrue();
+  }
+
+  @Test
+  void ofTwoWeakMembersTheQuorumGetsWhatOneCanTake() {
+    begin(0);
+    wires.narrow(follower(0), HALF);
+    wires.narrow(follower(1), HALF);
+    write(10);
+
+    scenario.runFor(5_000);
+
+    assertThat(acknowledged * BATCH_BYTES).isGreaterThan(4L * HALF);
+  }
+
+  @Test
+  void aMemberThatWasLeftBehindIsNotSentOneSnapshotAfterAnother() {
+    start(Layout.roomy(3, 0), 4, it -> it.limitHeap(96 << 20));
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    wires.narrow(follower(0), HALF);
+    long snapshots = count(Event.SNAPSHOT_INSTALLED);
+    write(2);
+
+    scenario.runFor(12_000);
+
+    assertThat(count(Event.LEFT_BEHIND)).isPositive();
+    assertThat(count(Event.SNAPSHOT_INSTALLED) - snapshots).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void formerMembersThatLagHoldUpNoRelease() {
+    begin(3);
+    write(10);
+    scenario.runFor(4_000);
+    start(new MoveRequest(OLD, NEW, List.of(), 0, 100_000));
+    awaitOpenOn(NEW);
+    realm.cluster(OLD).forEach(former -> wires.narrow(former, HALF));
+    scenario.runFor(2_500);
+    assertThat(route().getUnreleased()).isTrue();
+    assertThat(count(Event.AWAITED_CREDIT)).isPositive();
+
+    var faster = new MoveLimits(0, 100_000_000, 0);
+    scenario.order("limit", (operator, done) -> operator.limitMove(faster, done));
+
+    assertThat(realm.timeline().runUntil(() -> !route().getUnreleased(), 20_000)).isTrue();
+    assertThat(worstWaitMs).isLessThan(500);
+  }
+
+  @Test
+  void aMoveGoesBackOverALinkThatIsTooSmallForItsWrites() {
+    begin(3);
+    finish(start(new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of())));
+    realm.cluster(OLD).forEach(standby -> wires.narrow(standby, HALF));
+    write(10);
+    scenario.runFor(12_000);
+    assertThat(status().wayBack().bytesToCopy()).as("what the standbys lack").isGreaterThan(HALF);
+
+    back();
+
+    assertThat(realm.timeline().runUntil(() -> isOn(OLD), 8_000)).isTrue();
+    assertThat(worstWaitMs).isLessThan(3_000);
+  }
+
+  private void begin(int newNodes) {
+    start(Layout.roomy(3, newNodes), 1);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+  }
+
+  /** As a producer with a bounded buffer would. */
+  private void write(long everyMs) {
+    realm.timeline().afterMs(everyMs, () -> write(everyMs));
+    if (unanswered >= 20) {
+      return;
+    }
+    var payload = ByteString.copyFrom(new byte[BATCH_BYTES]);
+    var records =
+        Records.newBuilder().setCount(1).setPayload(payload).setChecksum(Digests.checksum(payload));
+    Request write = Requests.write(Entry.newBuilder().setRecords(records));
+    Incarnation server = realm.machine(route().getLeader()).process();
+    long sentAtMs = realm.timeline().nowMs();
+    unanswered++;
+    server.run(
+        () ->
+            server
+                .broker()
+                .call(
+                    partition,
+                    write,
+                    reply -> {
+                      unanswered--;
+                      acknowledged += Replies.isOk(reply) ? 1 : 0;
+                      worstWaitMs = Math.max(worstWaitMs, realm.timeline().nowMs() - sentAtMs);
+                    }));
+  }
+
+  private boolean isInSync(Machine member) {
+    var broker = leader().process().broker();
+    return ShownReplicas.of(broker, broker.catalog().topic(partition.topic()), route())
+        .isInSync(member.id());
+  }
+}
