@@ -37,7 +37,9 @@ id in every route.
 | Repair | A member that stays down is replaced. Its history is copied once it has had time to return (`StandIns`) |
 | Upgrading | The seats of nodes that are to restart are lent to spare nodes, which take only new entries (`SeatLoans`) |
 | Balance | Seats and leaders go from the busiest nodes to the idlest. A node that stays full gives some leaders to those that have had clearly more room (`LeaderOffload`) |
-| Moving | The pace rises from a gentle start (`MovePace`). A node whose writes wait, or a target with no headroom, slows only the handoffs that touch it (`NodePaces`) |
+| Moving | Partitions whose leader is full, or that have a member down, go first (`Mover`) |
+
+None has a pace of its own. All propose to [one queue](one-queue-of-handoffs.md).
 
 ## Changes that come late
 

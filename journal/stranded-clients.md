@@ -36,6 +36,10 @@ Now the sender asks too, once the client's time to dial is over. These are singl
 | Clients that worked through a stand-in | 0 | 0 |
 | Worst write, 7 s into the load | 5.0 s | 7.7 s, in a run with 81 elections |
 
+[At 600,000 messages a second](where-the-time-goes.md) a move still stopped twice, for 10 and 30 s, which are the times between tries. That run kept no clients' logs, so the cause is from reading, and a test.
+The second try had 1.5 s from any lookup. The connection to the stand-in closes only 0.6 s after the refusal, and after its last answers, and writes then waited 1.4 s at p99. A write for any other partition
+then counted as the miss. A second node's try could also replace the first's. Now the try that decides has 10 s, and no node begins another meanwhile. A whole host that is missing stops the move as soon as before.
+
 ## Consumers that poll rarely
 
 72 Java 4.4 consumers of one partition each polled every 5 s, with `metadata.max.age.ms=3000`. In both of two moves, 17 worked through a stand-in, and `retire` still waited for 8 or 9 clients after 80 s.

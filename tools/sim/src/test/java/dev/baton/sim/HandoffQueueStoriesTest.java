@@ -1,0 +1,138 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Route;
+import dev.baton.sim.client.Producer;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** The order of planned handoffs, and how many each node has under way. */
+class HandoffQueueStoriesTest extends MaintenanceStories {
+  @Test
+  void shadowsThatDoNotCatchUpAreGivenNoMoreCompany() {
+    start(3, 3, 120);
+    Wires.Mend deaf =
+        wires.drop(
+            (from, _, message) ->
+                realm.cluster(NEW).contains(realm.machine(from))
+                    && message.hasAck()
+                    && PartitionId.unpack(message.getPartition()).isData());
+
+    scenario.startMove(OLD, NEW);
+    scenario.runFor(10_000);
+
+    assertThat(count(Route::hasPlanned)).isBetween(3L, 24L);
+    deaf.mend();
+    scenario.runUntil("all have moved", () -> count(on(OLD)) == 0);
+  }
+
+  @Test
+  void leadersStopRunningAheadOfTheCopyWhereDisksAreShort() {
+    start(3, 3, 90);
+    scenario.clients().partitions().forEach(it -> scenario.write(it, 1));
+    writeSteadily(new Producer(scenario.clients(), partition));
+    realm.cluster(OLD).forEach(it -> it.drive().slowDownEvenly(300));
+    scenario.runFor(3_000);
+
+    var slowly = new MoveRequest(OLD, NEW, List.of(), 0, 1);
+    scenario.order("start move", (operator, done) -> operator.startMove(slowly, done));
+    scenario.runFor(8_000);
+
+    assertThat(count(Route::getUnreleased)).isBetween(10L, 32L);
+    realm.heal();
+    scenario.runUntil("all have moved", () -> count(on(OLD)) == 0);
+  }
+
+  @Test
+  void aPartitionThatHasLostAMemberMovesFirst() {
+    start(6, 3, 120);
+    Machine dead = realm.cluster(OLD).getLast();
+    var degraded =
+        routes().stream().filter(it -> isMember(dead, it)).map(Route::getPartition).toList();
+    dead.kill();
+    scenario.runFor(500);
+
+    moveAt(10);
+    scenario.runFor(2_000);
+
+    assertThat(routes())
+        .filteredOn(on(NEW))
+        .map(Route::getPartition)
+        .isNotEmpty()
+        .isSubsetOf(degraded);
+  }
+
+  @Test
+  void leadersReturnToARestartedSourceWhileTheMoveGoesOn() {
+    start(3, 3, 180);
+    moveAt(1);
+    Machine restarted = realm.cluster(OLD).getLast();
+    restarted.kill();
+    scenario.runFor(2_000);
+    restarted.start();
+
+    scenario.runUntil("it leads again", () -> leadsOf(restarted) >= 20);
+  }
+
+  @Test
+  void aRestartedTargetLeadsNoNewPartitionWhileItIsCold() {
+    start(3, 3, 240);
+    scenario.runFor(16_000);
+    moveAt(10);
+    scenario.runFor(6_000);
+    Machine restarted = realm.cluster(NEW).getLast();
+    restarted.kill();
+    scenario.runFor(1_000);
+    restarted.start();
+    long movedBefore = count(on(NEW));
+
+    scenario.runFor(4_000);
+
+    assertThat(count(on(NEW))).isGreaterThan(movedBefore + 15);
+    assertThat(leadsOf(restarted)).isZero();
+  }
+
+  @Test
+  void aSecondDeathTenSecondsLaterStopsNoWrites() {
+    start(6, 0, 60);
+    scenario.write(partition, 1);
+    follower(0).kill();
+    scenario.runFor(10_000);
+
+    leader().kill();
+    long startMs = realm.timeline().nowMs();
+    scenario.write(partition, 1);
+
+    assertThat(realm.timeline().nowMs() - startMs).isLessThan(3_000);
+  }
+
+  private void moveAt(int perSecond) {
+    var request = new MoveRequest(OLD, NEW, List.of(), perSecond, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+  }
+
+  private static boolean isMember(Machine machine, Route route) {
+    return Routes.member(route.getLeg(), machine.id()) != null;
+  }
+
+  private static Predicate<Route> on(String cluster) {
+    return route -> route.getLeg().getCluster().equals(cluster);
+  }
+
+  private long count(Predicate<Route> such) {
+    return routes().stream().filter(such).count();
+  }
+
+  private List<Route> routes() {
+    return scenario.clients().partitions().stream().map(scenario::route).toList();
+  }
+}
