@@ -20,6 +20,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -47,6 +49,11 @@ final class LocalResources implements Closeable {
 
   private volatile LongConsumer journalSyncNanos = _ -> {};
 
+  /** The writer holds it in each sync. It is fair, so that a waiter waits for only one. */
+  private final ReentrantLock syncing = new ReentrantLock(true);
+
+  private volatile long syncStartNanos;
+
   /** Belongs to the journal's writer. */
   private boolean journalIsBusy;
 
@@ -71,6 +78,7 @@ final class LocalResources implements Closeable {
         protocolLoop,
         this::writeJournal,
         () -> journalIsBusy = true,
+        this::awaitLateJournal,
         background,
         readers,
         delay,
@@ -107,7 +115,13 @@ final class LocalResources implements Closeable {
     journalWriter.execute(
         () -> {
           long startNanos = System.nanoTime();
-          task.run();
+          syncStartNanos = startNanos;
+          syncing.lock();
+          try {
+            task.run();
+          } finally {
+            syncing.unlock();
+          }
           long endNanos = System.nanoTime();
           journalSyncNanos.accept(endNanos - startNanos);
           if (journalIsBusy) {
@@ -115,6 +129,15 @@ final class LocalResources implements Closeable {
             LockSupport.parkNanos(startNanos + BUSY_SYNC_PERIOD_NANOS - System.nanoTime());
           }
         });
+  }
+
+  @SuppressWarnings("LockNotBeforeTry") // It only waits for the lock.
+  private void awaitLateJournal(BooleanSupplier mayWait) {
+    if (System.nanoTime() - syncStartNanos > MILLISECONDS.toNanos(StorageHost.LATE_SYNC_MS)
+        && mayWait.getAsBoolean()) {
+      syncing.lock();
+      syncing.unlock();
+    }
   }
 
   private static boolean tryLock(FileChannel file) throws IOException {

@@ -277,13 +277,7 @@ public final class NodeStorage implements AutoCloseable {
     BufferedStore store = stores.current();
     var opened =
         new FileJournal(
-            folder,
-            disk.folder(format.label()),
-            identity.diskId(),
-            settings,
-            workers,
-            store::backlog,
-            store::bytesWorthAFlush);
+            folder, disk.folder(format.label()), identity.diskId(), settings, workers, store);
     stores.goWith(opened.copies());
     return opened;
   }

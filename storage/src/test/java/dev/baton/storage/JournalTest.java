@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.baton.core.model.DiskSpace;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.journal.FileJournal;
 import dev.baton.storage.simulated.MemoryDisk;
@@ -21,6 +22,9 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
 class JournalTest {
+  private static final PartitionId PARTITION = new PartitionId(PartitionId.FIRST_USER_TOPIC, 0);
+  private static final long INTERVAL = 4L * TestSettings.TINY.journalFileBytes();
+
   private final List<JournalRecord> appended = new ArrayList<>();
   private final List<Long> positions = new ArrayList<>();
   private int acknowledged;
@@ -291,6 +295,42 @@ class JournalTest {
       appendDurably(node, 1);
     }
     assertThat(journal.position()).isBetween(4 * interval, 4 * interval + 400);
+  }
+
+  @Example
+  void aCheckpointWaitsForAStoreThatHasJustWrittenToFillAgain() throws IOException {
+    var node = started(1);
+    AtomicBoolean due = overdueAfterAFullWrite(node);
+    assertThat(due).isFalse();
+
+    int nearlyFull = (int) TestSettings.TINY.restingBytes() * 7 / 8;
+    node.store().add(PARTITION, Samples.batch(1, nearlyFull));
+    appendDurably(node, 1);
+
+    assertThat(due).isTrue();
+  }
+
+  @Example
+  void aCheckpointWaitsForTheStoreForHalfItsIntervalAtMost() throws IOException {
+    var node = started(1);
+    AtomicBoolean due = overdueAfterAFullWrite(node);
+
+    while (node.journal().position() < 2 * INTERVAL) {
+      appendDurably(node, 1);
+      assertThat(due.get()).isEqualTo(node.journal().position() > INTERVAL * 3 / 2);
+    }
+  }
+
+  private AtomicBoolean overdueAfterAFullWrite(SimulatedNode node) {
+    var due = new AtomicBoolean();
+    var journal = (FileJournal) node.journal();
+    journal.whenLongerThan(INTERVAL, () -> due.set(true));
+    journal.onDiskSpace(new DiskSpace(50L << 30, 100L << 30));
+    node.store().add(PARTITION, Samples.batch(0, (int) TestSettings.TINY.restingBytes() + 1));
+    while (journal.position() <= INTERVAL) {
+      appendDurably(node, 1);
+    }
+    return due;
   }
 
   /** What a replay gave counts as acknowledged from then on. */

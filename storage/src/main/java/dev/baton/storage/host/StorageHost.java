@@ -2,6 +2,7 @@ package dev.baton.storage.host;
 
 import dev.baton.core.port.Scale;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -15,6 +16,8 @@ import java.util.random.RandomGenerator;
  * @param journalWriter writes and syncs the journal
  * @param onJournalBusy told by that writer of a sync that many records shared. The host may then
  *     put off its next task a little, so that more share the next
+ * @param awaitLateJournal holds a background thread until the journal's present sync has ended, if
+ *     that has taken {@link #LATE_SYNC_MS} and the given condition holds
  * @param background writes and merges the store's files, and prepares the journal's
  * @param readers read the store's files
  * @param sleep holds a background thread for some milliseconds, or returns at once
@@ -25,6 +28,7 @@ public record StorageHost(
     Executor protocolLoop,
     Executor journalWriter,
     Runnable onJournalBusy,
+    Consumer<BooleanSupplier> awaitLateJournal,
     Executor background,
     Executor readers,
     Delay delay,
@@ -32,7 +36,10 @@ public record StorageHost(
     RandomGenerator random,
     Consumer<Throwable> fatal,
     Scale scale) {
-  /** A host whose journal writer never waits. */
+  /** Longer than a sync takes on a disk that has nothing else to do. */
+  public static final long LATE_SYNC_MS = 10;
+
+  /** A host whose threads never wait for each other. */
   public StorageHost(
       Executor protocolLoop,
       Executor journalWriter,
@@ -46,6 +53,7 @@ public record StorageHost(
         protocolLoop,
         journalWriter,
         () -> {},
+        _ -> {},
         background,
         readers,
         delay,

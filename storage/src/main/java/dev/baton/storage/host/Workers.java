@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Passes work between the host's threads. After the first failure, or a stop, nothing more is run,
@@ -44,6 +45,11 @@ public final class Workers {
 
   public void onJournalBusy() {
     host.onJournalBusy().run();
+  }
+
+  /** Long writes call this between their steps, so that a late journal has the whole disk. */
+  public void giveWayToJournal(BooleanSupplier mayWait) {
+    host.awaitLateJournal().accept(mayWait);
   }
 
   public Scale scale() {

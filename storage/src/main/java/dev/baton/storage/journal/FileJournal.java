@@ -12,6 +12,7 @@ import dev.baton.storage.disk.WrittenBytes.Kind;
 import dev.baton.storage.host.Backlog;
 import dev.baton.storage.host.JournalCopies;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.StoreState;
 import dev.baton.storage.host.Workers;
 import java.io.Closeable;
 import java.io.IOException;
@@ -22,8 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +45,7 @@ public final class FileJournal implements Journal, Closeable {
 
   private final JournalFolder folder;
   private final Workers workers;
-  private final Supplier<Backlog> storeBacklog;
-  private final LongSupplier bytesWorthAFlush;
+  private final StoreState store;
   private final long minLimitBytes;
   private final JournalChecks checks;
   private final CheckpointFile checkpointFile;
@@ -97,8 +95,7 @@ public final class FileJournal implements Journal, Closeable {
   private Runnable onCheckpointDue = () -> {};
 
   /**
-   * @param storeBacklog call {@link #resume} when it may have fallen
-   * @param bytesWorthAFlush checkpoints are at least so far apart, since each flushes the store
+   * @param store call {@link #resume} when its backlog may have fallen
    */
   public FileJournal(
       Disk folder,
@@ -106,16 +103,14 @@ public final class FileJournal implements Journal, Closeable {
       long diskId,
       StorageSettings settings,
       Workers workers,
-      Supplier<Backlog> storeBacklog,
-      LongSupplier bytesWorthAFlush) {
+      StoreState store) {
     this.folder = new JournalFolder(folder, diskId, settings.journalFileBytes());
     checkpointFile = new CheckpointFile(storeFolder, this.folder, diskId);
     this.workers = workers;
     largeEntries = new LargeEntries(this.folder, this::whenDurable);
     largeBytes = settings.references().batchBytes();
     lingering.watchCopies(largeBytes, onLargeCopy);
-    this.storeBacklog = storeBacklog;
-    this.bytesWorthAFlush = bytesWorthAFlush;
+    this.store = store;
     checks =
         new JournalChecks(this.folder, workers, () -> durablePosition, this::leaveFilesThrough);
     minLimitBytes = (long) MIN_FILES_IN_LIMIT * settings.journalFileBytes();
@@ -183,7 +178,7 @@ public final class FileJournal implements Journal, Closeable {
 
   @Override
   public double backlog() {
-    return Math.max(ownBacklog().share(), storeBacklog.get().share());
+    return Math.max(ownBacklog().share(), store.backlog().share());
   }
 
   private void await(Runnable action, boolean mayBeHeld) {
@@ -239,7 +234,7 @@ public final class FileJournal implements Journal, Closeable {
 
   @Override
   public boolean isOverrun() {
-    return ownBacklog().isOverrun() || storeBacklog.get().isOverrun();
+    return ownBacklog().isOverrun() || store.backlog().isOverrun();
   }
 
   @Override
@@ -279,8 +274,22 @@ public final class FileJournal implements Journal, Closeable {
   }
 
   private long checkpointBytes() {
-    storeCheckpointBytes = Math.max(storeCheckpointBytes, bytesWorthAFlush.getAsLong());
+    storeCheckpointBytes = Math.max(storeCheckpointBytes, store.bytesWorthAFlush());
     return Math.max(askedCheckpointBytes, storeCheckpointBytes);
+  }
+
+  /**
+   * A checkpoint flushes the store. Just after one of the store's own writes, that would give each
+   * partition so little that it is written twice. So where the disk has room, the checkpoint waits
+   * to take the place of the next write. It waits as long again while the store keeps the journal's
+   * files: the flush is then short, and the checkpoint is long with uncommitted batches.
+   */
+  private boolean isCheckpointDue() {
+    long intervalBytes = checkpointBytes();
+    long slackBytes = Math.min(intervalBytes / 2, extraBytes / 4);
+    long overdueBytes =
+        position - startPosition - intervalBytes - (folder.lastWasKept() ? slackBytes : 0);
+    return overdueBytes > 0 && (overdueBytes > slackBytes || !store.isRefilling());
   }
 
   private Backlog ownBacklog() {
@@ -295,7 +304,7 @@ public final class FileJournal implements Journal, Closeable {
   }
 
   private boolean isHoldingBack() {
-    return ownBacklog().isOverLimit() || storeBacklog.get().isOverLimit();
+    return ownBacklog().isOverLimit() || store.backlog().isOverLimit();
   }
 
   private void discarded(long newStart, Runnable done) {
@@ -360,7 +369,7 @@ public final class FileJournal implements Journal, Closeable {
 
   /** Leaves actions that are added meanwhile to a later turn, so that none can starve the loop. */
   private void runWaiters() {
-    if (position - startPosition > checkpointBytes()) {
+    if (isCheckpointDue()) {
       onCheckpointDue.run();
     }
     int left = waiters.size();

@@ -59,7 +59,7 @@ final class JournalFolder {
   private final Queue<String> recycled = new ArrayDeque<>();
 
   /** If the store keeps the files, each is written only once, and zeros would double that. */
-  private boolean lastWasKept;
+  private volatile boolean lastWasKept;
 
   private Manifest manifest = new Manifest(0, -1, 0, 0);
 
@@ -107,6 +107,10 @@ final class JournalFolder {
   /** A frame is larger only if it has just one record. So files keep close to their size. */
   int maxFrameBytes() {
     return fullFileBytes / 8;
+  }
+
+  boolean lastWasKept() {
+    return lastWasKept;
   }
 
   int fullFileBytes() {

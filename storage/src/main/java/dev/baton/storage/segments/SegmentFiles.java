@@ -86,7 +86,9 @@ public final class SegmentFiles extends Segments {
     Map<PartitionId, List<Unwritten>> direct = byPartition(batches);
     List<List<Unwritten>> quiet;
     synchronized (this) {
-      quiet = direct.values().stream().filter(this::suitsATail).toList();
+      long quietBytes =
+          tails.quietBytes(direct.values().stream().mapToLong(SegmentFiles::bytesOf).toArray());
+      quiet = direct.values().stream().filter(it -> suitsATail(it, quietBytes)).toList();
       tails.overdue().forEach(partition -> direct.putIfAbsent(partition, List.of()));
     }
     if (quiet.size() >= settings.tails().minPartitions()) {
@@ -218,9 +220,15 @@ public final class SegmentFiles extends Segments {
     return extents.of(run).stream().anyMatch(it -> it.from() <= from && to <= it.to());
   }
 
-  private boolean suitsATail(List<Unwritten> batches) {
-    long bytes = batches.stream().mapToLong(Unwritten::bytes).sum();
-    return tails.takes(batches.getFirst().partition(), bytes) && isNewToSegments(batches);
+  private boolean suitsATail(List<Unwritten> batches, long quietBytes) {
+    long bytes = bytesOf(batches);
+    return bytes < quietBytes
+        && tails.takes(batches.getFirst().partition(), bytes)
+        && isNewToSegments(batches);
+  }
+
+  private static long bytesOf(List<Unwritten> batches) {
+    return batches.stream().mapToLong(Unwritten::bytes).sum();
   }
 
   private boolean isNewToSegments(List<Unwritten> batches) {

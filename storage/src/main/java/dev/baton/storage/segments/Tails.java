@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * Keeps track of the records that wait in shared files, and says when they move to segments.
@@ -64,12 +65,22 @@ final class Tails {
     bytesWritten += bytes;
   }
 
+  /**
+   * Below what size one write's partitions are quiet. A large write can afford appends for smaller
+   * ones too, down to the size at which an append's partial pages cost as much as a second copy.
+   */
+  long quietBytes(long[] bytesOfEach) {
+    long[] rising = LongStream.of(bytesOfEach).sorted().toArray();
+    long appends = LongStream.of(rising).sum() / (2L * limits.quietBytes());
+    long largestLeft = appends >= rising.length ? 0 : rising[(int) (rising.length - 1 - appends)];
+    return Math.clamp(largestLeft + 1, limits.quietBytes() / 4, limits.quietBytes());
+  }
+
   /** Whether so many more bytes of a partition had better wait in a tail file. */
   boolean takes(PartitionId partition, long bytes) {
     Tail tail = byPartition.get(partition);
     long waiting = tail == null ? 0 : tail.runs().stream().mapToLong(Run::bytes).sum();
-    return bytes < limits.quietBytes()
-        && waiting + bytes < 4L * limits.quietBytes()
+    return waiting + bytes < 4L * limits.quietBytes()
         && (tail == null || !isOverdue(partition, tail));
   }
 

@@ -14,6 +14,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.storage.host.Backlog;
 import dev.baton.storage.host.JournalCopies;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.StoreState;
 import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.BlockPart;
 import dev.baton.storage.run.DamagedRecordsException;
@@ -38,7 +39,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The record store, over either format. It lives on the protocol loop, and does no I/O there. */
-public final class BufferedStore implements RecordStore {
+public final class BufferedStore implements RecordStore, StoreState {
   private static final Logger LOG = LoggerFactory.getLogger(BufferedStore.class);
 
   private interface FileQuery<T> {
@@ -115,11 +116,17 @@ public final class BufferedStore implements RecordStore {
     return writeBehind.isFreeing();
   }
 
+  @Override
+  public boolean isRefilling() {
+    return writeBehind.isRefilling();
+  }
+
+  @Override
   public Backlog backlog() {
     return writeBehind.backlog();
   }
 
-  /** How much should be written between flushes of everything, for those to cost little. */
+  @Override
   public long bytesWorthAFlush() {
     return files.bytesWorthAFlush(partitions.size());
   }

@@ -37,6 +37,9 @@ final class WriteBehind {
    */
   private static final int ROOM_STEPS = 32;
 
+  /** A write gives way to a late journal after each such share of the budget: about a megabyte. */
+  private static final int WAY_STEPS = 256;
+
   private record Removal(PartitionId partition, long from, long to) {}
 
   private record Pass(List<Removal> removals, List<Cut> cuts, List<Unwritten> batches) {
@@ -60,8 +63,9 @@ final class WriteBehind {
   private final TidyPace tidyPace;
   private final Consumer<DamagedRecordsException> onDamage;
 
-  /** The only field that the writing threads use. The rest belong to the protocol loop. */
+  // The only fields that the writing threads use. The rest belong to the protocol loop.
   private final AtomicLong passesEnded = new AtomicLong();
+  private volatile boolean hasBacklog;
 
   private long bytesLeftInPass;
   private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
@@ -80,6 +84,9 @@ final class WriteBehind {
 
   /** Whether the last pass took over half of the time in which the buffer fills. */
   private boolean isBehind;
+
+  /** The last write of everything was set off by its size, and not by a flush. */
+  private boolean wroteWhenFull;
 
   private boolean tidying;
   private boolean changedSinceTidy = true;
@@ -127,6 +134,10 @@ final class WriteBehind {
 
   void onWritten(Runnable listener) {
     onWritten = listener;
+  }
+
+  boolean isRefilling() {
+    return wroteWhenFull && buffer.openBytes() < restingBytes * 3 / 4;
   }
 
   Backlog backlog() {
@@ -212,6 +223,7 @@ final class WriteBehind {
   }
 
   private void madeRoom() {
+    hasBacklog = backlog().share() > 0;
     onRoom.run();
     shareRoom();
   }
@@ -296,6 +308,7 @@ final class WriteBehind {
   }
 
   private List<Unwritten> takeAll() {
+    wroteWhenFull = isWriteDue();
     bytesLeftInPass = buffer.openBytes();
     return buffer.startWritingAll();
   }
@@ -372,13 +385,22 @@ final class WriteBehind {
     tidyIfDue();
   }
 
-  /** Gives room back, on a writing thread. */
+  /**
+   * Gives room back, on a writing thread. With an equal share of a nearly full disk the journal
+   * would fall behind during each write, so the store takes only what that leaves, while it can.
+   */
   private final class Progress implements IntConsumer {
     private final long inPass = passesEnded.get();
     private long bytesInStep;
+    private long bytesSinceGivingWay;
 
     @Override
     public void accept(int bytes) {
+      bytesSinceGivingWay += bytes;
+      if (bytesSinceGivingWay > budgetBytes / WAY_STEPS) {
+        bytesSinceGivingWay = 0;
+        workers.giveWayToJournal(() -> !hasBacklog);
+      }
       bytesInStep += bytes;
       if (bytesInStep > budgetBytes / ROOM_STEPS) {
         long written = bytesInStep;

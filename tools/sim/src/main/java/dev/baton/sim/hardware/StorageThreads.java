@@ -5,8 +5,11 @@ import dev.baton.sim.world.Timeline;
 import dev.baton.storage.host.StorageHost;
 import dev.baton.storage.host.StorageSettings;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,8 @@ final class StorageThreads {
   private long frameBytesLeft;
   private long countedBytes;
   private boolean journalIsBusy;
+  private long syncStartMicros = Long.MAX_VALUE;
+  private final List<Runnable> awaitingSync = new ArrayList<>();
 
   StorageThreads(Timeline timeline, NodeProcess process, Drive drive, Intake intake) {
     this.timeline = timeline;
@@ -63,6 +68,7 @@ final class StorageThreads {
         inTurn(untimed.protocolLoop()),
         inTurn(journal),
         () -> journalIsBusy = true,
+        mayWait -> addStep(next -> awaitLateJournal(mayWait, next)),
         inTurn(background),
         inTurn(readers),
         untimed.delay(),
@@ -70,6 +76,15 @@ final class StorageThreads {
         untimed.random(),
         untimed.fatal(),
         process.scale());
+  }
+
+  private void awaitLateJournal(BooleanSupplier mayWait, Runnable next) {
+    if (timeline.nowMicros() - syncStartMicros > StorageHost.LATE_SYNC_MS * 1_000
+        && mayWait.getAsBoolean()) {
+      awaitingSync.add(next);
+    } else {
+      timeline.afterMicros(0, next);
+    }
   }
 
   private Executor inTurn(Executor executor) {
@@ -146,6 +161,7 @@ final class StorageThreads {
       addWrites(own);
       steps = null;
       if (inJournal) {
+        syncStartMicros = timeline.nowMicros();
         own.add(endOfSync(timeline.nowMicros(), journalIsBusy));
         journalIsBusy = false;
       }
@@ -154,6 +170,9 @@ final class StorageThreads {
 
     private Step endOfSync(long startMicros, boolean rests) {
       return next -> {
+        syncStartMicros = Long.MAX_VALUE;
+        awaitingSync.forEach(it -> timeline.afterMicros(0, it));
+        awaitingSync.clear();
         long restMicros = startMicros + BUSY_SYNC_PERIOD_MICROS - timeline.nowMicros();
         timeline.afterMicros(rests ? Math.max(0, restMicros) : 0, next);
       };
