@@ -214,7 +214,13 @@ final class RunningNode implements AutoCloseable {
     try {
       storage =
           NodeStorage.open(
-              config.dataDir(), config.nodeId(), config.cluster(), format, loop, loop::fail);
+              config.dataDir(),
+              config.journalDir().orElse(null),
+              config.nodeId(),
+              config.cluster(),
+              format,
+              loop,
+              loop::fail);
       storage.onJournalSync(meters::journalSynced);
       meters.setWritten(storage.written());
       core =

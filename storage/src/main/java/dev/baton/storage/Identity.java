@@ -12,8 +12,11 @@ import java.util.Optional;
 /**
  * Whose data a folder holds. Saving it is the one step that makes a disk, or gives it a new id,
  * since the id names the journal's folder.
+ *
+ * @param hasJournalApart it is then of version 2, as an earlier build would take the journal for
+ *     lost
  */
-record Identity(long diskId, int nodeId, String cluster, String format) {
+record Identity(long diskId, int nodeId, String cluster, String format, boolean hasJournalApart) {
   private static final String FILE = "identity";
 
   /** Gives nothing for a blank disk. */
@@ -30,7 +33,12 @@ record Identity(long diskId, int nodeId, String cluster, String format) {
     try {
       ByteBuffer fields = FileKind.IDENTITY.load(disk, FILE);
       return Optional.of(
-          new Identity(fields.getLong(), fields.getInt(), getText(fields), getText(fields)));
+          new Identity(
+              fields.getLong(),
+              fields.getInt(),
+              getText(fields),
+              getText(fields),
+              fields.hasRemaining()));
     } catch (DamagedFileException damage) {
       throw new IOException(disk + " has a damaged identity file: " + startBlankHint(), damage);
     }
@@ -49,11 +57,14 @@ record Identity(long diskId, int nodeId, String cluster, String format) {
     byte[] formatBytes = format.getBytes(UTF_8);
     var fields =
         ByteBuffer.allocate(
-            Long.BYTES + 3 * Integer.BYTES + clusterBytes.length + formatBytes.length);
+            Long.BYTES + 3 * Integer.BYTES + clusterBytes.length + formatBytes.length + 1);
     fields.putLong(diskId).putInt(nodeId);
     fields.putInt(clusterBytes.length).put(clusterBytes);
     fields.putInt(formatBytes.length).put(formatBytes);
-    return FileKind.IDENTITY.header(fields.flip());
+    if (hasJournalApart) {
+      fields.put((byte) 1);
+    }
+    return FileKind.IDENTITY.header(hasJournalApart ? 2 : 1, fields.flip());
   }
 
   void requireSameOwner(Identity wanted, Disk disk) throws IOException {
@@ -70,7 +81,11 @@ record Identity(long diskId, int nodeId, String cluster, String format) {
   }
 
   Identity withDiskId(long newDiskId) {
-    return new Identity(newDiskId, nodeId, cluster, format);
+    return new Identity(newDiskId, nodeId, cluster, format, hasJournalApart);
+  }
+
+  Identity withJournalApart(boolean isApart) {
+    return new Identity(diskId, nodeId, cluster, format, isApart);
   }
 
   String journalFolder() {

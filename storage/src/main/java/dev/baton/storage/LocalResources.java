@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,7 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
-/** What storage holds in a real process: the lock on its folder, and its threads. */
+/** What storage holds in a real process: the locks on its folders, and its threads. */
 final class LocalResources implements Closeable {
   private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
@@ -36,7 +37,7 @@ final class LocalResources implements Closeable {
    */
   private static final long BUSY_SYNC_PERIOD_NANOS = MILLISECONDS.toNanos(2);
 
-  private final FileChannel lock;
+  private final List<FileChannel> locks = new ArrayList<>();
   private final ExecutorService journalWriter = pool("journal", 1);
 
   /**
@@ -57,17 +58,22 @@ final class LocalResources implements Closeable {
   /** Belongs to the journal's writer. */
   private boolean journalIsBusy;
 
-  private LocalResources(FileChannel lock) {
-    this.lock = lock;
-  }
+  private LocalResources() {}
 
-  static LocalResources acquire(Path dataDir) throws IOException {
-    var lock = FileChannel.open(dataDir.resolve("lock"), CREATE, WRITE);
-    if (!tryLock(lock)) {
-      lock.close();
-      throw new IOException(dataDir + " is in use by another running node");
+  static LocalResources acquire(List<Path> folders) throws IOException {
+    var resources = new LocalResources();
+    try {
+      for (Path folder : folders) {
+        resources.locks.add(FileChannel.open(folder.resolve("lock"), CREATE, WRITE));
+        if (!tryLock(resources.locks.getLast())) {
+          throw new IOException(folder + " is in use by another running node");
+        }
+      }
+      return resources;
+    } catch (IOException refused) {
+      resources.close();
+      throw refused;
     }
-    return new LocalResources(lock);
   }
 
   StorageHost host(Executor protocolLoop, Consumer<Throwable> fatal) {
@@ -107,7 +113,9 @@ final class LocalResources implements Closeable {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted, so the folder stays locked", interrupted);
     }
-    lock.close();
+    for (FileChannel lock : locks) {
+      lock.close();
+    }
   }
 
   /** Each of the writer's tasks is one write and its sync. */

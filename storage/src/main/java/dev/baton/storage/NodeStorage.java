@@ -16,13 +16,16 @@ import dev.baton.storage.journal.FileJournal;
 import dev.baton.storage.store.BufferedStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,11 +33,16 @@ import org.slf4j.LoggerFactory;
 public final class NodeStorage implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
 
+  private final Folders folders;
   private final Disk disk;
   private final StorageSettings settings;
   private final RandomGenerator random;
   private final Workers workers;
   private final StoreFormat format;
+
+  /** Then either disk may have been replaced by an older copy of itself. */
+  private final boolean wasApart;
+
   private Stores stores;
   private Identity identity;
   private FileJournal journal;
@@ -42,21 +50,28 @@ public final class NodeStorage implements AutoCloseable {
   /** It is a backup, and still has the original's id. */
   private boolean restored;
 
+  private boolean journalDiskIsLow;
   private Closeable resources = () -> {};
 
   private NodeStorage(
-      Disk disk, Identity identity, StoreFormat format, StorageSettings settings, StorageHost host)
+      Folders folders,
+      Identity found,
+      StoreFormat format,
+      StorageSettings settings,
+      StorageHost host)
       throws IOException {
-    this.disk = disk;
-    this.identity = identity;
+    this.folders = folders;
+    disk = folders.data();
+    identity = folders.findJournal(found);
+    wasApart = found.hasJournalApart();
     this.settings = settings;
     random = host.random();
     workers = new Workers(host);
     this.format = format;
-    boolean isBackup = Origin.isRestored(disk);
+    boolean isBackup = folders.isEitherRestored();
     restored = isBackup && !takeNewId();
     if (!restored) {
-      Origin.settle(disk);
+      folders.settleOrigins();
     }
     stores = openStores();
     if (isBackup) {
@@ -69,27 +84,32 @@ public final class NodeStorage implements AutoCloseable {
    * Locks and opens a real folder, with threads of its own. An empty or missing folder becomes a
    * blank disk.
    *
+   * @param journalDir an existing folder for the journal, or null to keep it in the data folder
    * @param fatal told once, on any thread, that storage has failed and the node must stop
    * @throws IOException if the folder is in use, or is of another node, cluster or format
    */
   public static NodeStorage open(
       Path dataDir,
+      @Nullable Path journalDir,
       int nodeId,
       String cluster,
       StoreFormat format,
       Executor protocolLoop,
       Consumer<Throwable> fatal)
       throws IOException {
+    Folders folders = localFolders(dataDir, journalDir);
     var settings =
         StorageSettings.fitting(
-            LocalDisk.at(dataDir).space(),
+            folders.data().space(),
+            folders.journalReserveBytes(),
             Runtime.getRuntime().maxMemory(),
             Runtime.getRuntime().availableProcessors());
-    return open(dataDir, nodeId, cluster, format, settings, protocolLoop, fatal);
+    return open(dataDir, journalDir, nodeId, cluster, format, settings, protocolLoop, fatal);
   }
 
   static NodeStorage open(
       Path dataDir,
+      @Nullable Path journalDir,
       int nodeId,
       String cluster,
       StoreFormat format,
@@ -97,11 +117,13 @@ public final class NodeStorage implements AutoCloseable {
       Executor protocolLoop,
       Consumer<Throwable> fatal)
       throws IOException {
-    Disk disk = LocalDisk.at(dataDir);
-    var resources = LocalResources.acquire(dataDir);
+    Folders folders = localFolders(dataDir, journalDir);
+    var resources =
+        LocalResources.acquire(
+            journalDir == null ? List.of(dataDir) : List.of(dataDir, journalDir));
     try {
       StorageHost host = resources.host(protocolLoop, fatal);
-      NodeStorage storage = open(disk, nodeId, cluster, format, settings, host);
+      NodeStorage storage = open(folders, nodeId, cluster, format, settings, host);
       storage.resources = resources;
       return storage;
     } catch (IOException | RuntimeException refused) {
@@ -110,22 +132,25 @@ public final class NodeStorage implements AutoCloseable {
     }
   }
 
-  /** Opens any disk, on the host's threads. It takes no lock. */
+  /** Opens any disks, on the host's threads. It takes no lock. */
   public static NodeStorage open(
-      Disk disk,
+      Folders folders,
       int nodeId,
       String cluster,
       StoreFormat format,
       StorageSettings settings,
       StorageHost host)
       throws IOException {
-    disk.syncNames(); // A killed process may have left its last rename unsynced.
+    for (Disk each : folders.all()) {
+      each.syncNames(); // A killed process may have left its last rename unsynced.
+    }
+    Disk disk = folders.data();
     Optional<Identity> found = Identity.load(disk);
-    var wanted = new Identity(0, nodeId, cluster, format.label());
+    var wanted = new Identity(0, nodeId, cluster, format.label(), folders.areApart());
     Identity identity =
-        found.isPresent() ? found.get() : startBlank(disk, wanted, settings, host.random());
+        found.isPresent() ? found.get() : startBlank(folders, wanted, settings, host.random());
     identity.requireSameOwner(wanted, disk);
-    return new NodeStorage(disk, identity, format, settings, host);
+    return new NodeStorage(folders, identity, format, settings, host);
   }
 
   /**
@@ -155,7 +180,8 @@ public final class NodeStorage implements AutoCloseable {
           record -> {
             consumer.accept(record);
             stores.current().spillIfFull();
-          });
+          },
+          wasApart && !restored);
       if (restored) {
         throw new DamagedFileException("it could not be copied");
       }
@@ -164,7 +190,7 @@ public final class NodeStorage implements AutoCloseable {
       if (tookAll.getAsBoolean()) {
         throw new DamagedJournalException(
             "%s in %s is damaged: %s"
-                .formatted(identity.journalFolder(), disk, damage.getMessage()),
+                .formatted(identity.journalFolder(), folders.journal(), damage.getMessage()),
             damage);
       }
     }
@@ -183,14 +209,17 @@ public final class NodeStorage implements AutoCloseable {
     String setAside = identity.journalFolder();
     journal.close();
     stores.current().spillDurably();
-    identity = startBlank(disk, identity, settings, random);
+    identity = startBlank(folders, identity, settings, random);
     if (restored) {
-      Origin.settle(disk);
+      folders.settleOrigins();
       restored = false;
     }
     stores = openStores();
     journal = openJournal();
-    LOG.warn("Starting as a blank disk. {} in {} is unused now and may be deleted", setAside, disk);
+    LOG.warn(
+        "Starting as a blank disk. {} in {} is unused now and may be deleted",
+        setAside,
+        folders.journal());
   }
 
   /**
@@ -203,14 +232,19 @@ public final class NodeStorage implements AutoCloseable {
             disk,
             workers,
             store::unwrittenBytes,
-            listener.andThen(this::tidyIfLow).andThen(journal::onDiskSpace));
+            listener
+                .andThen(this::tidyIfLow)
+                .andThen(folders.areApart() ? _ -> {} : journal::onDiskSpace));
     store.onWritten(watch::measure);
     watch.start();
+    if (folders.areApart()) {
+      new SpaceWatch(folders.journal(), workers, () -> 0, this::onJournalSpace).start();
+    }
   }
 
   /** The most journal that this disk has room for between checkpoints. */
   public long maxCheckpointBytes() throws IOException {
-    return disk.space().reserveBytes() / 8;
+    return folders.journalReserveBytes() / 8;
   }
 
   /** In a real folder, gives how long each of the journal's syncs took, on the writer's thread. */
@@ -255,7 +289,7 @@ public final class NodeStorage implements AutoCloseable {
   private boolean takeNewId() throws IOException {
     LOG.warn("{} has been restored from a backup, so it counts as another disk", disk);
     try {
-      identity = Restore.giveNewId(disk, identity, random.nextLong(1, Long.MAX_VALUE), settings);
+      identity = Restore.giveNewId(folders, identity, random.nextLong(1, Long.MAX_VALUE), settings);
       return true;
     } catch (DamagedFileException _) {
       return false;
@@ -268,26 +302,56 @@ public final class NodeStorage implements AutoCloseable {
     }
   }
 
+  private void onJournalSpace(DiskSpace space) {
+    journal.onDiskSpace(space);
+    if (space.isLow() && !journalDiskIsLow) {
+      LOG.warn(
+          "The disk of journal.dir {} has only {} MB free. The node halts if it fills up",
+          folders.journal(),
+          space.freeBytes() / 1_000_000);
+    }
+    journalDiskIsLow = space.isLow(journalDiskIsLow);
+  }
+
+  /** The journal's is never created, as its disk may not be mounted. */
+  private static Folders localFolders(Path dataDir, @Nullable Path journalDir) throws IOException {
+    Disk data = LocalDisk.at(dataDir);
+    if (journalDir == null) {
+      return Folders.inOne(data);
+    }
+    if (!Files.isDirectory(journalDir)) {
+      throw new IOException(
+          "journal.dir " + journalDir + " is no folder: mount its disk, or create it");
+    }
+    if (Files.isSameFile(dataDir, journalDir)) {
+      throw new IOException("journal.dir is the same folder: leave that setting out");
+    }
+    return new Folders(data, LocalDisk.at(journalDir, data.written()));
+  }
+
   private Stores openStores() throws IOException {
     return new Stores(disk, identity.diskId(), format, settings, workers);
   }
 
   private FileJournal openJournal() throws IOException {
-    Disk folder = disk.folder(identity.journalFolder());
+    Disk folder = folders.journal().folder(identity.journalFolder());
     BufferedStore store = stores.current();
     var opened =
         new FileJournal(
             folder, disk.folder(format.label()), identity.diskId(), settings, workers, store);
-    stores.goWith(opened.copies());
+    if (!folders.areApart()) {
+      stores.goWith(opened.copies());
+    }
     return opened;
   }
 
   private static Identity startBlank(
-      Disk disk, Identity owner, StorageSettings settings, RandomGenerator random)
+      Folders folders, Identity owner, StorageSettings settings, RandomGenerator random)
       throws IOException {
     Identity identity = owner.withDiskId(random.nextLong(1, Long.MAX_VALUE));
-    FileJournal.create(disk.folder(identity.journalFolder()), identity.diskId(), settings);
-    identity.save(disk);
+    FileJournal.create(
+        folders.journal().folder(identity.journalFolder()), identity.diskId(), settings);
+    identity.save(folders.data());
     return identity;
   }
 }

@@ -18,22 +18,24 @@ final class Restore {
   private Restore() {}
 
   /** If it is cut short, the folder is whole under one of the two ids. */
-  static Identity giveNewId(Disk disk, Identity found, long diskId, StorageSettings settings)
+  static Identity giveNewId(Folders folders, Identity found, long diskId, StorageSettings settings)
       throws IOException {
+    Disk disk = folders.data();
+    Disk journals = folders.journal();
     Identity old = undoBlankStart(disk, found);
     Identity next = old.withDiskId(diskId);
     Disk store = disk.folder(old.format());
     SegmentFiles.restore(store, settings);
-    deleteFolder(disk, DRAFT);
+    deleteFolder(journals, DRAFT);
     JournalCopy.write(
-        disk.folder(old.journalFolder()),
+        journals.folder(old.journalFolder()),
         store,
         old.diskId(),
-        disk.folder(DRAFT),
+        journals.folder(DRAFT),
         diskId,
         settings);
-    disk.rename(DRAFT, next.journalFolder());
-    disk.syncNames();
+    journals.rename(DRAFT, next.journalFolder());
+    journals.syncNames();
     // A store with no owner goes with either id.
     Optional<StoreOwner> owner = StoreOwner.load(store).filter(it -> it.diskId() == old.diskId());
     if (owner.isPresent()) {
@@ -44,7 +46,7 @@ final class Restore {
     if (owner.isPresent()) {
       new StoreOwner(diskId, owner.get().realmId()).save(store);
     }
-    deleteFolder(disk, old.journalFolder());
+    deleteFolder(journals, old.journalFolder());
     return next;
   }
 

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.JournalRecord;
+import dev.baton.storage.disk.WrittenBytes.Kind;
+import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.journal.FileJournal;
 import dev.baton.storage.simulated.MemoryDisk;
 import dev.baton.storage.simulated.TestSettings;
@@ -319,6 +321,28 @@ class JournalTest {
       appendDurably(node, 1);
       assertThat(due.get()).isEqualTo(node.journal().position() > INTERVAL * 3 / 2);
     }
+  }
+
+  @Example
+  void newFilesAreFilledWithZerosOnlyBeforeSmallFrames() throws IOException {
+    int fileBytes = 1 << 20;
+    var settings = StorageSettings.fitting(new DiskSpace(0, 5L * 32 * fileBytes), 1 << 30);
+    var node = new SimulatedNode(1, StoreFormat.SEGMENTS, settings);
+    node.start();
+    while (node.journal().position() < 4L * fileBytes) {
+      appendOfSize(node, fileBytes / 100);
+    }
+    assertThat(node.storage.written().of(Kind.ZEROS)).isLessThan(fileBytes / 16);
+
+    while (node.journal().position() < 6L * fileBytes) {
+      appendOfSize(node, fileBytes / 2_000);
+    }
+    assertThat(node.storage.written().of(Kind.ZEROS)).isGreaterThan(fileBytes);
+  }
+
+  private static void appendOfSize(SimulatedNode node, int bytes) {
+    node.journal().append(Samples.record(1, bytes));
+    node.settle();
   }
 
   private AtomicBoolean overdueAfterAFullWrite(SimulatedNode node) {

@@ -21,7 +21,8 @@ final class LocalNode implements AutoCloseable {
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
   LocalNode(Path dataDir, StoreFormat format, Consumer<JournalRecord> replayed) throws Exception {
-    storage = NodeStorage.open(dataDir, 1, "old", format, loop, failure::completeExceptionally);
+    storage =
+        NodeStorage.open(dataDir, null, 1, "old", format, loop, failure::completeExceptionally);
     loop.submit(() -> replay(replayed)).get();
   }
 
@@ -29,7 +30,8 @@ final class LocalNode implements AutoCloseable {
       Path dataDir, StoreFormat format, StorageSettings settings, Consumer<JournalRecord> replayed)
       throws Exception {
     storage =
-        NodeStorage.open(dataDir, 1, "old", format, settings, loop, failure::completeExceptionally);
+        NodeStorage.open(
+            dataDir, null, 1, "old", format, settings, loop, failure::completeExceptionally);
     loop.submit(() -> replay(replayed)).get();
   }
 

@@ -171,10 +171,10 @@ class RealFilesTest {
   @Test
   void aLaterVersionIsRefused() throws IOException {
     diskId(dir);
-    var identity = ByteBuffer.wrap(Files.readAllBytes(dir.resolve("identity"))).putInt(4, 2);
+    var identity = ByteBuffer.wrap(Files.readAllBytes(dir.resolve("identity"))).putInt(4, 3);
     Checksums.seal(identity.position(12), 0);
     Files.write(dir.resolve("identity"), identity.array());
-    assertThatIOException().isThrownBy(() -> diskId(dir)).withMessageContaining("format version 2");
+    assertThatIOException().isThrownBy(() -> diskId(dir)).withMessageContaining("format version 3");
   }
 
   @Test
@@ -201,7 +201,7 @@ class RealFilesTest {
 
   private static NodeStorage open(Path dataDir, int nodeId, String cluster, StoreFormat format)
       throws IOException {
-    return NodeStorage.open(dataDir, nodeId, cluster, format, _ -> {}, _ -> {});
+    return NodeStorage.open(dataDir, null, nodeId, cluster, format, _ -> {}, _ -> {});
   }
 
   private static List<Batch> readAll(LocalNode node, int index) {

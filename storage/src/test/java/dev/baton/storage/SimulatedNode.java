@@ -15,7 +15,8 @@ import java.util.SplittableRandom;
 /** Storage on a memory disk, whose tasks run one at a time in a seeded order. */
 final class SimulatedNode {
   final SplittableRandom random;
-  final MemoryDisk disk;
+  MemoryDisk disk;
+  MemoryDisk journalDisk;
   final List<Throwable> failures = new ArrayList<>();
 
   /** While true, the store's writes make no progress. */
@@ -37,6 +38,7 @@ final class SimulatedNode {
     this.settings = settings;
     random = new SplittableRandom(seed);
     disk = new MemoryDisk(seed);
+    journalDisk = disk;
   }
 
   /** Kills the process, if there is one, and opens the disk. */
@@ -44,7 +46,7 @@ final class SimulatedNode {
     tasks.clear();
     backgroundTasks.clear();
     failures.clear();
-    storage = NodeStorage.open(disk, 1, "old", format, settings, host());
+    storage = NodeStorage.open(new Folders(disk, journalDisk), 1, "old", format, settings, host());
   }
 
   List<JournalRecord> start() throws IOException {

@@ -7,6 +7,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.WrittenBytes.Kind;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.StorageSettings.TailLimits;
 import dev.baton.storage.simulated.MemoryDisk;
@@ -59,6 +60,22 @@ class TailFilesTest {
     // Without tail files, each flush would write to each partition's segment.
     assertThat(node.disk.syncedFiles()).isLessThan(flushes * PARTITIONS / 5);
     cutThePowerAndCheck();
+  }
+
+  @Test
+  void aWriteThatCanAffordItsAppendsWritesNothingTwice() throws IOException {
+    node.storage.folder().enterFeatureLevel(FeatureLevel.PROOFS);
+    // Eighty that a small write would call quiet, and enough more to pay for their appends.
+    for (int i = 0; i <= 80; i++) {
+      node.store()
+          .add(
+              new PartitionId(PartitionId.FIRST_USER_TOPIC, i),
+              Samples.batch(0, i < 80 ? BLOCK_BYTES / 4 : 100 * BLOCK_BYTES));
+    }
+    node.settle();
+
+    assertThat(node.storage.written().of(Kind.STORE)).isGreaterThan(120L * BLOCK_BYTES);
+    assertThat(bytesOfTailFiles()).isZero();
   }
 
   @Test

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * The version has a checksum of its own, so that a later format is told from damage.
  */
 public enum FileKind {
-  IDENTITY("BTID", 1),
+  IDENTITY("BTID", 2),
   JOURNAL_MANIFEST("BTJM", 1),
   JOURNAL("BTJL", 1),
   JOURNAL_END("BTJE", 1),
@@ -65,7 +65,7 @@ public enum FileKind {
     return header(version, fields);
   }
 
-  private ByteBuffer header(int fileVersion, ByteBuffer fields) {
+  public ByteBuffer header(int fileVersion, ByteBuffer fields) {
     var prefix = ByteBuffer.allocate(PREFIX_BYTES);
     prefix.putInt(magic).putInt(fileVersion).putInt(fields.remaining());
     var header = ByteBuffer.allocate(headerBytes(0) + fields.remaining());

@@ -130,15 +130,19 @@ public record StorageSettings(
    * each write gives a partition more.
    */
   public static StorageSettings fitting(DiskSpace disk, long heapBytes) {
-    return fitting(disk, heapBytes, Integer.MAX_VALUE);
+    return fitting(disk, disk.reserveBytes(), heapBytes, Integer.MAX_VALUE);
   }
 
-  /** The same on so many cores, of which the writers of packs leave one to the protocol loop. */
-  public static StorageSettings fitting(DiskSpace disk, long heapBytes, int cores) {
+  /**
+   * The same with the journal's own reserve, and on so many cores, of which the writers of packs
+   * leave one to the protocol loop.
+   */
+  public static StorageSettings fitting(
+      DiskSpace disk, long journalReserve, long heapBytes, int cores) {
     long reserve = disk.reserveBytes();
     long unwrittenBytes = Math.clamp(Math.min(reserve / 8, heapBytes / 8), 1 << 20, 256 << 20);
     return new StorageSettings(
-        Math.clamp(reserve / 32, 64 << 10, 32 << 20),
+        Math.clamp(journalReserve / 32, 64 << 10, 32 << 20),
         unwrittenBytes,
         Math.clamp(heapBytes / 64, 2 << 20, 64 << 20),
         64 << 10,

@@ -46,6 +46,18 @@ public final class CheckpointFile {
         .filter(it -> it.diskId() == diskId);
   }
 
+  /** It is replaced once the journal has its records, and before that lets go of earlier ones. */
+  void requireBetween(long startPosition, long endPosition) throws IOException {
+    long position = find(store, diskId).map(JournalFile::number).orElse(startPosition);
+    if (position < startPosition || position > endPosition) {
+      throw new IOException(
+          "%s is an older copy than %s: mount the right disk, or if it is a backup, create the file 'restored' in data.dir"
+              .formatted(
+                  position < startPosition ? "data.dir" : "journal.dir",
+                  position < startPosition ? "journal.dir" : "data.dir"));
+    }
+  }
+
   /** Puts an empty one where there is none, or one that an earlier build has let grow stale. */
   void ensure(long startPosition) throws IOException {
     store.delete(DRAFT);

@@ -125,12 +125,16 @@ public final class FileJournal implements Journal, Closeable {
   /**
    * Gives the records, each durable by then, and readies the journal for appends.
    *
+   * @param mayBeOutOfStep whether to check that the store and the journal are of one time
    * @throws DamagedFileException if durable records are lost
    */
-  public void replay(Reader reader) throws IOException {
+  public void replay(Reader reader, boolean mayBeOutOfStep) throws IOException {
     Invariants.check(writer == null, "the journal is replayed once");
     Replay.Tail tail = new Replay(folder, reader).run();
     startPosition = folder.manifest().startPosition();
+    if (mayBeOutOfStep) {
+      checkpointFile.requireBetween(startPosition, tail.position());
+    }
     checkpointFile.ensure(startPosition);
     position = tail.position();
     submittedPosition = position;

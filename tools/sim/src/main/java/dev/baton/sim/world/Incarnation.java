@@ -31,6 +31,7 @@ import dev.baton.groups.Coordinators;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.cleaner.CleanerWorker;
 import dev.baton.storage.DamagedJournalException;
+import dev.baton.storage.Folders;
 import dev.baton.storage.NodeStorage;
 import dev.baton.storage.StoreFormat;
 import dev.baton.storage.host.StorageHost;
@@ -140,7 +141,7 @@ public final class Incarnation {
     try {
       NodeStorage storage =
           NodeStorage.open(
-              drive.mount(),
+              Folders.inOne(drive.mount()),
               machine.id(),
               machine.cluster(),
               format,
