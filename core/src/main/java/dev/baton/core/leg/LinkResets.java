@@ -1,5 +1,6 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,7 +28,14 @@ public final class LinkResets {
   /** A replica that has not been used for so long is swept in no particular order. */
   private static final long RECENT_MS = 30_000;
 
+  /**
+   * While every link is up again, no idle partition has lost its leader, and a node that has just
+   * woken is sent a probe by each. These would queue ahead of its writes, so they come slowly.
+   */
+  private static final long REST_MS = 40;
+
   private final Scheduler scheduler;
+  private final NodeDirectory directory;
   private final int perTurn;
 
   /** The number of each link's last reset, in rising order. */
@@ -40,6 +48,9 @@ public final class LinkResets {
 
   private long count;
 
+  /** How many every replica has taken. */
+  private long sweptCount;
+
   // Each reset begins anew with the busiest. An earlier sweep goes on, or a link that flaps would
   // keep the idlest waiting for ever.
   private Iterator<Replica> latestSweep = Collections.emptyIterator();
@@ -47,7 +58,8 @@ public final class LinkResets {
 
   private boolean sweepDue;
 
-  LinkResets(Scheduler scheduler, int perTurn) {
+  LinkResets(Scheduler scheduler, NodeDirectory directory, int perTurn) {
+    this.directory = directory;
     this.scheduler = scheduler;
     this.perTurn = scheduler.scale().ofPartitions(perTurn);
   }
@@ -112,10 +124,15 @@ public final class LinkResets {
   private void sweepSoon() {
     if (!sweepDue && latestSweep.hasNext()) {
       sweepDue = true;
-      scheduler.soon(this::sweep);
+      if (since(sweptCount).stream().allMatch(directory::isUp)) {
+        scheduler.after(REST_MS, this::sweep);
+      } else {
+        scheduler.soon(this::sweep);
+      }
     } else if (!latestSweep.hasNext()) {
       latestSweep = Collections.emptyIterator();
       earlierSweep = latestSweep;
+      sweptCount = count;
     }
   }
 

@@ -83,7 +83,7 @@ public final class Replicas {
     this.control = PartitionId.control(host.cluster());
     this.listener = listener;
     this.neighbours = new Neighbours(host, this);
-    this.resets = new LinkResets(host.scheduler(), replicasPerTurn);
+    this.resets = new LinkResets(host.scheduler(), host.directory(), replicasPerTurn);
     this.elections = new Window(host.scheduler(), replica -> replica.election().standInTurn());
     this.renewals = new Window(host.scheduler(), Replica::flushSoon);
     this.linkRoom = new LinkRoom(host);
