@@ -44,3 +44,23 @@ No move, repair or decommission gives a drained node a seat, so they wait if onl
 also wait rather than give another zone more than its share of a partition's seats, or than leave drained nodes with most of
 them. A new partition names a drained node only if its zone has no other, and only if the other
 members make a quorum.
+
+## Eight peers
+
+Four peers left an heir with 50% more leads, not the 25% that was expected: topics are dealt out evenly, and the choice of the least leader then fell into a cycle in which only two peers followed a node.
+The table has the busiest heir's expected gain, from the placement of 400 leads a node.
+
+| Nodes, in zones | Four peers | Eight peers | Eight, and among about equal leaders the one that the others follow least |
+|---|--:|--:|--:|
+| 9 in 3, where a node can have six | 50% | 50% | 17% |
+| 12 in 3 | 50% | 38% | 13% |
+| 30 in 3 | 50% | 26% | 13% |
+| 20 in 1; in 2; in 4 | 50% | 28, 35, 32% | 13, 14, 13% |
+| 20 in 3, which are uneven | 50% | 40% | 23% |
+
+A hash picks each heir from the two followers, which adds a point or two at 400 leads. Handing leads out by a count would need the heirs to agree on a list. A busy partition counts as one here.
+
+**Packets.** In the model, with 21 nodes at 350,000 messages a second, one node's network was 72 to 75% busy with four peers and 70 to 78% with eight, in two and three seconds of one seed. Clients' packets are most of that, so it shows only that the cost is small.
+`BusyLinks` already spaces a node's envelopes by its number of busy peers. In `tenth`, moved to twelve nodes, the worst wait was 1.33 s with either, and the move took 29 s with four peers and 31 s with eight. Real machines have not been measured.
+
+**Existing realms.** Only new seats follow the ring, and the balancer does not look at it. So an upgrade moves nothing, and partitions keep their four peers until they move to another cluster.

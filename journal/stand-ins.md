@@ -25,7 +25,12 @@ names itself in its [disk report](placing-by-bytes.md), and its seat goes back w
 
 In the simulator, a restart of a member with 20 MB copies at most one read, for the writes that it missed.
 
+### Nothing is read either
+
+Every member used to check the digests of all its history before the stand-in was let go, so a crash made three nodes *read* those partitions. That check is there so that a release never deletes the last good copy.
+A stand-in that has copied nothing now says where its records begin, and members check only from there, and whatever they have copied themselves. If it has restarted, is down or runs an earlier release, they check all.
+
 ## Not solved
 
-- Every member checks the digests of all its history before the stand-in is let go, once in each run of its process. So a crash still makes the node and its neighbours *read* those partitions.
+- A stand-in for a target's member in mid-move copies without waiting, at the move's pace. The member may have had little of the history, and a wait would keep the partition half moved.
 - A copy that has begun does not pause. One for a drained member's seat begins while that member is still up.
