@@ -1,6 +1,6 @@
 # A node that is slow, but not dead
 
-The thresholds here have since given way to [one model of each node's room](overload.md).
+Today's design is [one rule](#one-rule). The sections before it tell how its parts were found.
 
 ## The problem
 
@@ -114,19 +114,6 @@ A node whose link is 700 ms behind counts as starved, since forwarding its clien
 
 Delay is left alone. From outside it looks like a busy node that is behind with its reading, and evacuating those is what once made each heir slow in turn.
 
-## The design as built
+## One rule
 
-Every node publishes its room in CPU, disk, link and connections (`Headroom`). While it writes, it also probes the peers
-with which it shares partitions (`PeerLatencyProbes`). The reply adds the time of a sync, so it shows how long an entry
-would wait. A node that several peers find far later than the others, and later than its load explains (`Evidence`), is **slow**
-(`SlowNodes`). Fewer than half of a cluster can be slow.
-
-A slow node gives up its leaders and its clients, and is no longer listed as a broker. One with almost no CPU, or a full
-link, also closes its Kafka port, and drops the clients that lose nothing by it (`Starvation`). It gets its leaders back
-after a probation, which each relapse makes longer.
-
-Each such reaction gives work to the node's neighbours, so one gate decides whether they have room (`ReactionBudget`).
-While most are full, nodes keep serving and their ports [push back](../docs/limits.md#back-pressure). Only a node that serves
-nobody is then found slow, one at a time. No commit is sent by a second way, and a full peer may be silent three times
-as long before it is down. No node is found slow if its neighbours lack the connections for its clients.
-Once two links in the realm have been found slow within a minute, the next must be late for 10 s.
+Counting every neighbourhood's accusations let a large realm evacuate many nodes at once. Now the controller names at most one.

@@ -8,7 +8,7 @@ An upgrade on real machines once halted with the same words, but it is not known
 **Cause.** A node whose disk stalls stands aside, unless most of its neighbours' disks are as slow. A neighbour that had just started had timed no sync, and so
 counted as one with a quick disk.
 
-**Fix.** Only neighbours that serve are compared (`ReactionBudget.allowsStandingAside`). It has no known cost.
+**Fix.** Only neighbours that serve are compared (`DiskWatch.hasStalledAlone`). It has no known cost.
 
 **Test.** `UpgradeStoriesTest.disksThatAllStallTakeNoNodeAwayWhileAnotherRestarts`.
 

@@ -281,9 +281,7 @@ public final class Node {
     controller =
         new Controller(
             host, replicas, catalog, calls, inquiries::countForGate, inquiries::askForDisk);
-    probes =
-        new PeerLatencyProbes(
-            directory, peers, scheduler, ports.journal(), historyPeers::giveUpReads);
+    probes = new PeerLatencyProbes(host, historyPeers::giveUpReads);
     staleRoutes = new StaleRoutes(directory, peers, routes, scheduler, this::leads);
     var slowPeers = new SlowPeers(host, replicas);
     directory.onFitnessChanged(
@@ -600,6 +598,7 @@ public final class Node {
         case OFFER_REPORT -> compactions.onReport(from, partition, message.getOfferReport());
         case INTRODUCTION -> host.peers().introduce(message.getIntroduction());
         case PROBE -> probes.onProbe(from, message.getProbe());
+        case LATE_NEIGHBOUR -> probes.onLateNeighbour(from, message.getLateNeighbour());
         case PROBE_REPLY -> probes.onReply(from, message.getProbeReply());
         case INQUIRY -> inquiries.onInquiry(from, partition, message.getInquiry());
         case FINDING -> inquiries.onFinding(from, message.getFinding());

@@ -130,7 +130,8 @@ public final class HedgedCommits {
       if (!trips.isEmpty()) {
         sweepLater();
         if (trips.getFirst().sentAtMs <= dueMs
-            && host.directory().budget().allowsHedging(destinations.get(i).leader)) {
+            && !host.directory().room(host.node()).isShort()
+            && host.directory().room(destinations.get(i).leader).loop() > 0) {
           sendCopy(destinations.get(i), trips.removeFirst());
         }
       }

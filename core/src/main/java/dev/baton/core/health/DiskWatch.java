@@ -4,11 +4,13 @@ import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.Sizes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
+import dev.baton.core.peer.SlowNodes;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.route.DiskRollback;
+import java.util.List;
 
 /**
  * Tells a node's peers how much room its disk has and how far its journal is, and takes it off its
@@ -68,12 +70,30 @@ public final class DiskWatch {
       journal.whenDurable(() -> onAnswered(position));
     } else if ((checksWithoutSync > CHECKS_UNTIL_STALLED || checksWaited > MAX_CHECKS_IN_QUEUE)
         && !aside
-        && directory.budget().allowsStandingAside((checksWaited - 1) * CHECK_MS)) {
+        && hasStalledAlone((checksWaited - 1) * CHECK_MS)) {
       aside = true;
       observer.warn("the disk has stalled, so this node stands aside until it answers");
       peers.setAside(true);
     }
     scheduler.after(CHECK_MS, this::check);
+  }
+
+  /** Storage that many share stalls for all, and their elections would gain nothing. */
+  private boolean hasStalledAlone(long stalledMs) {
+    // A node that has just started has yet to time a sync.
+    List<NodeState> heirs =
+        directory
+            .nearPeers()
+            .filter(node -> !directory.isSlow(node))
+            .map(directory::lastNodeState)
+            .filter(heir -> heir.getStage() == NodeState.Stage.SERVING)
+            .toList();
+    long alike =
+        heirs.stream()
+            .filter(heir -> (long) SlowNodes.TIMES_THE_OTHERS * heir.getSyncMs() > stalledMs)
+            .count();
+    // A loop that is far behind hears as late of its syncs as of its peers' replies.
+    return 2 * alike <= heirs.size() && stalledMs > 2L * directory.nodeState().getRoundTripMs();
   }
 
   public void setSpace(DiskSpace space) {

@@ -50,18 +50,13 @@ final class RoundTrips {
     return nowMs - awaitedSinceMs;
   }
 
-  /** The longest of the last interval. */
-  long roundTripMs() {
-    return roundTripMs;
-  }
-
   int diskMs() {
     return diskMs;
   }
 
-  /** What an entry that needed this peer would have waited in the last interval. */
+  /** The longer of the two, as a late loop adds to both. */
   long waitMs() {
-    return roundTripMs + diskMs;
+    return Math.max(roundTripMs, diskMs);
   }
 
   /** The longest wait of the last second or so. */

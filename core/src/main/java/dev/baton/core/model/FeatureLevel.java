@@ -93,6 +93,9 @@ public final class FeatureLevel {
   /** A store may refer to the journal's copy of a large batch, in place of writing its own. */
   public static final int REFERENCED_BATCHES = 12;
 
+  /** All nodes read a judge's verdict on a slow node, so none repeats it as its own accusation. */
+  public static final int ONE_SLOW_NODE = 12;
+
   public static final int LATEST = 12;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

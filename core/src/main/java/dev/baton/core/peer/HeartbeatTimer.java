@@ -14,17 +14,11 @@ import dev.baton.core.proto.Envelope;
 final class HeartbeatTimer {
   private static final int SILENT_BEATS = 5;
 
-  /**
-   * A peer that has said that it is short of CPU gets longer, as a failover would only add work.
-   */
-  private static final int MAX_SILENT_BEATS = 15;
-
-  private static final int LAG_MS_PER_EXTRA_BEAT = 5;
-
   /** A message may await an answer for about this long. */
   private static final int BEATS_IN_USE = 20;
 
   private int beatsUntilDown;
+  private int silentBeats;
   private int peerRestBeats;
   private int ownRestBeats;
   private int beatsInUse;
@@ -34,6 +28,21 @@ final class HeartbeatTimer {
 
   boolean isHeard() {
     return beatsUntilDown > 0;
+  }
+
+  /** Whether it has been heard by its own envelopes, with no rest and no need for excuses. */
+  boolean isHeardLately() {
+    return isHeard() && silentBeats < SILENT_BEATS && (peerRestBeats == 0 || watches());
+  }
+
+  /** Whether the peer may be down after the next beat. */
+  boolean isAboutToExpire() {
+    return beatsUntilDown == 1;
+  }
+
+  /** For how many beats an envelope has been due, with those that this node has missed. */
+  int silentBeats() {
+    return silentBeats;
   }
 
   boolean isResting() {
@@ -55,8 +64,8 @@ final class HeartbeatTimer {
   }
 
   void received(Envelope envelope) {
-    int extraBeats = envelope.getNodeState().getLagMs() / LAG_MS_PER_EXTRA_BEAT;
-    beatsUntilDown = Math.min(SILENT_BEATS + extraBeats, MAX_SILENT_BEATS);
+    beatsUntilDown = SILENT_BEATS;
+    silentBeats = 0;
     peerRestBeats = envelope.getRestBeats();
     watchedByPeer = envelope.getWatching();
   }
@@ -72,6 +81,7 @@ final class HeartbeatTimer {
   /** Beats that this node was too slow to make count towards its own rest, as its peer counts. */
   void skip(int missedBeats) {
     ownRestBeats = Math.max(ownRestBeats - missedBeats, 0);
+    silentBeats += silentBeats > 0 ? missedBeats : 0;
   }
 
   /** The next beat is not to count towards the peer's silence. */
@@ -85,8 +95,9 @@ final class HeartbeatTimer {
     beatsInUse = Math.max(beatsInUse - 1, 0);
     if (peerRestBeats > 0 && !watches()) {
       peerRestBeats--;
-    } else if (beatsUntilDown > 0 && !excused) {
-      beatsUntilDown--;
+    } else if (beatsUntilDown > 0) {
+      silentBeats++;
+      beatsUntilDown -= excused ? 0 : 1;
     }
     excused = false;
     return watches() || watchedByPeer || ownRestBeats-- <= 0;

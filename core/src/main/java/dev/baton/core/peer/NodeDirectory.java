@@ -54,7 +54,6 @@ public final class NodeDirectory {
   private final Duties duties;
   private final SlowNodes slowNodes;
   private final Starvation starvation;
-  private final ReactionBudget budget;
   private final AverageHeadroom averageHeadroom = new AverageHeadroom(this);
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
   private WriterPool outboxBuffers = new WriterPool(0);
@@ -80,7 +79,6 @@ public final class NodeDirectory {
     this.startedAtMs = scheduler.nowMs();
     this.duties = new Duties(scheduler);
     this.starvation = new Starvation(this, scheduler);
-    this.budget = new ReactionBudget(this, scheduler);
     this.slowNodes = new SlowNodes(this, scheduler, observer);
   }
 
@@ -182,10 +180,6 @@ public final class NodeDirectory {
 
   public Starvation starvation() {
     return starvation;
-  }
-
-  public ReactionBudget budget() {
-    return budget;
   }
 
   /** The nodes that keep, or are about to keep, a partition together with this one. */
@@ -404,6 +398,11 @@ public final class NodeDirectory {
     return link == null || link.up ? 0 : scheduler.nowMs() - link.changedAtMs;
   }
 
+  /** Whether the node has only just gone down, as a slow one does again and again. */
+  public boolean isFlapping(int node) {
+    return !isUp(node) && downForMs(node) < SlowNodes.FLAP_MS;
+  }
+
   /** Whether the node went down while it served, and is still expected back. */
   public boolean isStalled(int node) {
     Link link = links.get(node);
@@ -434,7 +433,7 @@ public final class NodeDirectory {
   }
 
   /** Also of a node that is down. */
-  NodeState lastNodeState(int node) {
+  public NodeState lastNodeState(int node) {
     Link link = links.get(node);
     return node == self.getNode()
         ? nodeState
@@ -520,7 +519,7 @@ public final class NodeDirectory {
     if (!enlisted.contains(link.node()) || duties.of(link.node()) == Duty.REMOVED) {
       nodesChanged();
     }
-    if (link.nodeState.getSuspectsCount() > 0) {
+    if (link.nodeState.hasVerdict() || link.nodeState.getSuspectsCount() > 0) {
       recountSoon();
       scheduler.after(SlowNodes.FLAP_MS + 1, this::recountSoon);
     }
@@ -591,11 +590,23 @@ public final class NodeDirectory {
         || before.getOverloaded() != after.getOverloaded()) {
       scheduler.soon(fitnessListener);
     }
-    if (before.getSuspectsCount() + after.getSuspectsCount() > 0
-        && !before.getSuspectsList().equals(after.getSuspectsList())) {
-      starvation.onAccusations(before, after);
+    if ((before.hasVerdict() || after.hasVerdict())
+        && !before.getVerdict().equals(after.getVerdict())) {
+      // A starved node's turn can last for seconds, so it does not wait for the count.
+      if (starvesThisNode(after) && !starvesThisNode(before)) {
+        starvation.begin();
+      }
       recountSoon();
     }
+    if (before.getSuspectsCount() + after.getSuspectsCount() > 0
+        && !before.getSuspectsList().equals(after.getSuspectsList())) {
+      recountSoon();
+    }
+  }
+
+  private boolean starvesThisNode(NodeState judge) {
+    return judge.getVerdict().getNode() == self.getNode()
+        && Starvation.afflicts(nodeState, judge.getVerdict());
   }
 
   private void recountSoon() {

@@ -64,18 +64,13 @@ public final class Peers {
    */
   private static final int SENTINELS = 2;
 
-  /**
-   * How many times as long a full peer may be silent while most nodes are full. Its elections and
-   * its clients' reconnects would make the others fall silent in turn.
-   */
-  private static final int PATIENCE_IN_AN_OVERLOAD = 3;
-
   private final Member self;
   private final Network network;
   private final Scheduler scheduler;
   private final NodeDirectory directory;
   private final Introductions introductions;
   private final BusyLinks busyLinks;
+  private final Patience patience;
   private final LoopLoad loopLoad = new LoopLoad();
   private final Stripes stripes;
   private final Intake intake;
@@ -105,6 +100,7 @@ public final class Peers {
     this.self = directory.self();
     this.directory = directory;
     this.introductions = new Introductions(directory, seedAddresses);
+    this.patience = new Patience(directory);
     this.network = network;
     this.scheduler = scheduler;
     this.busyLinks = new BusyLinks(scheduler);
@@ -434,8 +430,6 @@ public final class Peers {
   private void beat() {
     int missedBeats = Math.min(loopLoad.onBeat(scheduler.nowMs()), MAX_REST_BEATS);
     publishLoad();
-    directory.budget().onBeat();
-    boolean overloaded = directory.budget().isSpent();
     boolean greet = beats++ % BEATS_BETWEEN_GREETINGS == 0;
     // A node that has lost all its neighbours must find out quickly whether it is cut off.
     var sentinels = new IntHashSet();
@@ -449,9 +443,7 @@ public final class Peers {
       link.gapsInBeat = 0;
       boolean wasHeard = link.isHeard();
       link.heartbeatTimer.skip(missedBeats);
-      if (overloaded
-          && beats % PATIENCE_IN_AN_OVERLOAD != 0
-          && directory.budget().isNearlyFull(link.node())) {
+      if (link.heartbeatTimer.isAboutToExpire() && patience.excuses(link)) {
         link.heartbeatTimer.excuseBeat();
       }
       boolean due =
@@ -477,7 +469,9 @@ public final class Peers {
     directory.setNodeState(
         loopLoad
             .describe(directory.nodeState().toBuilder(), scheduler)
-            .setOutOfPackets(isOutOfPackets()));
+            .setOutOfPackets(isOutOfPackets())
+            .clearHeard()
+            .addAllHeard(patience.heardNeighbours()));
     directory.starvation().onOwnLoad(loopLoad.isStuckInATurn());
   }
 

@@ -1,50 +1,41 @@
 package dev.baton.core.peer;
 
+import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Seats;
 import dev.baton.core.proto.Suspect;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * The nodes that their peers find slow. Every node counts the same states, so all come to agree
- * without a controller, and without a word from the slow node. Only speed depends on the verdict.
+ * The one node of each cluster, if any, that has been named slow. Every node reads that from the
+ * judges' states, so none needs a word from the slow node. Only speed depends on it.
  */
 public final class SlowNodes {
   /** A slow node's links go down and up again. One that is down for longer is not doing that. */
   public static final long FLAP_MS = 3_000;
 
-  private static final Comparator<Suspect> GRAVEST_FIRST =
-      Comparator.comparing(Suspect::getOnProbation)
-          .thenComparingInt(accusation -> -accusation.getWaitMs());
+  /** One neighbour alone may have a bad link, or be the slow one. */
+  public static final int MIN_WITNESSES = 2;
 
-  /** One peer alone may have a bad link, or be the slow one. */
-  static final int MIN_ACCUSERS = 2;
-
-  /** A link that is this far behind is full, and forwarding clients' requests would keep it so. */
-  private static final int CHOKED_MS = 700;
-
-  /** So many slow links in that time show a network that is near its limit everywhere. */
-  private static final int SLOW_LINKS_IN_CONGESTION = 2;
-
-  private static final long CONGESTION_MS = 60_000;
+  /** A node is far worse than another if it is this many times as late. */
+  public static final int TIMES_THE_OTHERS = 4;
 
   private final NodeDirectory directory;
   private final Scheduler scheduler;
   private final Observer observer;
   private final Map<Integer, Long> changedAtMs = new HashMap<>();
-  private final Map<Integer, Long> linkFoundSlowAtMs = new HashMap<>();
+  private Map<String, Integer> judgesByCluster = Map.of();
   private Map<Integer, Suspect> slow = Map.of();
 
   SlowNodes(NodeDirectory directory, Scheduler scheduler, Observer observer) {
@@ -63,23 +54,49 @@ public final class SlowNodes {
    */
   public boolean isStarved(int node) {
     return contains(node)
-        && (Starvation.isShortOfCpu(directory.lastNodeState(node)) || isChoked(slow.get(node)));
+        && Starvation.afflicts(directory.lastNodeState(node), requireNonNull(slow.get(node)));
   }
 
-  private static boolean isChoked(@Nullable Suspect accusation) {
-    return accusation != null
-        && accusation.getCause() == Suspect.Cause.LINK
-        && accusation.getWaitMs() >= CHOKED_MS
-        && !accusation.getOnProbation();
+  public boolean hasOneIn(String cluster) {
+    return directory.nodesOf(cluster).stream().anyMatch(node -> contains(node.getId()));
   }
 
-  /** Whether several nodes of the realm, other than this one, have lately had slow links. */
-  public boolean isNetworkCongestedBeside(int node) {
-    long sinceMs = scheduler.nowMs() - CONGESTION_MS;
-    return linkFoundSlowAtMs.entrySet().stream()
-            .filter(it -> it.getKey() != node && it.getValue() > sinceMs)
-            .count()
-        >= SLOW_LINKS_IN_CONGESTION;
+  /** A client that a slow node's heirs refuse would wait for ever, which is worse than any wait. */
+  public boolean clientsFit(NodeState slowNode, Collection<Integer> heirs) {
+    return heirs.stream()
+            .mapToInt(
+                heir -> Math.max(0, 100 - directory.lastNodeState(heir).getConnectionsPercent()))
+            .sum()
+        >= slowNode.getConnectionsPercent();
+  }
+
+  /** The node whose verdict counts in the cluster, or zero. */
+  public int judgeOf(String cluster) {
+    return judgesByCluster.getOrDefault(cluster, 0);
+  }
+
+  /** The judges' verdicts, in the form in which earlier builds count them. */
+  public List<Suspect> repeatedVerdicts() {
+    return judgesByCluster.values().stream()
+        .map(judge -> directory.lastNodeState(judge))
+        .filter(NodeState::hasVerdict)
+        .map(state -> state.getVerdict().toBuilder().setRepeatedVerdict(true).build())
+        .toList();
+  }
+
+  /** What nodes of earlier builds say by themselves, by the accused and then by the accuser. */
+  public Map<Integer, Map<Integer, Suspect>> accusations(String cluster) {
+    var accusations = new TreeMap<Integer, Map<Integer, Suspect>>();
+    for (NodeInfo node : heardLately(directory.nodesOf(cluster)).toList()) {
+      for (Suspect accusation : directory.lastNodeState(node.getId()).getSuspectsList()) {
+        if (!accusation.getRepeatedVerdict()) {
+          accusations
+              .computeIfAbsent(accusation.getNode(), _ -> new TreeMap<>())
+              .put(node.getId(), accusation);
+        }
+      }
+    }
+    return accusations;
   }
 
   public Set<Integer> all() {
@@ -122,6 +139,7 @@ public final class SlowNodes {
   /** Returns whether any node has become slow, or well. */
   boolean recount() {
     Map<Integer, Suspect> before = slow;
+    judgesByCluster = judges();
     slow = verdicts();
     int self = directory.self().getNode();
     if (isStarved(self) && !before.containsKey(self) && !directory.starvation().isOn()) {
@@ -130,9 +148,6 @@ public final class SlowNodes {
     for (int node : slow.keySet()) {
       if (!before.containsKey(node)) {
         changedAtMs.put(node, scheduler.nowMs());
-        if (requireNonNull(slow.get(node)).getCause() == Suspect.Cause.LINK) {
-          linkFoundSlowAtMs.put(node, scheduler.nowMs());
-        }
         observer.warn("node " + node + " is slow, and is to lead nothing: " + reason(node));
       }
     }
@@ -145,62 +160,37 @@ public final class SlowNodes {
     return !slow.keySet().equals(before.keySet());
   }
 
-  /** Under half of a cluster can be slow, or the rest could not carry its work any better. */
+  /** Of two judges that have named nodes at the same moment, the lower id counts. */
+  private Map<String, Integer> judges() {
+    var judges = new TreeMap<String, Integer>();
+    heardLately(directory.nodes())
+        .filter(node -> directory.lastNodeState(node.getId()).hasVerdict())
+        .forEach(node -> judges.putIfAbsent(node.getCluster(), node.getId()));
+    return judges;
+  }
+
+  /** Earlier builds act on their own accusations, and would hand back all that they were given. */
   private Map<Integer, Suspect> verdicts() {
     var verdicts = new TreeMap<Integer, Suspect>();
-    var counts = new HashMap<String, Integer>();
-    for (Suspect accusation : upheld(accusations())) {
-      NodeInfo node = directory.info(accusation.getNode());
-      if (node != null
-          && 2 * counts.merge(node.getCluster(), 1, Integer::sum)
-              < directory.nodesOf(node.getCluster()).size()) {
-        verdicts.put(node.getId(), accusation);
-      }
+    for (String cluster :
+        directory.nodes().stream().map(NodeInfo::getCluster).distinct().toList()) {
+      int judge = judgeOf(cluster);
+      Stream<Suspect> upheld =
+          judge != 0
+              ? Stream.of(directory.lastNodeState(judge).getVerdict())
+              : accusations(cluster).values().stream()
+                  .filter(byAccuser -> byAccuser.size() >= MIN_WITNESSES)
+                  .flatMap(byAccuser -> byAccuser.values().stream());
+      // Swapping one slow node for another would send its clients to the one just emptied.
+      upheld
+          .min(comparing(Suspect::getOnProbation).thenComparing(it -> !contains(it.getNode())))
+          .ifPresent(verdict -> verdicts.put(verdict.getNode(), verdict));
     }
     return verdicts;
   }
 
-  /** By the accused, and then by the accuser. */
-  private Map<Integer, Map<Integer, Suspect>> accusations() {
-    var accusations = new TreeMap<Integer, Map<Integer, Suspect>>();
-    for (NodeInfo node : directory.nodes()) {
-      if (directory.downForMs(node.getId()) < FLAP_MS) {
-        for (Suspect accusation : directory.lastNodeState(node.getId()).getSuspectsList()) {
-          accusations
-              .computeIfAbsent(accusation.getNode(), _ -> new TreeMap<>())
-              .put(node.getId(), accusation);
-        }
-      }
-    }
-    return accusations;
-  }
-
-  /**
-   * The gravest accusation against each node that has enough accusers, with those on probation
-   * last. A node that loses packets finds now this peer late and now that one, so an accuser counts
-   * only if it has fewer accusers itself.
-   */
-  private List<Suspect> upheld(Map<Integer, Map<Integer, Suspect>> accusations) {
-    var upheld = new ArrayList<Suspect>();
-    for (Map<Integer, Suspect> against : accusations.values()) {
-      List<Suspect> credible =
-          against.entrySet().stream()
-              .filter(
-                  by -> current(accusations.getOrDefault(by.getKey(), Map.of())) < against.size())
-              .map(Map.Entry::getValue)
-              .toList();
-      if (credible.size() >= MIN_ACCUSERS) {
-        upheld.add(Collections.min(credible, GRAVEST_FIRST));
-      }
-    }
-    // Swapping one slow node for another would send its clients to the one just emptied.
-    upheld.sort(
-        Comparator.comparing(Suspect::getOnProbation).thenComparing(it -> !contains(it.getNode())));
-    return upheld;
-  }
-
-  private static long current(Map<Integer, Suspect> accusations) {
-    return accusations.values().stream().filter(accusation -> !accusation.getOnProbation()).count();
+  private Stream<NodeInfo> heardLately(List<NodeInfo> nodes) {
+    return nodes.stream().filter(node -> directory.downForMs(node.getId()) < FLAP_MS);
   }
 
   private long sinceChangeMs(int node) {

@@ -1,12 +1,16 @@
 package dev.baton.core.peer;
 
+import dev.baton.core.model.Room;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Suspect;
+import java.util.List;
 
 /**
- * Whether this node gets so little CPU or network that its clients are better off without it. At a
- * twentieth of a core, handing over and answering each client takes seconds, above all in code that
- * has never run. Closing their connections takes a few milliseconds, so that comes first.
+ * Whether this node is to hang up, since it is its cluster's slow node and gets almost no CPU or
+ * network. At a twentieth of a core, handing over and answering each client takes seconds, above
+ * all in code that has never run. Closing their connections takes a few milliseconds, so that comes
+ * first.
  */
 public final class Starvation {
   /** A loop that is this late, and yet runs less than this, is starved rather than busy. */
@@ -14,10 +18,13 @@ public final class Starvation {
 
   private static final int CPU_PERCENT = 20;
 
-  /** Takes about four long pauses running, where a collector or a busy host makes one or two. */
-  private static final int LASTING_LAG_MS = 65;
+  /** One pause, however long, makes less. */
+  private static final int LASTING_LAG_MS = 40;
 
-  /** Long enough for its peers to depose it, and for its clients to hear of that. */
+  /** A link that is this far behind is full, and forwarding clients' requests would keep it so. */
+  private static final int CHOKED_MS = 700;
+
+  /** Long enough for its peers to take its partitions, and for its clients to hear of that. */
   private static final long CLOSED_MS = 3_000;
 
   private final NodeDirectory directory;
@@ -44,75 +51,56 @@ public final class Starvation {
     return node.getLagMs() >= LAG_MS && node.getBusyPercent() < CPU_PERCENT;
   }
 
-  public static boolean hasAlmostNoCpu(NodeState node) {
-    return node.getLagMs() >= LAG_MS && node.getBusyPercent() < CPU_PERCENT / 2;
+  public static boolean isLastinglyShortOfCpu(NodeState node) {
+    return isShortOfCpu(node) && node.getLagMs() >= LASTING_LAG_MS;
   }
 
-  public static boolean isLasting(NodeState node) {
-    return node.getLagMs() >= LASTING_LAG_MS;
+  /** Whether a node would serve a starved one's clients far better, which even a full one may. */
+  public static boolean isBetterOff(NodeState node, Room room, NodeState starved) {
+    return (room.loop() > 0 && node.getLagMs() < LAG_MS / 2)
+        || node.getBusyPercent()
+            >= Math.max(CPU_PERCENT, SlowNodes.TIMES_THE_OTHERS * starved.getBusyPercent());
   }
 
-  /** With almost no CPU it does not wait for accusations, which lie behind all it has to read. */
+  /** Whether a node with this state and verdict may take seconds to tell its clients anything. */
+  static boolean afflicts(NodeState node, Suspect verdict) {
+    return isShortOfCpu(node)
+        || (verdict.getCause() == Suspect.Cause.LINK
+            && verdict.getWaitMs() >= CHOKED_MS
+            && !verdict.getOnProbation());
+  }
+
+  /**
+   * With almost no CPU it would read its verdict seconds late, behind all that came before. So it
+   * hangs up ahead of one that is certain by all that it knows.
+   */
   void onOwnLoad(boolean stuckInATurn) {
     NodeState own = directory.nodeState();
     boolean wasDire = dire;
-    dire = hasAlmostNoCpu(own) && (stuckInATurn || isLasting(own));
-    if (dire && !wasDire && !directory.isSlow(self()) && haveClientsABetterPlace()) {
+    dire =
+        isShortOfCpu(own)
+            && own.getBusyPercent() < CPU_PERCENT / 2
+            && (stuckInATurn || isLastinglyShortOfCpu(own));
+    if (dire && !wasDire && isAboutToBeNamed(own)) {
       begin();
     }
   }
 
-  /** The accuser has already found that the heirs can take its work. */
-  void onAccusations(NodeState before, NodeState after) {
-    if (isShortOfCpu(directory.nodeState()) && names(after) && !names(before) && canBeFoundSlow()) {
-      begin();
-    }
+  private boolean isAboutToBeNamed(NodeState own) {
+    List<Integer> heirs = directory.nearPeers().toList();
+    return heirs.size() >= SlowNodes.MIN_WITNESSES
+        && !directory.slowNodes().hasOneIn(directory.selfInfo().getCluster())
+        && directory.slowNodes().clientsFit(own, heirs)
+        && heirs.stream()
+            .map(directory::lastNodeState)
+            .allMatch(heir -> isBetterOff(heir, Room.usualOf(heir), own));
   }
 
-  void begin() {
+  public void begin() {
     boolean wasOn = isOn();
     untilMs = scheduler.nowMs() + CLOSED_MS;
     if (!wasOn) {
       listener.run();
     }
-  }
-
-  /**
-   * Such a node may take many seconds to read its peers' accusations. And if it opened its port
-   * while its link is full, it would keep clients waiting for routes that are out of date.
-   */
-  public void onBehindAllPeers() {
-    if (directory.isSlow(self())
-        || (isShortOfCpu(directory.nodeState()) && haveClientsABetterPlace())) {
-      begin();
-    }
-  }
-
-  private boolean haveClientsABetterPlace() {
-    ReactionBudget budget = directory.budget();
-    return canBeFoundSlow()
-        && (budget.allowsEvacuating(self())
-            || (budget.allowsRescuing(self()) && isFarWorseOffThanMost()));
-  }
-
-  /** With too few heirs to accuse it, it would keep its leaders and turn their clients away. */
-  private boolean canBeFoundSlow() {
-    return directory.budget().heirsOf(self()).size() >= SlowNodes.MIN_ACCUSERS;
-  }
-
-  private boolean isFarWorseOffThanMost() {
-    NodeState own = directory.nodeState();
-    int usualPercent = directory.usualNearby(NodeState::getBusyPercent).orElse(0);
-    return hasAlmostNoCpu(own)
-        && usualPercent
-            >= Math.max(CPU_PERCENT, ReactionBudget.TIMES_THE_USUAL * own.getBusyPercent());
-  }
-
-  private boolean names(NodeState peer) {
-    return peer.getSuspectsList().stream().anyMatch(accusation -> accusation.getNode() == self());
-  }
-
-  private int self() {
-    return directory.self().getNode();
   }
 }

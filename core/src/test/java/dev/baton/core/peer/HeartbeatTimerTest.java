@@ -3,7 +3,6 @@ package dev.baton.core.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.proto.Envelope;
-import dev.baton.core.proto.NodeState;
 import org.junit.jupiter.api.Test;
 
 class HeartbeatTimerTest {
@@ -51,13 +50,6 @@ class HeartbeatTimerTest {
   void aPeerThatIsNeededLosesItsRest() {
     heartbeatTimer.received(Envelope.newBuilder().setRestBeats(REST).build());
     assertThat(beatsUntilDown(true)).isEqualTo(5);
-  }
-
-  @Test
-  void aPeerThatIsShortOfCpuGetsLongerButNotForEver() {
-    heartbeatTimer.received(
-        Envelope.newBuilder().setNodeState(NodeState.newBuilder().setLagMs(120)).build());
-    assertThat(beatsUntilDown(true)).isEqualTo(15);
   }
 
   private Envelope send() {

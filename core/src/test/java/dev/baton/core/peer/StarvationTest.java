@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Suspect;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,7 +51,23 @@ class StarvationTest {
     assertThat(starved.host.directory().starvation().isOn()).isTrue();
   }
 
+  @Test
+  void besideAnotherStarvedNodeItDoesSoOnlyOnceItIsNamed() {
+    UnaryOperator<NodeState.Builder> alike = state -> state.setLagMs(20);
+    for (int pause = 0; pause < 5; pause++) {
+      readAfterAPause(alike);
+    }
+    assertThat(starved.host.directory().starvation().isOn()).isFalse();
+
+    readAfterAPause(judge -> judge.setVerdict(Suspect.newBuilder().setNode(1)));
+    assertThat(starved.host.directory().starvation().isOn()).isTrue();
+  }
+
   private void readAfterAPause() {
+    readAfterAPause(UnaryOperator.identity());
+  }
+
+  private void readAfterAPause(UnaryOperator<NodeState.Builder> change) {
     realm.scheduler.stall(200);
     Link link = Objects.requireNonNull(starved.host.directory().link(2));
     Envelope next =
@@ -58,7 +77,7 @@ class StarvationTest {
             .setSequence(link.receivedSequence + 1)
             .setResets(link.peerResets)
             .setHearsYou(true)
-            .setNodeState(link.nodeState)
+            .setNodeState(change.apply(link.nodeState.toBuilder()))
             .build();
     starved.host.peers().receive(EncodedEnvelope.empty(next));
   }

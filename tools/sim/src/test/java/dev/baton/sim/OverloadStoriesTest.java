@@ -83,6 +83,32 @@ class OverloadStoriesTest extends Stories {
     anOverloadSetsOffNoReactionAndEndsWithItsCause(Shortage.PACKETS);
   }
 
+  /** TCP doubles its pause with each packet that a full network drops. */
+  @Test
+  void aNodeThatOthersStillHearKeepsItsLeadersThoughTwoConnectionsPause() {
+    startLoad();
+    overloadAll(Shortage.PACKETS);
+    long elections = count(Event.ELECTED);
+
+    wires.stall(List.of(leader()), scenario.followers(partition), 3_000);
+    scenario.runFor(6_000);
+
+    assertThat(count(Event.ELECTED) - elections).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNodeThatNobodyHearsIsMissedWithinTwoSecondsEvenInAnOverload(Shortage shortage) {
+    startLoad();
+    overloadAll(shortage);
+    Machine frozen = leader();
+    Broker witness = follower(0).process().broker();
+
+    frozen.pause();
+
+    assertThat(realm.timeline().runUntil(() -> witness.isSilent(frozen.id()), 2_500)).isTrue();
+  }
+
   @Test
   void aChokedNodeLosesItsLeadersEvenToHeirsThatAreOutOfPackets() {
     packetsPerSecond = 170;

@@ -144,20 +144,30 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
-  void whenLinksChokeOneAfterAnotherOnlyOneThatStaysChokedLosesItsLeads() {
+  void aSecondSlowNodeWaitsUntilTheFirstIsWell() {
     startBusy(6, 0, PARTITIONS);
-    var judged = new ArrayList<Boolean>();
-    for (Machine machine : realm.cluster(OLD).subList(0, 3)) {
-      trickleFrom(machine, 4_000);
-      judged.add(realm.timeline().runUntil(() -> leads(machine) == 0, 4_000));
-      scenario.runFor(8_000);
-      scenario.runUntil("all are well", () -> !isAnySlow());
-    }
-    assertThat(judged).containsExactly(true, true, false);
+    Machine first = realm.cluster(OLD).getFirst();
+    Machine second = realm.cluster(OLD).getLast();
+    Wires.Mend cure = afflict(first, Ailment.DISK);
+    scenario.runUntil("it leads nothing", () -> leads(first) == 0);
 
-    Machine choked = realm.cluster(OLD).getLast();
-    trickleFrom(choked, 20_000);
-    assertThat(realm.timeline().runUntil(() -> leads(choked) == 0, 13_000)).isTrue();
+    afflict(second, Ailment.CPU);
+
+    assertThat(realm.timeline().runUntil(() -> isSlow(second) || hangsUp(second), 15_000))
+        .isFalse();
+    cure.mend();
+    assertThat(realm.timeline().runUntil(() -> isSlow(second), 8_000)).isTrue();
+    assertThat(isSlow(first)).isFalse();
+  }
+
+  @Test
+  void ofTwoNodesThatAreAsSlowAsEachOtherNeitherIsNamed() {
+    startBusy(6, 0, PARTITIONS);
+
+    afflict(realm.cluster(OLD).getFirst(), Ailment.DISK);
+    afflict(realm.cluster(OLD).getLast(), Ailment.DISK);
+
+    assertThat(realm.timeline().runUntil(this::isAnySlow, 10_000)).isFalse();
   }
 
   @Test
@@ -336,7 +346,7 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
-  void aStarvedNodeDropsItsClientsAtTheFirstAccusationAndTakesThemAgainLater() {
+  void aStarvedNodeDropsItsClientsWithinASecondAndTakesThemAgainLater() {
     startBusy(3, 0, PARTITIONS);
     Broker starved = leader().process().broker();
     var told = new AtomicBoolean();
@@ -731,8 +741,11 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   private boolean isAnySlowOrClosed() {
-    return isAnySlow()
-        || realm.machines().stream().anyMatch(it -> it.process().broker().isStarved());
+    return isAnySlow() || realm.machines().stream().anyMatch(SlowNodeStoriesTest::hangsUp);
+  }
+
+  private static boolean hangsUp(Machine machine) {
+    return machine.process().broker().isStarved();
   }
 
   private static boolean isSlow(Machine machine) {

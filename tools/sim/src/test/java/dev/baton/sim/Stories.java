@@ -64,7 +64,7 @@ abstract class Stories {
   }
 
   void start(Layout layout, int partitions, Consumer<Realm> beforeBoot) {
-    scenario = Scenario.start(1, layout, beforeBoot);
+    scenario = Scenario.start(Long.getLong("baton.story.seed", 1), layout, beforeBoot);
     realm = scenario.realm();
     wires = realm.wires();
     errands = new Errands(scenario.clients());

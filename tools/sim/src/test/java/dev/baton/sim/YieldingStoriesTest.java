@@ -11,6 +11,7 @@ import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.world.Cpu;
 import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,13 +114,15 @@ class YieldingStoriesTest extends OperatorStories {
     probe.store(0);
     scenario.startMove(OLD, NEW);
 
-    leader().kill();
+    Machine killed = leader();
+    killed.kill();
     for (int producer = 0; producer < 3_000; producer++) {
       new Producer(scenario.clients(), partition).produce(1);
     }
     scenario.runFor(500);
 
     long sentAtMs = realm.timeline().nowMs();
+    scenario.runUntil("it has a new leader", () -> route().getLeader() != killed.id());
     probe.store(1);
     assertThat(realm.timeline().nowMs() - sentAtMs).isLessThan(3_000);
   }

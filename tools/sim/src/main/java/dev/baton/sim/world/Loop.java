@@ -55,7 +55,7 @@ final class Loop implements Scheduler {
   private boolean stopped;
   private boolean working;
   private boolean inTurn;
-  private boolean requestAwaitsTurn;
+  private int requestsAwaitingTurn;
   private Cpu cpu = Cpu.BOUNDLESS;
   private Scale scale = Scale.FULL;
   private Hardware.@Nullable Share share;
@@ -243,22 +243,21 @@ final class Loop implements Scheduler {
     for (; admitted > 0 && !requests.isEmpty() && backlog.isEmpty(); admitted--) {
       run(requests.remove());
     }
-    if (admitted > 0 && cpu.stepMicros() > 0 && !requests.isEmpty() && !requestAwaitsTurn) {
-      admitBehindBacklog(requests.remove());
+    if (cpu.stepMicros() > 0 && requestsAwaitingTurn == 0) {
+      for (; admitted > 0 && !requests.isEmpty(); admitted--) {
+        admitBehindBacklog(requests.remove());
+      }
     }
     inTurn = false;
     payIfDue();
   }
 
-  /**
-   * A turn that outlasts its slice still ends with a client's request, ahead of what peers send
-   * meanwhile. A real loop takes more of them, as one that runs on {@link Hardware} does.
-   */
+  /** A turn that outlasts its slice still takes its requests, ahead of what comes meanwhile. */
   private void admitBehindBacklog(Runnable request) {
-    requestAwaitsTurn = true;
+    requestsAwaitingTurn++;
     backlog.add(
         () -> {
-          requestAwaitsTurn = false;
+          requestsAwaitingTurn--;
           request.run();
         });
   }
