@@ -95,7 +95,8 @@ class OutageStoriesTest extends MaintenanceStories {
         });
 
     away.start();
-    scenario.runFor(2_000);
+    realm.allBut(List.of(away)).forEach(it -> it.limitCpu(new Cpu(100, 100)));
+    scenario.runFor(6_000);
 
     assertThat(all())
         .allMatch(it -> routeOf(it).getLeg().getMembersList().contains(away.process().member()));

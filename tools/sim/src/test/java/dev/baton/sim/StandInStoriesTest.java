@@ -64,14 +64,16 @@ class StandInStoriesTest extends MaintenanceStories {
   }
 
   @Test
-  void aMemberThatComesBackEmptyChecksWhatItCopies() {
+  void aMemberThatHasLostOldRecordsChecksWhatItCopies() {
     List<Integer> digested = digestsOfFirstChunk();
 
-    away.wipe();
     away.start();
+    scenario.runUntil("it serves", () -> away.process().isServing());
+    away.process().run(() -> away.process().store().remove(partition, 0, Long.MAX_VALUE));
+    scenario.runUntil("it is a member again", () -> members().contains(away));
     awaitRelease();
 
-    assertThat(digested).contains(members().contains(away) ? away.id() : standIn.id());
+    assertThat(digested).containsOnly(away.id());
   }
 
   @Test
