@@ -99,7 +99,10 @@ public final class BackgroundPacer {
     intervalStartMs = scheduler.nowMs();
     double perSecond = scheduler.scale().traffic() * 1000.0 / elapsedMs;
     rate.onCarried(spentBytes * perSecond, liveBytes * perSecond);
-    rate.onInterval(queuePercent, feedbackMs, heldBack);
+    // The rate never doubles before the queue can tell, and live writes would pay for going too
+    // far.
+    long doublingMs = liveBytes > 0 ? 2 * feedbackMs : feedbackMs;
+    rate.onInterval(queuePercent, feedbackMs, doublingMs, heldBack);
     interval++;
     weightAskingBefore = weightAsking;
     weightAsking = 0;

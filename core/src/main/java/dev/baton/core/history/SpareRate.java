@@ -80,9 +80,10 @@ final class SpareRate {
    *
    * @param queuePercent at 100 the resource is short
    * @param feedbackMs how long a change of the rate takes to show in the queue
+   * @param doublingMs the least time in which the rate may double
    * @param heldBack whether some work would have gone faster at a higher rate
    */
-  void onInterval(int queuePercent, long feedbackMs, boolean heldBack) {
+  void onInterval(int queuePercent, long feedbackMs, long doublingMs, boolean heldBack) {
     sinceFallMs += INTERVAL_MS;
     if (queuePercent >= 100) {
       calmForMs = 0;
@@ -95,7 +96,7 @@ final class SpareRate {
       }
     } else {
       calmForMs += INTERVAL_MS;
-      double risen = bytesPerSecond * rise(queuePercent, feedbackMs);
+      double risen = bytesPerSecond * rise(queuePercent, doublingMs);
       double shownSpare = Math.max(firstBytesPerSecond * (100 - queuePercent) / 100, 2 * used);
       bytesPerSecond =
           heldBack
@@ -114,10 +115,9 @@ final class SpareRate {
     return MOST_KEPT - beyond * (MOST_KEPT - LEAST_KEPT);
   }
 
-  /** It never more than doubles before the queue can tell. */
-  private double rise(int queuePercent, long feedbackMs) {
+  private double rise(int queuePercent, long doublingMs) {
     double doublingsPerMs =
-        Math.min(2 * calmForMs / (FIRST_DOUBLING_MS * FIRST_DOUBLING_MS), 1.0 / feedbackMs);
+        Math.min(2 * calmForMs / (FIRST_DOUBLING_MS * FIRST_DOUBLING_MS), 1.0 / doublingMs);
     return StrictMath.pow(2, doublingsPerMs * INTERVAL_MS * (100 - queuePercent) / 100);
   }
 }

@@ -19,8 +19,16 @@ public final class OwnQueues {
 
   private static final long SYNC_LIMIT_MS = 25;
 
-  /** A store writes its buffer in a burst, which is no standing queue. */
-  private static final long SYNC_SLICE_MS = 300;
+  private static final long SYNC_SLICE_MS = 100;
+
+  /**
+   * Syncs are late while a store writes its buffer, whatever the rate at which that was filled. So
+   * it is their share of the time that tells how full the disk is.
+   */
+  private static final double LATE_LIMIT = 0.6;
+
+  /** What one late sync leaves of that share after a few seconds. */
+  private static final double LATELY_SHARE = 0.01;
 
   /** Any backlog is beyond normal work, and a little more of it slows live writes. */
   private static final double BACKLOG_LIMIT = 0.05;
@@ -32,10 +40,10 @@ public final class OwnQueues {
   private static final double WRITING_LIMIT = 0.85;
 
   /** A store fills its buffer and writes it about once in this time, at a load that matters. */
-  private static final double WRITING_OVER_MS = 2_000;
+  private static final double WRITING_OVER_MS = 4_000;
 
-  /** The journal of a node with no producers still has an entry now and then. */
-  private static final double IDLE_BYTES_PER_SECOND = 20_000;
+  /** The journal of a node with no producers still grows in some samples. */
+  private static final double IDLE_SHARE = 0.25;
 
   private final NodeDirectory directory;
   private final Scheduler scheduler;
@@ -44,8 +52,9 @@ public final class OwnQueues {
   private final QueueDelay syncs = new QueueDelay(SYNC_SLICE_MS, SYNC_LIMIT_MS);
   private long sampledAtMs;
   private long journalPosition;
-  private double recentBytes;
+  private double liveShare;
   private double writingShare;
+  private double lateShare;
   private double usualLoop;
   private double usualDisk;
   private double usualLink;
@@ -64,9 +73,9 @@ public final class OwnQueues {
   public void sample() {
     long nowMs = scheduler.nowMs();
     NodeState state = directory.nodeState();
-    long bytes = (journal.position() - journalPosition) * scheduler.scale().traffic();
+    boolean hasGrown = journal.position() != journalPosition;
     journalPosition = journal.position();
-    recentBytes = recentBytes * (1 - weight(nowMs, WRITING_OVER_MS)) + bytes;
+    liveShare += weight(nowMs, WRITING_OVER_MS) * ((hasGrown ? 1 : 0) - liveShare);
     int loop = loopPercent(state);
     int disk = diskPercent(state, nowMs);
     int link = linkPercent(nowMs);
@@ -99,12 +108,15 @@ public final class OwnQueues {
     // With no live writes, nothing waits for a store that is always busy.
     boolean competes = store.isWriting() && !isIdle();
     writingShare += weight(nowMs, WRITING_OVER_MS) * ((competes ? 1 : 0) - writingShare);
-    double behind = Math.max(writingShare / WRITING_LIMIT, journal.backlog() / BACKLOG_LIMIT);
-    return Math.max(syncs.percent() - loopPercent, (int) (100 * behind));
+    boolean isLate = syncs.percent() - loopPercent >= 100;
+    lateShare += weight(nowMs, WRITING_OVER_MS) * ((isLate ? 1 : 0) - lateShare);
+    store.setSyncsLate(lateShare > LATELY_SHARE && !isIdle());
+    double busy = Math.max(writingShare / WRITING_LIMIT, lateShare / LATE_LIMIT);
+    return (int) (100 * Math.max(busy, journal.backlog() / BACKLOG_LIMIT));
   }
 
   private boolean isIdle() {
-    return recentBytes * 1000 / WRITING_OVER_MS < IDLE_BYTES_PER_SECOND;
+    return liveShare < IDLE_SHARE;
   }
 
   /** That of the latest sample in a moving average. */

@@ -142,5 +142,8 @@ public interface RecordStore extends BatchSink {
     return 0;
   }
 
+  /** Says whether live writes have lately waited for the disk, so the store leaves them more. */
+  default void setSyncsLate(boolean late) {}
+
   void onDamage(Consumer<PartitionId> listener);
 }

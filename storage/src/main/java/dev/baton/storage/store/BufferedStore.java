@@ -483,6 +483,11 @@ public final class BufferedStore implements RecordStore, StoreState {
   }
 
   @Override
+  public void setSyncsLate(boolean late) {
+    writeBehind.setSyncsLate(late);
+  }
+
+  @Override
   public void whenRoom(Runnable action) {
     writeBehind.whenRoom(action);
   }

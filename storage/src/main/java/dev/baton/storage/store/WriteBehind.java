@@ -88,6 +88,7 @@ final class WriteBehind {
   /** The last write of everything was set off by its size, and not by a flush. */
   private boolean wroteWhenFull;
 
+  private boolean syncsAreLate;
   private boolean tidying;
   private boolean changedSinceTidy = true;
 
@@ -189,6 +190,10 @@ final class WriteBehind {
     return passing || flushes.isRunning();
   }
 
+  void setSyncsLate(boolean late) {
+    syncsAreLate = late;
+  }
+
   TidyPace tidyPace() {
     return tidyPace;
   }
@@ -249,7 +254,8 @@ final class WriteBehind {
                 ? takeAll()
                 : toSync == null && first.isEmpty() ? List.of() : buffer.startWriting(toWrite));
     // More writers make smaller files, which then take more merging.
-    int writers = isBehind ? files.maxWriters() : 1;
+    // On a disk that is short they would only take the journal's share.
+    int writers = isBehind && (!syncsAreLate || backlog().share() > 0) ? files.maxWriters() : 1;
     Referring to =
         pass.batches().stream().allMatch(it -> it.journaled().isEmpty()) ? null : referring;
     Workers.Task task =

@@ -249,6 +249,11 @@ final class TappedStore implements RecordStore {
   }
 
   @Override
+  public void setSyncsLate(boolean late) {
+    store.setSyncsLate(late);
+  }
+
+  @Override
   public void whenRoom(Runnable action) {
     store.whenRoom(action);
   }

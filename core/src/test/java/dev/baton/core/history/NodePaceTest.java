@@ -1,0 +1,63 @@
+package dev.baton.core.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.proto.Queues;
+import dev.baton.core.testing.Samples;
+import dev.baton.core.testing.TestNode;
+import dev.baton.core.testing.TestRealm;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which queues slow a node's background work. Both nodes are on one host. */
+class NodePaceTest {
+  private static final double FLOOR = 1e6;
+
+  private final TestRealm realm = new TestRealm();
+  private final TestNode node = realm.start(Samples.node(1, "a").setHost("one"));
+  private final TestNode other = realm.start(Samples.node(2, "a").setHost("one"));
+  private final BackgroundPacer pacer = new BackgroundPacer(node.host.scheduler());
+  private final NodePace pace = new NodePace(node.host, pacer);
+
+  @ParameterizedTest
+  @CsvSource({"200, 0, 0", "0, 200, 0", "0, 0, 200"})
+  void anyQueueOfANodeWithLiveWrites(int loop, int disk, int link) {
+    publish(
+        node, Queues.newBuilder().setLoopPercent(loop).setDiskPercent(disk).setLinkPercent(link));
+
+    assertThat(bytesPerSecond()).isEqualTo(FLOOR);
+  }
+
+  @Test
+  void withNoLiveWritesOnlyThatOfItsLink() {
+    var queues = Queues.newBuilder().setIdle(true).setLoopPercent(200).setDiskPercent(200);
+    publish(node, queues);
+    publish(other, queues);
+    assertThat(bytesPerSecond()).isGreaterThan(10 * FLOOR);
+
+    publish(node, queues.setLinkPercent(200));
+    assertThat(bytesPerSecond()).isEqualTo(FLOOR);
+  }
+
+  @Test
+  void andThoseOfLiveWritesOnItsHost() {
+    publish(node, Queues.newBuilder().setIdle(true));
+    publish(other, Queues.newBuilder().setDiskPercent(200));
+
+    assertThat(bytesPerSecond()).isEqualTo(FLOOR);
+  }
+
+  private void publish(TestNode at, Queues.Builder queues) {
+    at.host.directory().setNodeState(at.host.directory().nodeState().toBuilder().setQueues(queues));
+    realm.settle();
+  }
+
+  private double bytesPerSecond() {
+    for (int i = 0; i < 20; i++) {
+      realm.scheduler.runFor(BackgroundPacer.INTERVAL_MS);
+      pace.onInterval();
+    }
+    return pacer.flow(BackgroundPacer.Work.COPY, () -> {}).bytesIn(1_000);
+  }
+}
