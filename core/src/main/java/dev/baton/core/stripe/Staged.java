@@ -6,7 +6,8 @@ import org.agrona.collections.IntArrayList;
 
 /** Encoded items, such as journal records, that a stripe keeps until the join. */
 public final class Staged {
-  private static final int MAX_KEPT_BYTES = 128 << 10;
+  /** A busy fork stages a few hundred kilobytes, and must not grow its buffer afresh each time. */
+  private static final int MAX_KEPT_BYTES = 1 << 20;
 
   private final IntArrayList ends = new IntArrayList();
   private final Consumer<ProtoWriter> copyItem = this::copyItem;
