@@ -53,7 +53,8 @@ public final class Calls {
   /** By then a leader that is down for everyone has been replaced. */
   private static final long DETOUR_AFTER_MS = 1_000;
 
-  private static final class Pending {
+  /** It takes the reply of a service on this node. */
+  private final class Pending implements Consumer<Reply> {
     final long id;
     final PartitionId partition;
     final Request request;
@@ -86,6 +87,11 @@ public final class Calls {
       this.request = request;
       this.done = done;
       holdLeftMs = isHarmedByRetry() ? NodeDirectory.STALL_MS : MAX_HOLD_MS;
+    }
+
+    @Override
+    public void accept(Reply reply) {
+      retry(this, reply);
     }
 
     boolean isHarmedByRetry() {
@@ -357,7 +363,7 @@ public final class Calls {
       }
       dead.onSignOfLife(pending.partition);
       if (line == null) {
-        local.entrance().handle(pending.request, reply -> retry(pending, reply));
+        local.entrance().handle(pending.request, pending);
       } else {
         lines.onSent(line, pending.id, local.term());
         local.entrance().handle(pending.request, reply -> leaveLine(line, pending, reply, true));

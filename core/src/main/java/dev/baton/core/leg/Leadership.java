@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One term at the head of a leg: it appends entries, commits them, and confirms reads. */
@@ -44,6 +45,20 @@ public final class Leadership {
     }
   }
 
+  /** The incarnations that have confirmed the log up to an index. */
+  private final class Holders implements IntFunction<@Nullable Member> {
+    private final long index;
+
+    Holders(long index) {
+      this.index = index;
+    }
+
+    @Override
+    public @Nullable Member apply(int node) {
+      return matchIndex(node) >= index ? receiver(node) : null;
+    }
+  }
+
   private final Replica replica;
   private final PersistentState persistent;
   private final Host host;
@@ -53,6 +68,8 @@ public final class Leadership {
   @Hot private final Quorum quorum;
   @Hot private final Handoff handoff;
   @Hot private final InSyncReplicas copies;
+
+  final PersistentState.Outcomes outcomes = this::onOutcome;
 
   private @Nullable Proposal firstProposal;
   private @Nullable Proposal lastProposal;
@@ -335,7 +352,7 @@ public final class Leadership {
     }
   }
 
-  void onOutcome(long index, Reply reply) {
+  private void onOutcome(long index, Reply reply) {
     if (firstProposal != null && firstProposal.index == index) {
       // Only callers that wait for their own copy of the state need the index.
       Reply answer = replica.id().isData() ? reply : reply.toBuilder().setIndex(index).build();
@@ -426,7 +443,7 @@ public final class Leadership {
       long index = matchIndex(quorum.node(i));
       if (index > highest
           && index > persistent.commitIndex()
-          && quorum.isReached(node -> matchIndex(node) >= index ? receiver(node) : null)) {
+          && quorum.isReached(new Holders(index))) {
         highest = index;
       }
     }

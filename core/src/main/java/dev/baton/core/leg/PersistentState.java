@@ -27,6 +27,7 @@ import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.TermHistory;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,30 @@ final class PersistentState {
     Outcomes IGNORE = (_, _) -> {};
 
     void accept(long index, Reply reply);
+  }
+
+  /** No lambda, as each batch makes one. See journal/a-cheaper-batch.md. */
+  private final class EntriesRecord implements Consumer<ProtoWriter> {
+    private final long firstIndex;
+    private final long committedThrough;
+
+    EntriesRecord(long firstIndex, long committedThrough) {
+      this.firstIndex = firstIndex;
+      this.committedThrough = committedThrough;
+    }
+
+    @Override
+    public void accept(ProtoWriter out) {
+      writeHead(out);
+      int entries = out.begin(JournalRecord.ENTRIES_FIELD_NUMBER);
+      out.number(FIRST_INDEX_FIELD_NUMBER, firstIndex);
+      writeEntries(firstIndex, JournalRecord.Entries.ENTRIES_FIELD_NUMBER, out);
+      out.number(COMMIT_INDEX_FIELD_NUMBER, committedThrough);
+      if (storeThrough < committedThrough) {
+        out.number(JournalRecord.Entries.UNSTORED_FROM_FIELD_NUMBER, storeThrough + 1);
+      }
+      out.end(entries);
+    }
   }
 
   private static final int MAX_LOADED_ENTRIES = 16;
@@ -434,19 +459,7 @@ final class PersistentState {
   }
 
   private void writeEntriesFrom(long firstIndex, long committedThrough) {
-    host.journal()
-        .append(
-            out -> {
-              writeHead(out);
-              int entries = out.begin(JournalRecord.ENTRIES_FIELD_NUMBER);
-              out.number(FIRST_INDEX_FIELD_NUMBER, firstIndex);
-              writeEntries(firstIndex, JournalRecord.Entries.ENTRIES_FIELD_NUMBER, out);
-              out.number(COMMIT_INDEX_FIELD_NUMBER, committedThrough);
-              if (storeThrough < committedThrough) {
-                out.number(JournalRecord.Entries.UNSTORED_FROM_FIELD_NUMBER, storeThrough + 1);
-              }
-              out.end(entries);
-            });
+    host.journal().append(new EntriesRecord(firstIndex, committedThrough));
   }
 
   private void writeHead(ProtoWriter out) {

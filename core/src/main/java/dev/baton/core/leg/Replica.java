@@ -400,7 +400,7 @@ public final class Replica {
     stripe.prefetcher().loadForFold(this, index);
     Route before = route();
     persistent.commit(
-        index, leadership == null ? PersistentState.Outcomes.IGNORE : leadership::onOutcome);
+        index, leadership == null ? PersistentState.Outcomes.IGNORE : leadership.outcomes);
     if (persistent.takeCompactionChange()) {
       noteChunksChanged();
     }

@@ -82,7 +82,11 @@ final class Watchers implements BatchSink {
     showStability();
     for (int i = 0; i < all.size(); i++) {
       Broker.Watcher watcher = all.get(i);
-      stripes.onLoop(() -> watcher.onBounds(startOffset, endOffset));
+      if (stripes.isForked()) {
+        stripes.onLoop(() -> watcher.onBounds(startOffset, endOffset));
+      } else {
+        watcher.onBounds(startOffset, endOffset);
+      }
     }
   }
 
@@ -114,7 +118,11 @@ final class Watchers implements BatchSink {
     showStability();
     for (int i = 0; i < all.size(); i++) {
       Broker.Watcher watcher = all.get(i);
-      stripes.onLoop(() -> watcher.onBatch(batch));
+      if (stripes.isForked()) {
+        stripes.onLoop(() -> watcher.onBatch(batch));
+      } else {
+        watcher.onBatch(batch);
+      }
     }
   }
 }

@@ -80,7 +80,10 @@ final class Outbox {
       message.writeTo(out);
       bulk.add(UnsafeByteOperations.unsafeWrap(out.array(), 0, out.size()));
     } else {
-      add(message::writeTo);
+      ProtoWriter out = openBuffer();
+      int field = out.begin(Envelope.MESSAGES_FIELD_NUMBER);
+      message.writeTo(out);
+      out.end(field);
     }
   }
 

@@ -46,6 +46,36 @@ final class DataService implements Service {
       Replies.of(Status.OVERLOADED, "the partition's members cannot keep up");
   private static final Reply NOT_STORED = Replies.refused("the batch is not stored");
 
+  /** Takes the outcome of a batch's entry. */
+  private final class ProposedBatch implements Consumer<Reply> {
+    private final Records sent;
+    private final Records records;
+    private final Consumer<Reply> done;
+
+    ProposedBatch(Records sent, Records records, Consumer<Reply> done) {
+      this.sent = sent;
+      this.records = records;
+      this.done = done;
+    }
+
+    @Override
+    public void accept(Reply reply) {
+      writes.giveBack(records.getSerializedSize());
+      if (reply.getStatus() == Status.AWAITS_MARKER) {
+        host.stripes().onLoop(() -> appendUnparked(sent, done));
+        return;
+      }
+      if (records.hasTransactional()) {
+        host.stripes().onLoop(transactions::onOpened);
+      }
+      outOfOrder.answerOrPark(sent, withEvidence(records, reply), done);
+      retention.onAppended();
+      if (records.getScheduledCount() > 0) {
+        scheduledDelivery.onScheduled(records);
+      }
+    }
+  }
+
   private final Host host;
   private final Replica replica;
   private final Leadership term;
@@ -255,11 +285,16 @@ final class DataService implements Service {
       done.accept(CANNOT_KEEP_UP);
     } else {
       long absentAtIndex = replica.state().index();
-      writes.whenRoomFor(
-          records.getSerializedSize(),
-          scheduledDelivery.waitForClocks(records),
-          () -> appendOrRefuse(records, absentAtIndex, done),
-          () -> done.accept(Replies.of(Status.NO_LEADER)));
+      WriteBudget.Wait forClocks = scheduledDelivery.waitForClocks(records);
+      if (writes.hasRoomFor(records.getSerializedSize(), forClocks)) {
+        appendOrRefuse(records, absentAtIndex, done);
+      } else {
+        writes.whenRoomFor(
+            records.getSerializedSize(),
+            forClocks,
+            () -> appendOrRefuse(records, absentAtIndex, done),
+            () -> done.accept(Replies.of(Status.NO_LEADER)));
+      }
     }
   }
 
@@ -413,21 +448,7 @@ final class DataService implements Service {
     term.propose(
         records.hasSentTimestamp() ? AppendTimes.stamp(records, clocks.timestampMs()) : records,
         stamp(records),
-        reply -> {
-          writes.giveBack(records.getSerializedSize());
-          if (reply.getStatus() == Status.AWAITS_MARKER) {
-            host.stripes().onLoop(() -> appendUnparked(sent, done));
-            return;
-          }
-          if (records.hasTransactional()) {
-            host.stripes().onLoop(transactions::onOpened);
-          }
-          outOfOrder.answerOrPark(sent, withEvidence(records, reply), done);
-          retention.onAppended();
-          if (records.getScheduledCount() > 0) {
-            scheduledDelivery.onScheduled(records);
-          }
-        });
+        new ProposedBatch(sent, records, done));
     scheduledDelivery.onProposed(records);
   }
 

@@ -127,20 +127,26 @@ final class WriteBudget {
     }
 
     void whenRoomFor(long bytes, Wait first, Runnable start, Runnable abandoned) {
-      boolean small = bytesHeld + bytes <= SMALL_BYTES;
       if (closed) {
         abandoned.run();
-      } else if (waiters.isEmpty()
-          && first.leftMs() <= 0
-          && handoff.leftMs() <= 0
-          && hasCredit()
-          && (small || (turns.isEmpty() && hasShareFor(bytes) && fits(bytes)))) {
+      } else if (hasRoomFor(bytes, first)) {
         start.run();
       } else {
         waiters.add(new Waiter(bytes, first, start, abandoned));
         waitingBytes.add(bytes);
         reviewTurns();
       }
+    }
+
+    /** Whether {@link #whenRoomFor} would start the write at once. */
+    boolean hasRoomFor(long bytes, Wait first) {
+      boolean small = bytesHeld + bytes <= SMALL_BYTES;
+      return !closed
+          && waiters.isEmpty()
+          && first.leftMs() <= 0
+          && handoff.leftMs() <= 0
+          && hasCredit()
+          && (small || (turns.isEmpty() && hasShareFor(bytes) && fits(bytes)));
     }
 
     /** Each port admits only so much, but any number of nodes may forward theirs to this one. */

@@ -7,6 +7,13 @@ import dev.baton.core.proto.Batch;
 
 /** Passes a partition's changes from the protocol loop to a client loop's watcher. */
 final class WatchForwarder implements Broker.Watcher {
+  private record BatchEvent(Broker.Watcher watcher, Batch batch) implements Runnable {
+    @Override
+    public void run() {
+      watcher.onBatch(batch);
+    }
+  }
+
   private final Publisher.Subscriber subscriber;
   private final Broker.Watcher watcher;
   private Broker.Watch watch = () -> {};
@@ -35,7 +42,7 @@ final class WatchForwarder implements Broker.Watcher {
     // One that is left out shows in the bounds that follow, and is read from the store.
     if (subscriber.takesBatch(batch.getPayload().size())) {
       endOffset = batch.getBaseOffset() + batch.getCount();
-      subscriber.post(() -> watcher.onBatch(batch));
+      subscriber.post(new BatchEvent(watcher, batch));
     }
   }
 
