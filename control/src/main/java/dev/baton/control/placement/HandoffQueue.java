@@ -52,7 +52,7 @@ public final class HandoffQueue {
   private static final long TICK_MS = 20;
 
   /** Bounds the work of one look at a line whose proposals all wait for other windows. */
-  private static final int MAX_PASSED_OVER = 32;
+  private static final int MAX_PASSED_OVER = 4;
 
   /** The proposals of one priority. */
   private static final class Lane {
@@ -168,7 +168,8 @@ public final class HandoffQueue {
   }
 
   public void propose(Priority priority, Survey.Item item, Plan.Builder plan, Seats target) {
-    var proposal = new Proposal(proposals++, priority, item, plan.setTarget(target).build());
+    Proposal proposal =
+        windows.prepare(proposals++, priority, item, plan.setTarget(target).build());
     Lane lane = lane(priority);
     lane.proposed++;
     lane.add(new Window(Kind.SENDING, item.route().getLeader()), proposal);

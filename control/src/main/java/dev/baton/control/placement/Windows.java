@@ -5,6 +5,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Room;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -84,20 +85,25 @@ final class Windows {
     this.leadWindows = leadWindows;
   }
 
+  Proposal prepare(long number, Priority priority, Survey.Item item, Plan plan) {
+    Route next = Proposal.expected(item, plan);
+    return new Proposal(number, priority, item, plan, takersOf(next), windowsOf(next, true));
+  }
+
   /** A window that has no place for the handoff now, or null if it may begin. */
   @Nullable Window closedTo(Proposal proposal, boolean waitsForRoom) {
     Route route = proposal.item().route();
     if (isExempt(route)) {
       return null;
     }
-    for (int node : Proposal.takers(route, proposal.plan().getTarget())) {
+    for (int node : proposal.takers()) {
       if (waitsForRoom && isFullerThan(node, route.getLeader())) {
         return new Window(Kind.ROOM, node);
       }
     }
     boolean mayCopy = !proposal.priority().waitsForCopies() || isCopying(route);
     Map<Window, Integer> own = usedBy.getOrDefault(proposal.priority(), Map.of());
-    for (Window window : windowsOf(proposal.expected(), true)) {
+    for (Window window : proposal.windows()) {
       if (!(mayCopy && window.kind() == Kind.COPYING)
           && own.containsKey(window)
           && used.getOrDefault(window, 0) >= size(window, proposal)) {
@@ -130,7 +136,7 @@ final class Windows {
   void begin(Proposal proposal) {
     PartitionId id = proposal.item().id();
     if (!isExempt(proposal.item().route())) {
-      enter(id, proposal.priority(), windowsOf(proposal.expected(), true));
+      enter(id, proposal.priority(), proposal.windows());
       if (changesLeader(proposal)) {
         leadWindows.begin(proposal);
       }
@@ -204,7 +210,7 @@ final class Windows {
     }
     var windows = new LinkedHashSet<Window>();
     List<Integer> next = isPlanned ? route.getPlanned().getNodesList() : List.of();
-    List<Integer> takers = isPlanned ? Proposal.takers(route, route.getPlanned()) : List.of();
+    List<Integer> takers = isPlanned ? takersOf(route) : List.of();
     if (isPlanned && (isNew || (!route.getCopyFirst() && canBeSealed(route, takers)))) {
       windows.add(new Window(Kind.SENDING, route.getLeader()));
       takers.forEach(node -> windows.add(new Window(Kind.TAKING, node)));
@@ -222,6 +228,12 @@ final class Windows {
           .forEach(node -> windows.add(new Window(Kind.COPYING, node)));
     }
     return List.copyOf(windows);
+  }
+
+  private static List<Integer> takersOf(Route route) {
+    return route.getPlanned().getNodesList().stream()
+        .filter(node -> Routes.member(route.getLeg(), node) == null)
+        .toList();
   }
 
   private boolean canBeSealed(Route route, List<Integer> takers) {

@@ -239,7 +239,11 @@ public final class SentClients {
               .setPartition(route.getPartition())
               .setState(State.PROBING)
               .setDismissed(canBeDismissed)
-              .setPatienceMs(canBeDismissed ? (int) (diallingMs + pollMs) : detour.getPatienceMs())
+              .setPatienceMs(
+                  (int)
+                      (canBeDismissed
+                          ? diallingMs + pollMs
+                          : Math.max(diallingMs, detour.getPatienceMs())))
               .clearAgeMs()
               .build();
       announce(detour, nowMs);
