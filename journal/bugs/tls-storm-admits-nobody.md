@@ -13,6 +13,10 @@ Neither the handshake's limit nor the login's counts a wait for the node.
 With none, and beside 1,000 silent and 200 trickling connections, it took 51 s for 75 CPU seconds. Some 3,300 clients gave up after their 30 s and came again. The node kept its leads, and connected clients waited 0.26 s at most.
 A client that dials during a storm waits its turn like the others: in an earlier run some writes waited 28 s, which ended once the load made its connections beforehand.
 
+With an EC key, no client threads and 13,000 clients, it took 9 s, and the connected waited 0.28 s. Two runs on cores crowded further took 15 and 17 s, with waits of 0.56 s, and closed 158 and 4,462 attempts.
+In the first of those it was for the 10 s limit, and the clients were short of CPU too. With clients on cores of their own, and the node on two beside two other nodes and two busy processes, none was closed, but the connected waited 3.4 s.
+There the loop was slower than the handshakes, so the SASL requests of all clients took turns, and most logins ended late: a tenth after 9 s, half after 16 and all after 18.
+
 **Not chosen.** A limit on the logins under way, as slow clients would fill it. Slices of time on the loop, as one signature takes 6 ms, and on a small node that loop also replicates.
 
 **Tests.** `ClientSocketTest.handshakesTakeTurnsBesideTheLoopAndThoseThatLeftCostNothing` and `LoginTest.aWaitForTheNodeDoesNotCountAgainstALogin`.
