@@ -4,6 +4,7 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Operator.MoveLimits;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
@@ -198,10 +199,11 @@ class CounterexamplesTest extends Stories {
   }
 
   @Test
-  void historyThatOnlyASealedLegHoldsOutlivesALostDiskAndIsThenCopiedUnthrottled() {
+  void historyThatOnlyASealedLegHoldsOutlivesALostDiskAndItsLastCopyIsNotThrottled() {
     start(3, 3, 3);
     scenario.clients().partitions().forEach(each -> scenario.write(each, 50));
     Machine source = leader();
+    Machine second = follower(0);
     var crawl = new MoveRequest(OLD, NEW, List.of(), 0, 10);
     scenario.order("start move", (operator, done) -> operator.startMove(crawl, done));
     scenario.runFor(10_000);
@@ -209,6 +211,18 @@ class CounterexamplesTest extends Stories {
 
     // The sealed leg is still within its fault bound, but has no disk to spare.
     source.wipe();
+    scenario.runFor(10_000);
+    assertThat(Routes.hasHistoryOn(route(), OLD)).isTrue();
+
+    second.pause();
+    scenario.runUntil(
+        "the history has a second copy",
+        () -> leader().process().store().firstMissing(partition, 0) >= route().getSealOffset());
+    assertThat(readFrom(leader())).hasSize(50);
+
+    second.resume();
+    scenario.order(
+        "limit", (operator, done) -> operator.limitMove(new MoveLimits(0, 1_000_000, 0), done));
     awaitRelease();
 
     assertThat(members()).allSatisfy(member -> assertThat(readFrom(member)).hasSize(50));
