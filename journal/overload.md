@@ -13,7 +13,7 @@ each had thresholds of their own, and only two of them asked whether anyone else
 | `Headroom` | The free percentage of a node's CPU, disk, link and connections, from the state in every envelope |
 | `ReactionBudget` | A reaction needs most of the heirs not to have been full for a second, and their connections to fit. A node that serves nobody is rescued even by full heirs, one at a time |
 | `Evidence` | A wait counts beyond 120 ms divided by the square of the peer's free CPU. That replaces six classes of peer |
-| `WritePace` | From a backlog of a quarter, the port's rate of writes halves ten times on the way to the limit |
+| `WritePace` | From a backlog of a quarter, the port's rate of writes halves ten times on the way to the limit. [Credit](credit.md) has replaced it |
 | Failover | A full peer among full nodes may be silent three times as long. A campaign waits for two round trips and syncs more before it is given up |
 | `LeaderOffload` | A part goes only where the scarcest resource has room. A giver that waits for a CPU gives what it cannot carry in one part |
 | The accept loop | A thread of its own |

@@ -54,7 +54,7 @@ but 0.1.0 went on waiting 0.3 to 0.7 s in every second, and this build under 0.1
 
 ## The throttle
 
-A link keeps its order, and its window is 16 MB. At a twentieth of a core, a second of entries takes a follower many seconds to read, and the news of its deposal
+[Credit](credit.md) has replaced it. A link keeps its order, and its window is 16 MB. At a twentieth of a core, a second of entries takes a follower many seconds to read, and the news of its deposal
 lies behind them. Dropping entries at the receiver would break the links' rule that nothing is lost without a reset, and a node cannot tell by itself whether all are
 overloaded. So the sender holds back what no quorum needs, from the first overdue probe. Its gain was shown only in the simulator, where a follower that reads a third of what there is hears news in under a second, and otherwise not for ten.
 The first version gave an allowance for every reply, however late, and so could keep a queue for ever.

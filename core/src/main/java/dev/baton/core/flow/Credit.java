@@ -20,6 +20,9 @@ public final class Credit {
   /** Credit that has been out for so many times a rank's time is overdue. */
   private static final int OVERDUE = 2;
 
+  /** What background work is left on a link to a node whose store is behind. */
+  private static final int BACKLOGGED_BYTES_PER_MS = 64;
+
   private static final Rank[] RANKS = Rank.values();
 
   @SuppressWarnings("ArrayRecordComponent") // Lots are never compared.
@@ -36,7 +39,8 @@ public final class Credit {
   private long lastSpentBytes;
   private long oldestAtMs = Long.MAX_VALUE;
   private long roundTripMs;
-  private double weight = 1;
+  private boolean isBacklogged;
+  private long backgroundDueMs;
   private boolean servingDue;
 
   private long waitedAtMs = Integer.MIN_VALUE;
@@ -49,18 +53,20 @@ public final class Credit {
    * @param extraEntries how many more than one may overdraw a window
    */
   Credit(Scheduler scheduler, Stripes stripes, int divisor, int extraEntries) {
+    this.divisor = divisor;
     this.extraEntries = extraEntries;
     this.scheduler = scheduler;
     this.stripes = stripes;
-    this.divisor = divisor;
-    Arrays.setAll(windows, i -> new Window(RANKS[i], sized(Window.BURST_BYTES)));
+    Arrays.setAll(windows, i -> new Window(RANKS[i], divisor));
   }
 
   /** The bytes that may be sent now. */
   public long room(Rank rank) {
     Window window = windows[rank.index];
-    return window.room(
-        !window.isUnused() && isOverdue(rank), floor(rank), extraEntries * lastSpentBytes);
+    if (rank == Rank.BACKGROUND && isBacklogged) {
+      return scheduler.taskMs() < backgroundDueMs ? 0 : window.room(true, 0);
+    }
+    return window.room(!window.isUnused() && isOverdue(rank), extraEntries * lastSpentBytes);
   }
 
   public void spend(Rank rank, long bytes) {
@@ -71,6 +77,9 @@ public final class Credit {
       unsent[rank.index] += bytes;
       unsentBytes += bytes;
       lastSpentBytes = bytes;
+      if (rank == Rank.BACKGROUND && isBacklogged) {
+        backgroundDueMs = scheduler.taskMs() + bytes * divisor / BACKLOGGED_BYTES_PER_MS;
+      }
     }
   }
 
@@ -127,7 +136,18 @@ public final class Credit {
    */
   public void describePath(long roundTripMs, double weight) {
     this.roundTripMs = roundTripMs;
-    this.weight = weight;
+    windows[Rank.LIVE.index].setWeight(weight);
+  }
+
+  /**
+   * A store's backlog makes no queue until it is half way to its limit, so background work is told.
+   * Call this for each envelope from the node.
+   */
+  public void setBacklogged(boolean latest) {
+    if (isBacklogged) {
+      serveSoon();
+    }
+    isBacklogged = latest;
   }
 
   /** Gives a number to all that has been spent since the last lot, and returns its size. */
@@ -173,9 +193,9 @@ public final class Credit {
     }
     for (Window window : windows) {
       if (delayMs > roundTripMs + Rank.BACKGROUND.queueMs) {
-        window.limitIfUnused(wasOut + floor(window.rank));
+        window.limitIfUnused(wasOut);
       }
-      window.resize(floor(window.rank), sized(Window.BURST_BYTES), sized(Window.MAX_BYTES));
+      window.resize();
     }
     serveSoon();
   }
@@ -207,13 +227,5 @@ public final class Credit {
     for (Window window : windows) {
       window.serve(this);
     }
-  }
-
-  private long floor(Rank rank) {
-    return sized(rank == Rank.LIVE ? (long) (weight * rank.floorBytes) : rank.floorBytes);
-  }
-
-  private long sized(long bytes) {
-    return Math.ceilDiv(bytes, divisor);
   }
 }

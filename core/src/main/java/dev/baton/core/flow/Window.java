@@ -12,14 +12,18 @@ import java.util.Queue;
  */
 final class Window {
   /** What a feeder that is not using its window may send at once. */
-  static final int BURST_BYTES = 1 << 20;
+  private static final int BURST_BYTES = 1 << 20;
 
-  static final int MAX_BYTES = 16 << 20;
+  private static final int MAX_BYTES = 16 << 20;
 
   private static final double MAX_GROWTH = 2;
 
   final Rank rank;
   private final Queue<Runnable> waiters = new ArrayDeque<>(0);
+  private final long burst;
+  private final long most;
+  private final long wholeFloor;
+  private long floor;
   private long unreturned;
   private double size;
   private boolean serving;
@@ -28,13 +32,21 @@ final class Window {
   private long returning;
   private double worth;
 
-  Window(Rank rank, long size) {
+  Window(Rank rank, int divisor) {
     this.rank = rank;
-    this.size = (double) size;
+    burst = Math.ceilDiv(BURST_BYTES, divisor);
+    most = Math.ceilDiv(MAX_BYTES, divisor);
+    wholeFloor = Math.ceilDiv(rank.floorBytes, divisor);
+    floor = wholeFloor;
+    size = (double) burst;
+  }
+
+  void setWeight(double weight) {
+    floor = (long) Math.ceil(weight * wholeFloor);
   }
 
   /** Those who wait come first. While credit is overdue, only the floor is left. */
-  long room(boolean isOverdue, long floor, long overdraft) {
+  long room(boolean isOverdue, long overdraft) {
     long limit = overdraft + (isOverdue ? floor : (long) size);
     return serving || waiters.isEmpty() ? Math.max(0, limit - unreturned) : 0;
   }
@@ -68,7 +80,7 @@ final class Window {
   /** One that is not in use learns from the others that the node takes no burst. */
   void limitIfUnused(long bytes) {
     if (unreturned == 0) {
-      size = Math.min(size, (double) bytes);
+      size = Math.min(size, (double) (bytes + floor));
     }
   }
 
@@ -76,7 +88,7 @@ final class Window {
     return unreturned;
   }
 
-  void resize(long floor, long burst, long most) {
+  void resize() {
     if (returning == 0) {
       return;
     }

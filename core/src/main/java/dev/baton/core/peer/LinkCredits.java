@@ -22,6 +22,7 @@ final class LinkCredits {
   private final Scheduler scheduler;
   private final Intake intake;
   private final Consumer<Link> flush;
+  private double weight = 1;
 
   LinkCredits(NodeDirectory directory, Scheduler scheduler, Intake intake, Consumer<Link> flush) {
     this.directory = directory;
@@ -42,6 +43,15 @@ final class LinkCredits {
     return link.credit;
   }
 
+  void onBeat() {
+    long peers =
+        directory.neighbours().stream()
+            .map(directory::link)
+            .filter(link -> link != null && directory.isInOwnCluster(link))
+            .count();
+    weight = SHARES_OF_LINKS / Math.max((double) peers, SHARES_OF_LINKS);
+  }
+
   void onSending(Link link, Envelope.Builder envelope) {
     if (link.credit != null && link.outbox.fitsInNextEnvelope()) {
       long bytes = link.credit.closeLot(envelope.getSequence());
@@ -54,7 +64,7 @@ final class LinkCredits {
 
   void onDelivered(Link link, Envelope envelope) {
     if (link.credit != null) {
-      double weight = SHARES_OF_LINKS / Math.max(directory.neighbours().size(), SHARES_OF_LINKS);
+      link.credit.setBacklogged(envelope.getNodeState().getBacklogPercent() > 0);
       link.credit.describePath(link.delay.roundTripMs(), weight);
       if (envelope.hasDoneSequence()) {
         link.credit.onReturned(envelope.getDoneSequence(), envelope.getDoneDelayMs());

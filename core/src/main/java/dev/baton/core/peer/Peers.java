@@ -462,6 +462,7 @@ public final class Peers {
             address, EncodedEnvelope.empty(header().setHello(directory.selfInfo()).build()));
       }
     }
+    credits.onBeat();
     scheduler.after(HEARTBEAT_MS, this::beat);
   }
 

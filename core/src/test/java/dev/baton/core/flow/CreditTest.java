@@ -43,6 +43,18 @@ class CreditTest {
   }
 
   @Test
+  void backgroundWorkYieldsToAStoreThatIsBehindBeforeThereIsAnyQueue() {
+    var background = new Feeder(Rank.BACKGROUND, 1, 1, 5_000);
+    background.isBacklogged = true;
+    scheduler.runFor(1_000);
+    assertThat(background.rateFor(2_000)).isBetween(10L, 200L);
+
+    background.isBacklogged = false;
+
+    assertThat(background.rateFor(1_000)).isGreaterThan(5_000);
+  }
+
+  @Test
   void aFullNodeIsSharedByWeightWhoeverCameFirst() {
     var first = new Feeder(Rank.LIVE, 1, 0.5, 20_000);
     scheduler.runFor(5_000);
@@ -80,6 +92,7 @@ class CreditTest {
     long waitingBytes;
     long sentBytes;
     long lots;
+    boolean isBacklogged;
 
     Feeder(Rank rank, long roundTripMs, double weight, long offeredPerMs) {
       this.rank = rank;
@@ -97,6 +110,7 @@ class CreditTest {
 
     private void offer() {
       waitingBytes += offeredPerMs;
+      credit.setBacklogged(isBacklogged);
       if (!credit.isAwaited(rank)) {
         send();
       }

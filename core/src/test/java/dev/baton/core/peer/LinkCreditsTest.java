@@ -67,13 +67,16 @@ class LinkCreditsTest {
     assertThatAWaiterIsServed();
   }
 
-  @Test
-  void norDoesAReceiverThatRestarts() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesAReceiverThatStops(boolean restarts) {
     realm.stop(2);
     feed(ALL);
     realm.scheduler.runFor(10);
 
-    realm.start(2);
+    if (restarts) {
+      realm.start(2);
+    }
 
     assertThatAWaiterIsServed();
   }

@@ -22,11 +22,12 @@ import dev.baton.sim.world.Wires;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** One partition takes 1 MB a second, and some of its nodes can take less. */
+/** One partition takes 1 MB a second or more, and some of its nodes can take less. */
 class CreditStoriesTest extends OperatorStories {
   private static final int BATCH_BYTES = 10_000;
   private static final int HALF = 500_000;
 
+  private int mostUnanswered = 20;
   private int unanswered;
   private long acknowledged;
   private long worstWaitMs;
@@ -47,15 +48,29 @@ class CreditStoriesTest extends OperatorStories {
   }
 
   @Test
-  void ofTwoWeakMembersTheQuorumGetsWhatOneCanTake() {
+  void ofTwoMembersThatAreTooLateForSpareCopiesOneIsFedForTheQuorum() {
     begin(0);
-    wires.narrow(follower(0), HALF);
-    wires.narrow(follower(1), HALF);
-    write(10);
+    List.of(follower(0), follower(1)).forEach(it -> it.drive().slowDownEvenly(400));
+    mostUnanswered = 200;
+    write(5);
 
-    scenario.runFor(5_000);
+    scenario.runFor(8_000);
 
-    assertThat(acknowledged * BATCH_BYTES).isGreaterThan(4L * HALF);
+    assertThat(acknowledged).isGreaterThan(1_300);
+  }
+
+  @Test
+  void anOverloadOfAllMembersSlowsTheWritesAndKeepsThreeCopies() {
+    begin(0);
+    members().forEach(it -> it.drive().slowDownEvenly(400));
+    mostUnanswered = 400;
+    write(2);
+
+    scenario.runFor(8_000);
+
+    assertThat(acknowledged).isBetween(500L, 3_500L);
+    assertThat(members())
+        .allMatch(it -> it.process().broker().endOffset(partition) > acknowledged * 2 / 3);
   }
 
   @Test
@@ -92,11 +107,20 @@ class CreditStoriesTest extends OperatorStories {
   }
 
   @Test
+  void standbysThatAreALittleBehindGainOnSlowedWritesAndAreLeftNoHole() {
+    goOutHeldAndNarrowTheWayBack();
+    scenario.runFor(1_000);
+    long snapshots = count(Event.SNAPSHOT_INSTALLED);
+
+    back();
+
+    assertThat(realm.timeline().runUntil(() -> isOn(OLD), 8_000)).isTrue();
+    assertThat(count(Event.SNAPSHOT_INSTALLED)).isEqualTo(snapshots);
+  }
+
+  @Test
   void aMoveGoesBackOverALinkThatIsTooSmallForItsWrites() {
-    begin(3);
-    finish(start(new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of())));
-    realm.cluster(OLD).forEach(standby -> wires.narrow(standby, HALF));
-    write(10);
+    goOutHeldAndNarrowTheWayBack();
     scenario.runFor(12_000);
     assertThat(status().wayBack().bytesToCopy()).as("what the standbys lack").isGreaterThan(HALF);
 
@@ -104,6 +128,13 @@ class CreditStoriesTest extends OperatorStories {
 
     assertThat(realm.timeline().runUntil(() -> isOn(OLD), 8_000)).isTrue();
     assertThat(worstWaitMs).isLessThan(3_000);
+  }
+
+  private void goOutHeldAndNarrowTheWayBack() {
+    begin(3);
+    finish(start(new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of())));
+    realm.cluster(OLD).forEach(standby -> wires.narrow(standby, HALF));
+    write(10);
   }
 
   private void begin(int newNodes) {
@@ -114,7 +145,7 @@ class CreditStoriesTest extends OperatorStories {
   /** As a producer with a bounded buffer would. */
   private void write(long everyMs) {
     realm.timeline().afterMs(everyMs, () -> write(everyMs));
-    if (unanswered >= 20) {
+    if (unanswered >= mostUnanswered) {
       return;
     }
     var payload = ByteString.copyFrom(new byte[BATCH_BYTES]);
