@@ -36,6 +36,26 @@ In `OverloadStoriesTest` six nodes are offered 2,400 batches a second, and one a
 
 The test's limit went from 200 to 130, where the realm is as overloaded as it was. It also runs at 150 and 170.
 
+## Few peers, many writers
+
+With two or four peers the gap was zero, and a link sent more than one envelope in a turn, as acknowledgements and entries came in different rounds of it. So a node that sends
+16 messages a millisecond now leaves at least 2 ms, and 3 with eight peers. One envelope counts for at most 16, so a client that waits for each wide request is no crowd.
+The loop had kept its beat by its sockets' events, which this halves. So the links now tell it to (`Scheduler.keepBeat`).
+
+`scripts/measure share` with the data in memory, in turns on a 32-core AMD EPYC virtual machine. The other changes [of that comparison](replicating-by-the-link.md#figures) add no wait and no system call.
+
+| | Before | After |
+|---|---|---|
+| Packets between peers for a message | 0.115 (2.9 cores stolen, which slows the beat), 0.189, 0.191 | 0.087, 0.087, 0.087 |
+| The protocol loops' system time, µs | 3.3, 3.6, 3.5 | 1.7, 1.9, 2.1 |
+| **The price:** acknowledgement p50, ms | 31, 13, 12 | 16, 15, 15 |
+| And p99 | 292, 27, 20 | 44, 25, 25 |
+| `lone`'s p50 in ms, from 3 s each | 2.5, 3.4, 3.0 | 4.0, 3.1, 3.7 |
+| The same from 20 s each, on four cores of a busy machine, against the last release's path | 3.1, 4.0, 3.6 | 3.0, 3.2, 3.1 |
+
+A lone request never meets the gap, and the two last rows disagree, so both are probably noise. With eight peers the envelopes fall only to two thirds, and that is simulated.
+About a third of these packets are TCP's bare acknowledgements, as each connection carries one direction. Sharing one connection would save them, and was not built.
+
 ## Reactions that pacing set off
 
 Unpaced, there was no reaction at 140, 170, 200, 230 or 260 packets, and a node was found slow at 320. Paced, 150 and 170 at first lost links and elected 26 partitions.
