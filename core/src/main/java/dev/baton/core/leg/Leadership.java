@@ -9,6 +9,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NoOp;
 import dev.baton.core.proto.Open;
@@ -318,11 +319,10 @@ public final class Leadership {
     }
     // A plan that is still on its way may cancel the one that the state shows.
     if (takesWrites() && lastPlanIndex <= persistent.commitIndex()) {
-      handoff
-          .nextLegIfReady()
-          .ifPresent(
-              next ->
-                  propose(Entry.newBuilder().setSeal(Seal.newBuilder().setNext(next)), _ -> {}));
+      Leg next = handoff.nextLegIfReady().orElse(null);
+      if (next != null) {
+        propose(Entry.newBuilder().setSeal(Seal.newBuilder().setNext(next)), _ -> {});
+      }
     }
   }
 
