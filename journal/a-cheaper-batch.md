@@ -24,6 +24,11 @@ What is left is flat: the loads themselves 14%, parsing entries 7%, the producer
 
 `CRC32C` copies a read-only buffer through a new array. That was 21% of what a node allocated in one profile, and about 1% of the loop. Parsing each envelope's `NodeState` was under 1%. Both are gone.
 
+## Closures
+
+On under six cores the launcher sets `PerMethodTrapLimit=0`. The compiler then makes each lambda that captures something by a call into the JVM, and never removes it. So a steady batch's path has small named classes instead.
+In one profile each on such nodes, those calls fell from 6.1% of the protocol loop to 2.7%, and a message's heap from 4.9 KB to 4.0. The loop's time did not fall: 31.9 µs before, and 32.6 after, on a busy machine.
+
 ## Beats
 
 `scripts/measure share --rate 50000`, timed for 22 s, before the change above. Two realms ran side by side on an otherwise idle 32-core virtual machine, and shared its disk. In µs a message, user + system:
