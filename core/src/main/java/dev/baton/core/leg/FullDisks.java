@@ -52,6 +52,16 @@ public final class FullDisks {
     return state == null ? 0 : state.getDiskFull() ? 2 : state.getDiskLow() ? 1 : 0;
   }
 
+  /**
+   * Whether a leader that is short of space should hand over to the heir. Even disks run low within
+   * seconds of each other, so one that is only low needs an heir that is not filling up.
+   */
+  static boolean relieves(NodeDirectory directory, int heir, int leader) {
+    NodeState state = directory.nodeState(heir);
+    return shortage(directory, heir) < shortage(directory, leader)
+        && (isFull(directory, leader) || (state != null && !state.getDiskFilling()));
+  }
+
   private static boolean hasQuorumWithRoom(NodeDirectory directory, Leg leg) {
     return Quorum.isReached(
         leg, node -> isFull(directory, node) ? null : directory.incarnation(node));

@@ -113,7 +113,7 @@ final class Handoff {
     if (wanted == null && shortage(host.node()) > 0) {
       wanted =
           replica.election().successors().stream()
-              .filter(node -> shortage(node) < shortage(host.node()))
+              .filter(node -> FullDisks.relieves(directory, node, host.node()))
               .filter(node -> stageOf(node) == NodeState.Stage.SERVING)
               .min(Comparator.comparingInt(this::shortage))
               .map(this::renewalLedBy)

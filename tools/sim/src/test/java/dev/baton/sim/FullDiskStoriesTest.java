@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.TopicSetting;
@@ -86,6 +87,25 @@ class FullDiskStoriesTest extends Stories {
     scenario.recover();
     assertThat(full.process().store().firstMissing(partition, 0))
         .isEqualTo(bounds(leader()).orElseThrow().getOffset());
+  }
+
+  /** Even disks run low within seconds of each other, and all leads would end on the last. */
+  @Test
+  void aLowDiskHandsOverOnlyToOneThatIsNotFillingUp() {
+    start(3, 0);
+    Machine low = leader();
+    Machine heir = follower(1);
+    long reserveBytes = new DiskSpace(0, DISK_BYTES).reserveBytes();
+    List.of(follower(0), heir).forEach(it -> it.drive().shrink(DISK_BYTES, reserveBytes / 2));
+    scenario.runFor(1_000);
+    low.drive().shrink(DISK_BYTES, reserveBytes / 5);
+    scenario.runFor(3_000);
+    assertThat(leader()).isSameAs(low);
+
+    heir.drive().shrink(DISK_BYTES, 2 * reserveBytes);
+    scenario.runFor(3_000);
+
+    assertThat(leader()).isSameAs(heir);
   }
 
   @Test
