@@ -1,33 +1,79 @@
-# Pacing background work by the wait of live writes
+# Background work takes what is spare
 
-**Problem.** Copies, scrubs and `verify` each had a fixed rate, and repairs had none. The copy's 100 MB/s was too slow for 80 TB, and still raised live p99
-from 5 to 14 ms to 75. Scrubbing 4 TB read 91 MB/s. A `verify` went on after its command had ended, and the next waited behind it.
+**Problem.** Copies, checks, scrubs, merges and compaction share a disk, cores and links with live writes. Where one of those was short, writes waited 30 to 50 s.
+The [first pacer](#the-first-pacer) judged by the waits of writes at its own node. It missed those in producers, on a link and at other nodes on the same disk, and never fell below 50 MB/s.
 
-| Option | Verdict |
+## The design
+
+**One rule** (`SpareRate`). While a queue stands and does not shrink, the rate falls by 15 to 50%, once in each delay of the feedback. Otherwise it rises, and the faster the longer there has been none.
+Every change is by a factor, so thirty copiers yield as one does. The floor is 5% of the live rate, or of the most background work that was carried for 10 s.
+
+| Queue | Measured as | Short at |
+|---|---|---|
+| Loop | Its share of time with work, and the lateness of its timers | Always busy, or 10 ms late beyond its own turns |
+| Disk | The share of the last 4 s in which the store wrote, and in which syncs were 25 ms late; any backlog | 85%; 60%; 5% |
+| A node's own link | The least delay above the minimum, among the round trips to its cluster | 25 ms |
+| The way to a cluster | The median of that delay among the holders, less both ends' own | 25 ms, or 12 ms between regions |
+
+The first three are a node's `Room`, and drive one rate for all its background work. The reader keeps another for each way (`CopyLinks`).
+The holder serves from its own rate. It gives smaller answers while many wait, so none times out, and a reader asks no more of a holder that is a second late.
+
+- **The minimum** of a wait rises only after 10 s of waits that are steady and above the limit. A queue is not steady, and background work keeps none that long (`QueueDelay`).
+- **A node with no live writes** yields only to its link, and to live writes on its host.
+- **The last copy** waits for nothing. Any other repair goes ahead of a move's copies, within the same rate and `--copy-rate`.
+- **Consumers a minute behind** have the node's live rate as their floor. At 5% they would fall further behind, until retention took their records.
+- **Merges** put off at most 64 MB/s of what they need, as unmerged runs fill the heap.
+
+| Other ways | Why not |
 |---|---|
-| A fixed limit on the wait | Usual waits differ tenfold between loads. Not built |
-| Compare with the wait before the work began | A copy lasts hours, and a move's target has no writes before it. Not built |
-| Lower the priority of the store's threads | The same threads write live records. Not built |
-| **All nodes rest in the same second of every ten, and compare with that** | Costs up to a tenth of the rate, and only under live writes |
+| One-way delay, as LEDBAT has | Clocks drift. The price is that a full way back slows a copy too |
+| A minimum that expires | A full link would become its own minimum, and the copy would return at full speed |
+| A window of bytes in flight | Its least is one batch of a megabyte, which is far above the floor of a narrow link |
+| A rate for each holder | The floors of all pairs would add up to half of a link |
 
-`BackgroundRate` has the rule. Its constants were checked against a model (`BackgroundPacerTest`), and not tuned on real nodes.
+## What each step gained
 
-## Measured
+In the [model](a-model-of-load.md), with one seed unless two are given. "Disks" is `disk-90 --disk 70` on three nodes and four, for 150 s of a move of 1,200 partitions, beside the credits and the queue of handoffs.
 
-One run each, untrained, with all nodes and the load on the same three cores of a busy 32-core VM. The aim is a p99 within twice the control's. **It is not shown.**
+| Step | Run | Before | After |
+|---|---|---|---|
+| The rule | `narrow-link`: worst wait | 43 s | 0.8 s |
+| The store's share of time | `shared-disk`: the copies' part of the full disk | 28 to 45% | 4 to 12%, after a first 35% |
+| No fall while the queue shrinks | `BackgroundPacerTest`: use of a free resource | 60% | 79 to 80% |
+| Late syncs as a share of time, and one writer while they are late | Disks: partitions moved; worst wait | 600; 3.4 s | 960; 0.8 s |
+| That one writer alone, once the store gave way to the journal | Disks: worst wait | 3.0, 3.8 s | 2.2, 1.0 s |
+| Half as fast a rise beside live writes | Disks: partitions moved; worst wait | 880, 1,000; 2.2, 1.0 s | 840, 940; 0.8, 0.8 s |
 
-| Job | Copied, MB/s a node | Acknowledgement p99 in ms, control and meanwhile |
-|---|--:|---|
-| `copy-live`, 1 GB: the loaded nodes take the topic | 44 | 50, 59 |
-| The same, as they give it away | 88 | 50, 164 |
-| `refill` on `packs`, 1.4 GB | 143 | 16, 103 |
+0.9.0 moved 1,180 there, with a worst wait of 2.5 s and five false verdicts. So a move on short disks is a quarter slower now.
 
-Neither miss was traced. In the second row the takers have no writes, so they never yield, and they share the cores. The third includes a cold JVM that takes its leaders back.
-After these runs, a short lull stopped counting towards the usual wait. That was not measured.
+On real processes, 80 ms apart, with librdkafka beside the source. Each is one run on four cores of a machine that was far overloaded. With no copy, in the hold, the worst write took 0.7 to 0.9 s.
 
-Merges of packs [yield to the journal instead](overload.md#what-one-machine-is-short-of). **Not paced:** the store's write of a full buffer, which is a burst at any rate. Scrubs still read through the page cache.
+| Link; live writes | Build | Worst write | The move |
+|---|---|--:|--:|
+| 20 Mbit/s; a sixth | 0.8.0 | 38, 50 s | 90, 95 s |
+| | The rule | 3.5 s | 116 s |
+| | A large batch is sent at the reader's rate | 2.3 s | 116 s |
+| | Half the limit between regions | 1.8 s | 132 s |
+| 200 Mbit/s; a sixth | 0.8.0 | 21 s | 36 s |
+| | All of it | 1.4 s | 68 s, of which 37 for paced handoffs |
 
-## The minimum was too much for a full network
+RESULTS
+
+## Wrong guesses
+
+- **That a full link has a long queue.** Behind a shaper on the sender's own host, TCP keeps it at 10 to 35 ms. The link was full while the rate still rose.
+- **That a late sync is a queue.** A store writes its buffer in a burst at any rate. Each burst threw the copy to its floor, and with a slower rise no partition was released in 150 s.
+- **That the backlog would warn in time.** On a shared disk it came five seconds late, and went from 0.2 to 0.8 in one.
+- **That the floor could follow the most that a node ever carried.** A burst of live writes on a free disk then gave six sources 30% of a shared one.
+
+**Not shown:** that live p99 in a copy stays within twice the control's. The model leaves out reads from disk, so the pace of consumers and of serving is tested only by itself.
+
+## The first pacer
+
+All nodes rested in the same second of every ten, and compared their writes' waits with that. It cost up to a tenth of the rate, and its aim of a p99 within twice the control's was not met:
+50 ms became 59 and 164 in copies, and 16 became 103 in a refill. Commit 72e12da5 has it.
+
+### The minimum was too much for a full network
 
 [Six real sources](tenth-on-real-machines.md#after-the-changes-to-elections) sent 50 to 70 MB/s each, with writes waiting over a second. When their move began, four of them sent 97 to 121 MB/s, and the next storm cost 6.6 s.
 The pace had worked as designed: it stood at its minimum of 50 MB/s.
@@ -36,11 +82,11 @@ The pace had worked as designed: it stood at its minimum of 50 MB/s.
 |---|---|
 | A lower minimum for all work | Not built. Repairs and compaction must not crawl on a node that is always busy |
 | A lower one for serving a move | Not built. Many readers' requests would queue at the holder, time out, and go by the link unpaced |
-| **The reader holds back copies that are not urgent, while either end is nearly full and its writes wait 500 ms** | Chosen (`CongestedCopies`). It needs no new message |
+| **The reader holds back copies that are not urgent, while either end is nearly full and its writes wait 500 ms** | Chosen then. It needs no new message |
 
-A congested node then copies about 10 MB/s at most. The cost falls on `--copy-first`, whose handoffs wait for the copy.
+A congested node then copied about 10 MB/s at most.
 
-## What a new timer found
+### What a new timer found
 
 A timer of the pacer's own shifted the simulator's draws, and three stories failed. The pacer now shares the probes' timer.
 
