@@ -13,7 +13,7 @@ Every change is by a factor, so thirty copiers yield as one does. The floor is 5
 | Loop | Its share of time with work, and the lateness of its timers | Always busy, or 10 ms late beyond its own turns |
 | Disk | The share of the last 4 s in which the store wrote, and in which syncs were 25 ms late; any backlog | 85%; 60%; 5% |
 | A node's own link | The least delay above the minimum, among the round trips to its cluster | 25 ms |
-| The way to a cluster | The median of that delay among the holders, less both ends' own | 25 ms, or 12 ms between regions |
+| The way to a cluster | The median of that delay on the way from the holders, less both ends' own | 25 ms, or 12 ms between regions |
 
 The first three are a node's `Room`, and drive one rate for all its background work. The reader keeps another for each way (`CopyLinks`).
 The holder serves from its own rate. It gives smaller answers while many wait, so none times out, and a reader asks no more of a holder that is a second late.
@@ -26,7 +26,8 @@ The holder serves from its own rate. It gives smaller answers while many wait, s
 
 | Other ways | Why not |
 |---|---|
-| One-way delay, as LEDBAT has | Clocks drift. The price is that a full way back slows a copy too |
+| One-way delay alone, as LEDBAT has | Clocks drift, so it counts only up to the round trip's |
+| The round trip alone | A hold fills the way back. With live writes at half of the link, no partition was held after 107 s, against 19 of 24 after 59 s |
 | A minimum that expires | A full link would become its own minimum, and the copy would return at full speed |
 | A window of bytes in flight | Its least is one batch of a megabyte, which is far above the floor of a narrow link |
 | A rate for each holder | The floors of all pairs would add up to half of a link |
@@ -57,7 +58,20 @@ On real processes, 80 ms apart, with librdkafka beside the source. Each is one r
 | 200 Mbit/s; a sixth | 0.8.0 | 21 s | 36 s |
 | | All of it | 1.4 s | 68 s, of which 37 for paced handoffs |
 
-RESULTS
+With everything together, in the model:
+
+| Scenario | Worst wait in 0.9.0, s | Now | The move |
+|---|--:|--:|---|
+| `narrow-link`, with 40 MB of history, at 30, 80 and 150 ms | 43 at 80 ms, with 150 MB | 0.4, 0.6, 0.8 | 32, 35 and 54 s |
+| The same at 80 ms, with live writes at half of the link | | **14** | Not ended after 80 s |
+| `disk-90` | 3.0 | 0.9 | Half done after 70 s |
+| `kills` | 10.3 | 1.2 | 44% done after 60 s |
+| `shared-disk`, on two builds | 14.4 | 2.1, **3.2** | 16% done after 50 s; 6% after 40 s |
+
+In the worst second of `shared-disk`, former members had 18% of the disk, and copies next to nothing. At half of the link, the hold and the consumers want more than the way back carries.
+The standbys fall behind there, and what is then sent to them delays deliveries.
+
+A plain copy of 800 MB with no load, on the same four cores, ran at 75 and 64 MB/s a node to `packs`, and 164 and 131 back. One run of 0.9.0 had 73 and 151.
 
 ## Wrong guesses
 

@@ -94,7 +94,7 @@ final class CopyLinks {
   private int queuePercent(Link link) {
     NodeState own = host.directory().nodeState();
     int atTheEnds = own.getQueues().getLinkPercent() + link.nodeState.getQueues().getLinkPercent();
-    int percent = Math.max(0, link.delay.percent() - atTheEnds);
+    int percent = Math.max(0, link.delay.percentFromPeer() - atTheEnds);
     return link.delay.roundTripMs() < DISTANT_MS ? percent : 2 * percent;
   }
 

@@ -19,6 +19,9 @@ public final class LinkDelay {
 
   private final QueueDelay queue = new QueueDelay(SLICE_MS, LIMIT_MS);
 
+  /** Its waits include the difference between two clocks, which the shortest has too. */
+  private final QueueDelay fromPeer = new QueueDelay(SLICE_MS, LIMIT_MS);
+
   /** Of the envelopes up to {@link #sentSequence}. */
   private final LongArrayQueue sendTimesMs = new LongArrayQueue();
 
@@ -28,6 +31,11 @@ public final class LinkDelay {
   /** The queue as a percentage of the one at which the link is short. */
   public int percent() {
     return queue.percent();
+  }
+
+  /** The same for the way from the peer alone. Drifting clocks never make it exceed the whole. */
+  public int percentFromPeer() {
+    return Math.min(fromPeer.percent(), queue.percent());
   }
 
   /** The round trip with no queue. */
@@ -54,6 +62,7 @@ public final class LinkDelay {
    * @param wasUp if not, the peer may have missed that envelope
    */
   void onReceived(Envelope envelope, boolean wasUp, long nowMs) {
+    fromPeer.add(nowMs - envelope.getWallClockMs(), nowMs);
     long confirmed = Math.min(envelope.getConfirmsSequence(), sentSequence);
     boolean timed = wasUp && envelope.hasConfirmDelayMs();
     for (long next = sentSequence - sendTimesMs.size() + 1; next <= confirmed; next++) {
