@@ -46,11 +46,31 @@ in the first four, which shows in the client loops' time, as their work is the s
 | 3 | 4, 12, 50 µs | 64% | 24.9 + 13.9 | 41.6 | 101 | 33 |
 
 At 200,000 a second with 1, 2 and 3 threads, and at 240,000 with 3 and 4, every run fell 7 to 23 s behind. The loop was then only 37 to 55% busy, and requests held 4 to 30
-records. One thread fell least far behind. The cause is not traced. The store's back-pressure on the one shared disk, and the short warm-up, are the suspects.
+records. One thread fell least far behind. The cause was not traced then. The store's back-pressure on the one shared disk, and the short warm-up, are the suspects.
 
 **One thread, before and after.** Three nodes shared four cores of a busy machine, at 8,000 messages a second, in two alternating pairs. A message cost 199 and 209 µs before the change,
 and 225 and 229 after, with an acknowledgement p99 of 923 and 1,296 ms against 856 and 829. The loop's system time rose in the same proportion as its user time, though no system call
 changed, which suggests noise. But both pairs went the same way, so it is not shown that a small node is no slower.
+
+## With the data in memory
+
+The plan was to remove forking if it gained nothing there. It gains at a full loop, so it stays. These are `scripts/measure share --producers 4000 --linger-ms 0` with `IN_MEMORY=yes`, in turns on a 32-core AMD EPYC virtual machine,
+untrained, with about 20 s of warm-up and 6 to 8 s timed. A node that falls behind gets fuller requests, which are cheaper, so compare the requests too. All runs carried their rate.
+
+| Build, a second | Threads | Acknowledgement p99, ms | Requests a message | Loop + helpers, µs | Loop busy | Busiest client loop | All, µs |
+|---|--:|---|---|---|---|---|---|
+| 0.9.0, 240,000 | 1 | 4,379, 706, 618 | 0.51 to 0.72 | 11.2 to 12.4 | 96 to 100% | 68 to 78% | 37 to 45 |
+| | 3 | 831, 341, 199 | 0.63 to 0.94 | 10.6 to 10.9 + 6.5 to 9.3 | 86 to 90% | 76 to 96% | 48 to 55 |
+| 0.10.0, 200,000 | 1, with a core stolen | 635 | 0.70 | 14.5 | 98% | 74% | 54 |
+| | 4 | 152 | 0.98 | 11.9 + 10.0 | 82% | 94% | 63 |
+| 250,000 | 1 | 580 | 0.68 | 11.5 | 98% | 72% | 39 |
+| | 4 | 240 | 0.90 | 10.2 + 8.2 | 86% | 95% | 50 |
+| 300,000 | 1 | 1,086 | 0.63 | 9.5 | 98% | 72% | 34 |
+| | 4 | 308 | 0.82 | 8.6 + 6.5 | 89% | 95% | 42 |
+
+None keeps a p99 of 100 ms. With helpers, the client loops are the fullest threads. `baton local` tells each node of three cores at most, so it has only two of them. That is why half of the machine stays idle.
+
+0.9.0 allocated 16 to 18 KB for a message when it forked, as each stripe dropped its buffers beyond 128 KB and grew them again. It now keeps up to 1 MB, and allocates 5 to 6 KB.
 
 ## Wrong guesses
 
