@@ -15,7 +15,8 @@ Every change is by a factor, so thirty copiers yield as one does. The floor is 5
 | A node's own link | The least delay above the minimum, among the round trips to its cluster | 25 ms |
 | The way to a cluster | The median of that delay on the way from the holders, less both ends' own | 25 ms, or 12 ms between regions |
 
-The first three are a node's `Room`, and drive one rate for all its background work. The reader keeps another for each way (`CopyLinks`).
+The first three are a node's `Room`. Disk and link drive one rate for all its background work. The loop drives another for what passes it: 1 to 2 ms for a megabyte that is stored, against 0.1 for one that is served.
+The reader keeps one more for each way (`CopyLinks`).
 The holder serves from its own rate. It gives smaller answers while many wait, so none times out, and a reader asks no more of a holder that is a second late.
 
 - **The minimum** of a wait rises only after 10 s of waits that are steady and above the limit. A queue is not steady, and background work keeps none that long (`QueueDelay`).
@@ -77,6 +78,7 @@ A plain copy of 800 MB with no load, on the same four cores, ran at 75 and 64 MB
 
 - **That a full link has a long queue.** Behind a shaper on the sender's own host, TCP keeps it at 10 to 35 ms. The link was full while the rate still rose.
 - **That a late sync is a queue.** A store writes its buffer in a burst at any rate. Each burst threw the copy to its floor, and with a slower rise no partition was released in 150 s.
+- **That one rate would do for all of a node.** On real machines, loops that were 55 to 80% busy and waited for cores held a whole realm's copy at 46 MB/s, with disks half idle. Serving hardly uses the loop.
 - **That the backlog would warn in time.** On a shared disk it came five seconds late, and went from 0.2 to 0.8 in one.
 - **That the floor could follow the most that a node ever carried.** A burst of live writes on a free disk then gave six sources 30% of a shared one.
 

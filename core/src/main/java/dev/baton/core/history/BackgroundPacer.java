@@ -28,6 +28,9 @@ public final class BackgroundPacer {
   private static final double LEAST_OF_A_NODE = 1e6;
   private static final double FIRST_OF_A_NODE = 20e6;
 
+  /** A twentieth of the protocol loop, which takes about 2 ms to store a megabyte. */
+  private static final double FLOOR_OF_A_LOOP = 25e6;
+
   /** What a flow is for. Flows that have work share the node's rate by these weights. */
   public enum Work {
     /** Reading back what has been copied, which a move's release waits for. */
@@ -51,10 +54,22 @@ public final class BackgroundPacer {
     Work(int weight) {
       this.weight = weight;
     }
+
+    /** The bytes of the others pass only the store's threads and the transfer loop. */
+    private boolean usesLoop() {
+      return this == COPY || this == COMPACTION;
+    }
   }
 
   private final Scheduler scheduler;
   private final SpareRate rate;
+  private final SpareRate loopRate = new SpareRate(FLOOR_OF_A_LOOP, FLOOR_OF_A_LOOP);
+
+  /** Until {@link #onLoopInterval} is first called, the loop sets no limit. */
+  private double loopBytesPerSecond = Double.POSITIVE_INFINITY;
+
+  private long spentOnLoopBytes;
+  private boolean heldBackByLoop;
   private long interval;
   private long intervalStartMs;
   private int weightAsking;
@@ -110,6 +125,15 @@ public final class BackgroundPacer {
     heldBack = false;
   }
 
+  /** The same for the protocol loop, whose queue slows only the work that passes it. */
+  void onLoopInterval(int queuePercent, long feedbackMs) {
+    loopRate.onCarried(spentOnLoopBytes * scheduler.scale().traffic() * 1000.0 / INTERVAL_MS, 0);
+    loopRate.onInterval(queuePercent, feedbackMs, feedbackMs, heldBackByLoop);
+    loopBytesPerSecond = loopRate.bytesPerSecond();
+    spentOnLoopBytes = 0;
+    heldBackByLoop = false;
+  }
+
   /** Whether a queue has stood in front of the resource in the last seconds. */
   boolean wasShortLately() {
     return rate.calmForMs() < LATELY_MS;
@@ -143,7 +167,8 @@ public final class BackgroundPacer {
       if (allowance > 0) {
         return true;
       }
-      heldBack |= share() < ownLimit();
+      heldBack |= share() < Math.min(ownLimit(), loopLimit());
+      heldBackByLoop |= loopLimit() < Math.min(ownLimit(), share());
       if (!wakeDue) {
         wakeDue = true;
         scheduler.after(
@@ -165,6 +190,13 @@ public final class BackgroundPacer {
     public void spend(long bytes) {
       allowance -= bytes;
       spentBytes += bytes;
+      spentOnLoopBytes += work.usesLoop() ? bytes : 0;
+    }
+
+    private double loopLimit() {
+      return work.usesLoop()
+          ? loopBytesPerSecond / scheduler.scale().traffic()
+          : Double.POSITIVE_INFINITY;
     }
 
     private double ownLimit() {
@@ -180,7 +212,7 @@ public final class BackgroundPacer {
 
     /** What the flow may use in so long a time, at its present rate. */
     double bytesIn(long ms) {
-      return Math.min(share(), ownLimit()) / 1000 * ms;
+      return Math.min(share(), Math.min(ownLimit(), loopLimit())) / 1000 * ms;
     }
   }
 }

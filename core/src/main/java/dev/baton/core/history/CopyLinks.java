@@ -2,6 +2,7 @@ package dev.baton.core.history;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.peer.Link;
+import dev.baton.core.peer.LinkDelay;
 import dev.baton.core.proto.NodeState;
 import java.util.HashMap;
 import java.util.Map;
@@ -90,12 +91,15 @@ final class CopyLinks {
     }
   }
 
-  /** Each end yields by itself to the queue of its own connection to the network. */
+  /** Each end yields by itself to the queues of its own loop and network connection. */
   private int queuePercent(Link link) {
-    NodeState own = host.directory().nodeState();
-    int atTheEnds = own.getQueues().getLinkPercent() + link.nodeState.getQueues().getLinkPercent();
+    int atTheEnds = percentAt(host.directory().nodeState()) + percentAt(link.nodeState);
     int percent = Math.max(0, link.delay.percentFromPeer() - atTheEnds);
     return link.delay.roundTripMs() < DISTANT_MS ? percent : 2 * percent;
+  }
+
+  private static int percentAt(NodeState end) {
+    return end.getQueues().getLinkPercent() + LinkDelay.percentOfLoop(end);
   }
 
   private Way newWay(long roundTripMs) {

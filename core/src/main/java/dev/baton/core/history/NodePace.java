@@ -4,8 +4,9 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Queues;
+import java.util.function.ToIntFunction;
 
-/** Tells a node's {@link BackgroundPacer} of the longest queue at its loop, disk or link. */
+/** Tells a node's {@link BackgroundPacer} of the queues at its loop, its disk and its link. */
 public final class NodePace {
   /** A queue has to stand for a while before it counts. */
   private static final long FEEDBACK_MS = 300;
@@ -28,8 +29,10 @@ public final class NodePace {
     long liveBytes = host.journal().position() - journalPosition;
     journalPosition += liveBytes;
     Queues own = host.directory().nodeState().getQueues();
-    int queuePercent = own.getIdle() ? queueOfHost() : queueOfWrites(own);
-    pacer.onInterval(Math.max(queuePercent, own.getLinkPercent()), FEEDBACK_MS, liveBytes);
+    int disk = own.getIdle() ? worstOnHost(Queues::getDiskPercent) : own.getDiskPercent();
+    int loop = own.getIdle() ? worstOnHost(Queues::getLoopPercent) : own.getLoopPercent();
+    pacer.onInterval(Math.max(disk, own.getLinkPercent()), FEEDBACK_MS, liveBytes);
+    pacer.onLoopInterval(loop, FEEDBACK_MS);
   }
 
   /** The store's threads keep to a rate by themselves, and the flow hears of it afterwards. */
@@ -44,19 +47,15 @@ public final class NodePace {
   }
 
   /** A node with no writes of its own makes way for those that may share its cores and its disk. */
-  private int queueOfHost() {
+  private int worstOnHost(ToIntFunction<Queues> percent) {
     String ownHost = host.directory().selfInfo().getHost();
     int most = 0;
     for (NodeInfo node : host.directory().nodes()) {
       NodeState state = host.directory().nodeState(node.getId());
       if (state != null && node.getHost().equals(ownHost) && !state.getQueues().getIdle()) {
-        most = Math.max(most, queueOfWrites(state.getQueues()));
+        most = Math.max(most, percent.applyAsInt(state.getQueues()));
       }
     }
     return most;
-  }
-
-  private static int queueOfWrites(Queues queues) {
-    return Math.max(queues.getLoopPercent(), queues.getDiskPercent());
   }
 }

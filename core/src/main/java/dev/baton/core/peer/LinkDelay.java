@@ -1,6 +1,7 @@
 package dev.baton.core.peer;
 
 import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.NodeState;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -36,6 +37,13 @@ public final class LinkDelay {
   /** The same for the way from the peer alone. Drifting clocks never make it exceed the whole. */
   public int percentFromPeer() {
     return Math.min(fromPeer.percent(), queue.percent());
+  }
+
+  /**
+   * How much of such a percentage a late loop at one end explains, as it reads its sockets late.
+   */
+  public static int percentOfLoop(NodeState node) {
+    return (int) (100L * node.getLagMs() / LIMIT_MS);
   }
 
   /** The round trip with no queue. */

@@ -130,11 +130,11 @@ public final class OwnQueues {
     int links = 0;
     for (Link link : directory.links()) {
       if (link.up && link.delay.isFresh(nowMs) && directory.isInOwnCluster(link)) {
-        least = Math.min(least, link.delay.percent());
+        least = Math.min(least, link.delay.percent() - LinkDelay.percentOfLoop(link.nodeState));
         links++;
       }
     }
-    return links > 1 ? least : 0;
+    return links > 1 ? Math.max(0, least - LinkDelay.percentOfLoop(directory.nodeState())) : 0;
   }
 
   private static Queues.Builder queues(int loop, int disk, int link) {

@@ -21,12 +21,28 @@ class NodePaceTest {
   private final NodePace pace = new NodePace(node.host, pacer);
 
   @ParameterizedTest
-  @CsvSource({"200, 0, 0", "0, 200, 0", "0, 0, 200"})
-  void anyQueueOfANodeWithLiveWrites(int loop, int disk, int link) {
-    publish(
-        node, Queues.newBuilder().setLoopPercent(loop).setDiskPercent(disk).setLinkPercent(link));
+  @CsvSource({"200, 0", "0, 200"})
+  void theDiskOrTheLinkOfANodeWithLiveWrites(int disk, int link) {
+    publish(node, Queues.newBuilder().setDiskPercent(disk).setLinkPercent(link));
 
     assertThat(bytesPerSecond()).isEqualTo(FLOOR);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COPY, 24, 26", "SERVING, 500, 100000", "CHECKING_COPY, 500, 100000"})
+  void aFullLoopSlowsOnlyWhatPassesIt(BackgroundPacer.Work work, double least, double most) {
+    publish(node, Queues.newBuilder().setLoopPercent(200));
+    BackgroundPacer.Flow flow = pacer.flow(work, () -> {});
+
+    for (int i = 0; i < 20; i++) {
+      realm.scheduler.runFor(BackgroundPacer.INTERVAL_MS);
+      while (flow.allows()) {
+        flow.spend(100_000);
+      }
+      pace.onInterval();
+    }
+
+    assertThat(flow.bytesIn(1_000) / 1e6).isBetween(least, most);
   }
 
   @Test
