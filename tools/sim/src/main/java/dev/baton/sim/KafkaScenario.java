@@ -129,10 +129,20 @@ final class KafkaScenario {
             "Progress (read back)",
             "n%d stops at %d of %s".formatted(node, reader.position(), partition));
       }
-      reader.readFrom(node);
+      // Only a member says that an offset is out of range, and this one may have lost its seat.
+      if (isMember(node, partition)) {
+        reader.readFrom(node);
+      }
       this.<Boolean>await("a fetch ends", done -> reader.fetch(() -> done.accept(true)));
     }
     reader.close();
     return reader.records();
+  }
+
+  private boolean isMember(int node, TopicPartition partition) {
+    return scenario.clients().partitions().stream()
+        .filter(id -> id.index() == partition.partition())
+        .filter(id -> scenario.clients().topicName(id).equals(partition.topic()))
+        .anyMatch(id -> Routes.nodes(scenario.route(id).getLeg()).contains(node));
   }
 }
