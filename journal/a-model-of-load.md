@@ -89,7 +89,7 @@ No node has a backlog or a late write, as the wait is in the producer, so nothin
 4. After a storm or a change of leader, a producer sends its five batches again one at a time. That makes 4 to 8 s.
 5. Past 320 MB `WritePace` starves that node's port, and peers call it slow. Every seed had such verdicts, with no fault. They give its leaders to disks that are as full.
 
-This is the model's cause. Nobody has yet confirmed it on real nodes.
+This is the model's cause, and [it has been removed](written-bytes.md#a-disk-at-90).
 
 **Overload.** From 90% of the disks to four times that, the realm goes on acknowledging about 60,000 a second, but one node falls to 4% of its peak. After 30 s of twice the load, the backlog could have been served in 51 s,
 and waits were still long after 120 s. So goodput is unfair more than it is lost.

@@ -123,6 +123,17 @@ The journal finds a payload by the array that its entry was copied from, and che
 - A consumer that is behind the store's buffer reads from the disk, at least once, where Kafka's would find the page cache. Each batch is a read of its own. That is why the least batch is 12 KiB, just under Java's default, and not less.
 - A kept file has other entries too, so a write keeps files only if three quarters of the journal meanwhile were such batches.
 - Topics with different retentions share files. What is left of one is then read and written again, which is one read more than before.
-- Each partition in each write is a run in memory. So it needs the disk's size divided by a 2,048th of the heap, or four times that to begin: 40 KB on 80 GB with a heap of 4 GB, and 2 MB on 4 TB. Merging files of references would lower that, and is not built.
+- Each partition in each write is a run in memory. A heap of 4 GB allows a million of 48 KB or more. Beyond those a run needs a millionth of the disk, which is 4 MB on 4 TB. Merging files of references would lift that, and is not built.
+- Each change between references and segments leaves a short segment, which a start must open. So a partition needs four times the least run to change, and stops at 16 of them.
 - `packs` would lose its compression, so it tries zstd on one batch of each partition, and writes what shrinks as before.
 - A kept file is written once, so it cannot be filled with zeros first. Each sync then also commits the file system's log.
+
+**Measured** with `RATION=40000000 scripts/measure rationed-batches`, one run each, with all nodes and clients on four cores of a busy VM. Every node stores every byte, so no broker can take more than its ration.
+
+RESULTS
+
+The ration charges only for bytes, so it does not show the file system's log. What is left beside the journal is checkpoints, which repeat the uncommitted batches twice.
+At first they were 8% of the writes, and 90% of the ration had a p99 of 1.1 s. They are now up to twice as far apart while files are kept.
+
+**Copies.** A referenced batch is spared the copy into the page cache and the block's checksum on each replica. Storage still copies it three times: into the journal's buffer, into the frame, and into the store's buffer.
+The first could go only if the log lent its array until the sync.

@@ -36,7 +36,7 @@ partitions sync under a fifth of the 40,000 files.
 
 ## Rules
 
-- A write's partitions with under 32 KiB go to one tail file, if there are 64 of them. A tail moves to its segment at 128 KiB.
+- A write's partitions with under 32 KiB go to one tail file, if there are 64 of them. [A large write](written-bytes.md#the-bytes) lowers that to 8 KiB. A tail moves to its segment at 128 KiB.
 - A tail also moves once 64 files, or up to 1 GiB, have followed it. Each partition gets from half of that to all, by a hash, or the quiet
   ones would all move in one write.
 - A tail file is deleted only after the segments that took its records are synced.

@@ -69,7 +69,7 @@ Elections came in three bursts, at about 25, 95 and 165 s, each with verdicts th
 - **The protocol loop is the short resource, and 28% of its time goes to waiting for a core, on hosts that are a fifth idle.** It shares five cores with the tunnel, two client loops and the store's threads, at equal priority.
   A tenth showed the same: 27% waiting, 3% asleep. Even a target with 36% of its cores idle waits 24%. Running the loop at a higher priority than the rest could give it up to 40% more time. That has not been tried.
 - The tunnel takes more CPU than the node does, so each packet saved is worth more here than any code on the loop.
-- The store's threads take 0.35 to 0.5 of a core, and a source reads 16 to 23 MB/s from its disk though its memory is free. Neither was traced.
+- The store's threads take 0.35 to 0.5 of a core, and a source reads 16 to 23 MB/s from its disk though its memory is free. The reads were [most likely the copies of checkpoints](written-bytes.md#the-bytes).
 - **The gate that protects live writes keeps the move from relieving them.** Ninety targets stood 87% idle. Meanwhile elections piled leaders up, from 405 on a node to 580 before the disks filled.
 
 ## A tenth

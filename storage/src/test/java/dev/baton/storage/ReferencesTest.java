@@ -42,9 +42,10 @@ class ReferencesTest {
           TestSettings.TINY.tails(),
           1,
           20,
-          new ReferenceLimits(1 << 10, 8 << 10, 75));
+          new ReferenceLimits(1 << 10, 8 << 10, 0, 75));
 
   private final Map<PartitionId, List<Batch>> stored = new HashMap<>();
+  private StorageSettings settings = SETTINGS;
   private SimulatedNode node;
   private MemoryDisk folder;
 
@@ -129,6 +130,31 @@ class ReferencesTest {
     }
 
     assertThat(namesEndingIn(".batches")).isEmpty();
+  }
+
+  @Example
+  void aPartitionThatKeepsChangingItsBatchesLeavesFewSegments() throws IOException {
+    start(1, StoreFormat.SEGMENTS);
+    for (int i = 0; i < 30; i++) {
+      write(25, ORDERS);
+      checkpoint();
+      add(ORDERS, Samples.noise(i, 100));
+      checkpoint();
+    }
+
+    assertThat(namesEndingIn(".refs")).hasSizeGreaterThan(10);
+    assertThat(namesEndingIn(".segment")).hasSizeLessThan(20);
+    node.start();
+    assertThatAllIsRead();
+  }
+
+  @Property
+  void onlySoManyRunsAreShort(@ForAll StoreFormat format) throws IOException {
+    settings = settings.with(new ReferenceLimits(1 << 10, 2 * WRITE_BYTES, 5, 75));
+    start(1, format);
+    write(400, ORDERS);
+
+    assertThat(namesEndingIn(".refs")).hasSize(5);
   }
 
   @Example
@@ -227,7 +253,7 @@ class ReferencesTest {
 
   private void start(long seed, StoreFormat format, int level) throws IOException {
     stored.clear();
-    node = new SimulatedNode(seed, format, SETTINGS);
+    node = new SimulatedNode(seed, format, settings);
     node.start();
     node.storage.folder().enterFeatureLevel(level);
     folder = node.disk.folder(format.label());

@@ -35,7 +35,7 @@ class StoreModelTest {
 
   private static void run(long seed, StoreFormat format, boolean flipBits, boolean refers)
       throws IOException {
-    var limits = refers ? new ReferenceLimits(32, 0, 0) : ReferenceLimits.NEVER;
+    var limits = refers ? new ReferenceLimits(32, 0, 0, 0) : ReferenceLimits.NEVER;
     var node = new SimulatedNode(seed, format, TestSettings.TINY.with(limits));
     node.start();
     List<StoreModel> models =

@@ -35,23 +35,34 @@ public record StorageSettings(
   /** Just under the full batch of a Java producer with its defaults. */
   private static final int MIN_REFERENCED_BATCH_BYTES = 12 << 10;
 
-  /** A run takes about 130 bytes, so those of references keep within a 16th of the heap. */
-  private static final int HEAP_BYTES_FOR_A_RUN = 2 << 10;
+  /**
+   * A run takes about 130 bytes. So short runs of references take at most a 32nd of the heap, and
+   * so do enough long ones to fill the disk.
+   */
+  private static final int HEAP_BYTES_FOR_A_RUN = 4 << 10;
 
   /**
    * What a write of the store must have, for it to keep the journal's files.
    *
    * @param batchBytes the least in a batch. Each is read by itself, from wherever it lies
    * @param runBytes the least in such batches of one partition, whose run is kept in memory
+   * @param shortRuns while the store has fewer runs of references, a few batches will do
    * @param percent the least share that they have of the journal meanwhile, whose rest is waste
    */
-  public record ReferenceLimits(int batchBytes, long runBytes, int percent) {
-    public static final ReferenceLimits NEVER = new ReferenceLimits(Integer.MAX_VALUE, 0, 0);
+  public record ReferenceLimits(int batchBytes, long runBytes, long shortRuns, int percent) {
+    private static final int BATCHES_IN_A_SHORT_RUN = 4;
+    public static final ReferenceLimits NEVER = new ReferenceLimits(Integer.MAX_VALUE, 0, 0, 0);
 
     public ReferenceLimits {
       if (batchBytes < 32) {
         throw new IllegalArgumentException("a batch must be longer than a reference to it");
       }
+    }
+
+    public long leastRunBytes(long runs) {
+      return runs < shortRuns
+          ? Math.min(runBytes, (long) BATCHES_IN_A_SHORT_RUN * batchBytes)
+          : runBytes;
     }
   }
 
@@ -140,6 +151,7 @@ public record StorageSettings(
   public static StorageSettings fitting(
       DiskSpace disk, long journalReserve, long heapBytes, int cores) {
     long reserve = disk.reserveBytes();
+    long runs = Math.max(1, heapBytes / HEAP_BYTES_FOR_A_RUN);
     long unwrittenBytes = Math.clamp(Math.min(reserve / 8, heapBytes / 8), 1 << 20, 256 << 20);
     return new StorageSettings(
         Math.clamp(journalReserve / 32, 64 << 10, 32 << 20),
@@ -152,10 +164,7 @@ public record StorageSettings(
             Math.clamp(Math.min(reserve / 4, 8 * unwrittenBytes), 1 << 20, 1 << 30), 64, 32 << 10),
         Math.clamp(cores - 1, 1, MAX_PACK_WRITERS),
         1_000,
-        new ReferenceLimits(
-            MIN_REFERENCED_BATCH_BYTES,
-            disk.totalBytes() / Math.max(1, heapBytes / HEAP_BYTES_FOR_A_RUN),
-            75));
+        new ReferenceLimits(MIN_REFERENCED_BATCH_BYTES, disk.totalBytes() / runs, runs, 75));
   }
 
   /** Whether the node, which counts what waits in memory as used, may call such a disk full. */

@@ -23,7 +23,6 @@ import dev.baton.storage.run.Unwritten.Journaled;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -124,7 +123,13 @@ public abstract class ReferringFiles extends RecordFiles {
       List<Unwritten> batches, JournalCopies journal, Workers.Task shutOut, IntConsumer progress)
       throws IOException {
     var plan = new ReferencePlan(journal);
-    byPartition(batches).values().stream().filter(this::suitsReferences).forEach(plan::add);
+    long runBytes =
+        settings
+            .references()
+            .leastRunBytes(groups.values().stream().mapToLong(it -> it.runs.size()).sum());
+    byPartition(batches).values().stream()
+        .filter(it -> suitsReferences(it, runBytes))
+        .forEach(plan::add);
     if (!plan.wastesLittle(settings.references()) || folder.space().isShortForMerges()) {
       return batches;
     }
@@ -248,6 +253,7 @@ public abstract class ReferringFiles extends RecordFiles {
     lacksRoomToRepair = hasDamagedGroup() && fitting.stream().noneMatch(it -> it.isDamaged);
     long excessBytes = excessBytes(space);
     long leastEighths = space.isFilling() ? 1 : 2;
+    // The oldest goes first, so that the next can extend the same segments.
     Optional<Group> due =
         fitting.stream()
             .filter(it -> it.isDamaged)
@@ -256,7 +262,7 @@ public abstract class ReferringFiles extends RecordFiles {
                 () ->
                     fitting.stream()
                         .filter(it -> excessBytes > 0 && it.deadEighths() >= leastEighths)
-                        .max(Comparator.comparingLong(Group::deadEighths)));
+                        .findFirst());
     if (due.isEmpty()) {
       return false;
     }
@@ -337,7 +343,7 @@ public abstract class ReferringFiles extends RecordFiles {
     }
   }
 
-  private boolean suitsReferences(List<Unwritten> batches) {
+  private boolean suitsReferences(List<Unwritten> batches, long runBytes) {
     Unwritten first = batches.getFirst();
     long journaledBytes =
         batches.stream()
@@ -347,7 +353,7 @@ public abstract class ReferringFiles extends RecordFiles {
     Range<Run> before = extents.at(first.partition(), first.batches().offset() - 1);
     int runs = before == null || Reference.areIn(before.value().file()) ? 1 : RUNS_TO_BEGIN;
     return journaledBytes > 0
-        && journaledBytes / runs >= settings.references().runBytes()
+        && journaledBytes / runs >= runBytes
         && 2 * journaledBytes >= batches.stream().mapToLong(Unwritten::bytes).sum()
         && !first.partition().isScheduleLane()
         && batches.stream().noneMatch(Unwritten::isHistory)

@@ -46,6 +46,9 @@ import org.slf4j.LoggerFactory;
 public final class SegmentFiles extends Segments {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
 
+  /** References leave a segment short, and a start must open each of those. */
+  private static final int MAX_SHORT_SEGMENTS = 16;
+
   private final Tails tails;
 
   /** While it is null, tail files must not outlast a start. */
@@ -164,7 +167,8 @@ public final class SegmentFiles extends Segments {
 
   @Override
   protected synchronized boolean mayRefer(List<Unwritten> batches) {
-    return isNewToSegments(batches);
+    return isNewToSegments(batches)
+        && shortSegments(batches.getFirst().partition()) < MAX_SHORT_SEGMENTS;
   }
 
   @Override

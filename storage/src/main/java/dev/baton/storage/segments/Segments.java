@@ -254,6 +254,11 @@ abstract class Segments extends ReferringFiles {
             .anyMatch(it -> it.run().firstOffset() < to && it.run().endOffset() > from);
   }
 
+  final long shortSegments(PartitionId partition) {
+    SortedMap<Long, Segment> segments = byPartitionAndNumber.get(partition);
+    return segments == null ? 0 : segments.values().stream().filter(it -> !it.isFull()).count();
+  }
+
   private long highestEnd(PartitionId partition) {
     return highestEnds.getOrDefault(partition, 0L);
   }

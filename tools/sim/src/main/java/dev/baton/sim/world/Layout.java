@@ -50,8 +50,8 @@ public record Layout(
       List.of(
           ReferenceLimits.NEVER,
           ReferenceLimits.NEVER,
-          new ReferenceLimits(32, 0, 0),
-          new ReferenceLimits(48, 64, 0));
+          new ReferenceLimits(32, 0, 0, 0),
+          new ReferenceLimits(48, 64, 0, 0));
 
   public static Layout of(int oldNodes, int newNodes) {
     return new Layout(
