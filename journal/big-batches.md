@@ -130,7 +130,24 @@ The journal finds a payload by the array that its entry was copied from, and che
 
 **Measured** with `RATION=40000000 scripts/measure rationed-batches`, one run each, with all nodes and clients on four cores of a busy VM. Every node stores every byte, so no broker can take more than its ration.
 
-RESULTS
+| Offered, of the ration | Twice: written for a byte; acknowledgement p99 | Once |
+|---|---|---|
+| 45% | 2.04; 0.3 s | |
+| 60% | It falls behind: 16 s | |
+| 90% | | 1.05; 0.3 s |
+| 95% | | 1.05; 0.4 s |
+| 84% in values of 1 KB, in batches of 16 KB | | About 1.2 with the records' headers; 3.4 s. It kept the rate, and the wait was not traced |
+
+On the disk of a quiet 32-core VM, `scripts/measure batches` ran three times each, alternating, beside another load in memory. "Once" has all of that day's changes, and Kafka was not run.
+
+| At 120 MB/s | 0.9.0 | Once |
+|---|---|---|
+| Written for a byte on three nodes, as Linux counts | 6.3, 5.8, 6.9 | 3.3, 3.3, 3.5 |
+| Acknowledgement p99, s | 2.2, 3.4, 4.5 | 0.13, 0.13, 0.47 |
+| MB/s a core | 42, 87, 71 | 89, 101, 92 |
+| The store's threads, cores | 1.58, 0.27, 0.38 | 0.05, 0.05, 0.07 |
+
+Kafka had 83 to 87 MB/s a core on such a machine, so 1.3 times that is still missed. The protocol loop now has 0.8 of the 1.3 cores.
 
 The ration charges only for bytes, so it does not show the file system's log. What is left beside the journal is checkpoints, which repeat the uncommitted batches twice.
 At first they were 8% of the writes, and 90% of the ration had a p99 of 1.1 s. They are now up to twice as far apart while files are kept.

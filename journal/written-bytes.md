@@ -45,6 +45,9 @@ The store's threads took 8.9 µs a message here, and now take 5.7, as nothing is
 | The store gives way, and writes 2% less | 0.75, 0.80, 0.77, 0.74 | 26 to 31 |
 | The same at 52 MB/s, which is 90% again | 0.78, 0.74, 1.13, 0.90 | |
 
+On real processes, `rationed-control` at 90% ran three times each, alternating, for 25 s on 32 cores, with all of that day's changes. It waited 1.8, 1.5 and 1.3 s on rations of 52 to 57 MB/s.
+Release 0.9.0 waited 1.7, 2.0 and 1.0 s, but its own use gave it rations of 74 to 77, probably as it was metered while it wrote zeros. So its 7 to 12 s were not seen again, and it was not run on the smaller ration.
+
 **Zeros** save each sync a commit of the file system's log, for one pass through the file. So they pay only where frames are under about 32 KB, and a disk that is behind has large frames. Any other new file has a hole.
 The rule needs no clock and no signal of room. The model does not charge for those commits.
 
