@@ -7,8 +7,10 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.TransferRequest;
 import dev.baton.core.state.History;
 import java.util.ArrayDeque;
@@ -145,8 +147,12 @@ final class Copier {
     return peers.firstHolder(job.replica(), job.skip());
   }
 
+  /** A holder that is being drained or removed may be waiting for the release. */
   private boolean isPaused(Job job) {
-    return limits.isPaused(job.replica().route())
+    Route route = job.replica().route();
+    return limits.isPaused(route)
+        && Routes.formerNodes(route).stream().noneMatch(host.directory()::isDraining)
+        && Routes.nodes(route.getLeg()).stream().noneMatch(host.directory()::isDraining)
         && needOf(job) == CopyNeed.PLANNED
         && nextHole(job) != null;
   }

@@ -8,7 +8,10 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.ReadMemory;
+import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Reply;
+import dev.baton.sim.client.NodeAdmin;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
@@ -45,6 +48,22 @@ class CopyPaceStoriesTest extends OperatorStories {
 
     scenario.order("resume", Operator::resumeMove);
     assertThat(readsIn(3_000)).isPositive();
+  }
+
+  @Test
+  void aHolderThatIsDrainedEndsThePause() {
+    moveSlowly();
+    scenario.order("pause", Operator::pauseMove);
+    scenario.runFor(2_000);
+
+    List<Integer> drained = List.of(sources.getLast().id());
+    var admin = new NodeAdmin(scenario.clients());
+    scenario.<Reply>insist(
+        "the drain",
+        (via, next) -> admin.order(via, "drain", (core, done) -> core.drain(drained, done), next),
+        Replies::isOk);
+
+    assertThat(readsIn(5_000)).isPositive();
   }
 
   @Test
