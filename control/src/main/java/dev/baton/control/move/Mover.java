@@ -15,7 +15,6 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
-import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
@@ -168,11 +167,7 @@ public final class Mover {
       done.run();
       return;
     }
-    for (NodeInfo node : host.directory().nodesOf(host.cluster())) {
-      if (Balancer.isWarmingUp(host, node.getId())) {
-        placer.spare(node.getId());
-      }
-    }
+    Balancer.spareColdAndFull(host, placer);
     reservations.renew(placer, left.waiting.partitions());
     queue.setGate(Priority.MOVE, left);
     Stream<Survey.Item> items =

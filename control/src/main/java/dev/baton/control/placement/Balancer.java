@@ -73,7 +73,12 @@ public final class Balancer {
    * For each pass of a round, how many more of the topic's partitions the giver must have than the
    * taker: the step spreads the topic, leaves it as it was, or is needed all the same.
    */
-  private static final int[] TOPIC_GAPS = {2, 1, Integer.MIN_VALUE};
+  private static final int[] TOPIC_GAPS = {2, 2, 1, Integer.MIN_VALUE};
+
+  /**
+   * In this pass a lead that is one too many may go to any lighter member that spreads its topic.
+   */
+  private static final int PASS_WITH_ANY_TAKER = 1;
 
   private final Host host;
   private final HandoffQueue queue;
@@ -87,6 +92,7 @@ public final class Balancer {
   private @Nullable TopicShares shares;
   private int pass;
   private boolean putOff;
+  private boolean hasStepped;
   private Scope scope = Scope.EVERYTHING;
   private double shareOfLeads;
 
@@ -110,6 +116,15 @@ public final class Balancer {
         && (backForMs(host, node) < WARM_AFTER_MS || Placer.isJoining(host.directory(), node));
   }
 
+  /** Has the placer seat other leaders than those that are cold or full, where it can. */
+  public static void spareColdAndFull(Host host, Placer placer) {
+    for (NodeInfo node : host.directory().nodesOf(placer.cluster())) {
+      if (isWarmingUp(host, node.getId()) || Windows.isFull(host.directory(), node.getId())) {
+        placer.spare(node.getId());
+      }
+    }
+  }
+
   private static long backForMs(Host host, int node) {
     return Math.min(
         host.directory().upForMs(node) - SETTLED_AFTER_MS,
@@ -126,6 +141,7 @@ public final class Balancer {
     pass = 0;
     putOff = false;
     isAtSeats = false;
+    hasStepped = false;
     ofLeads.clear();
     ofSeats.clear();
     takers = null;
@@ -153,8 +169,10 @@ public final class Balancer {
 
   /** Returns whether all partitions should be considered once more. */
   public boolean beginNextPass(Placer placer) {
-    boolean again = putOff;
+    // The queue may send steps out of order, so lesser ones wait for a round with no better.
+    boolean again = putOff && !hasStepped;
     putOff = false;
+    hasStepped = false;
     if (again) {
       pass++;
       return true;
@@ -341,14 +359,19 @@ public final class Balancer {
     int lightest = lightestLeader(members, placer).orElse(leader);
     // A busy partition must narrow the gap, and not just turn it round.
     int extraWeight = Routes.weight(item.route()) - 1;
-    boolean swap =
-        ofLeads.allow(leader, lightest)
-            && isGap(
-                placer.leads(leader), placer.leads(lightest) + extraWeight, LEAD_TOLERANCE_PERCENT)
-            && isDue(item, sharesOf(item).leads(leader) - sharesOf(item).leads(lightest));
-    if (swap) {
-      ofLeads.note(leader, lightest);
-      replan(Priority.RETURN, item, members, lightest, placer);
+    if (!isGap(
+        placer.leads(leader), placer.leads(lightest) + extraWeight, LEAD_TOLERANCE_PERCENT)) {
+      return;
+    }
+    for (int taker : pass == PASS_WITH_ANY_TAKER ? members : List.of(lightest)) {
+      if (ofLeads.allow(leader, taker)
+          && isFit(taker)
+          && isGap(placer.leads(leader), placer.leads(taker) + extraWeight, 0)
+          && isDue(item, sharesOf(item).leads(leader) - sharesOf(item).leads(taker))) {
+        ofLeads.note(leader, taker);
+        replan(Priority.RETURN, item, members, taker, placer);
+        return;
+      }
     }
   }
 
@@ -401,6 +424,7 @@ public final class Balancer {
 
   private void replan(
       Priority priority, Survey.Item item, List<Integer> nodes, int leader, Placer placer) {
+    hasStepped = true;
     sharesOf(item).reassign(item.route(), nodes, leader);
     queue.propose(priority, item, placer.reassign(item.route(), nodes, leader));
   }

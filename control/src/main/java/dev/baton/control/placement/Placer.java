@@ -430,7 +430,7 @@ public final class Placer {
   }
 
   /** The node is to lead a partition that is seated here only if no other member can. */
-  public void spare(int node) {
+  void spare(int node) {
     spared.add(node);
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * ALL              the same for the whole cluster, as every node must take in each route
  * LEADING          at the next leader, until the clients have followed too ({@link LeadWindows})
  * COPYING          from the plan until the release, at each node that stores the partition
- * ROOM             closed at a new member that is full, to a handoff that can wait
+ * ROOM             closed to a handoff that can wait, if its next leader or most members are full
  * </pre>
  *
  * <p>A priority that has nothing under way at a node may always begin one, so none starves. What is
@@ -96,9 +96,18 @@ final class Windows {
     if (isExempt(route)) {
       return null;
     }
-    for (int node : proposal.takers()) {
-      if (waitsForRoom && isFullerThan(node, route.getLeader())) {
-        return new Window(Kind.ROOM, node);
+    if (waitsForRoom) {
+      List<Integer> full =
+          proposal.takers().stream().filter(it -> isFullerThan(it, route.getLeader())).toList();
+      // No write waits for a minority of followers, which may take one partition at a time.
+      for (int node : full) {
+        if (!directory.isSlow(node) && used.containsKey(new Window(Kind.TAKING, node))) {
+          return new Window(Kind.ROOM, node);
+        }
+      }
+      if (full.contains(proposal.nextLeader())
+          || 2 * full.size() >= proposal.plan().getTarget().getNodesCount()) {
+        return new Window(Kind.ROOM, full.getFirst());
       }
     }
     boolean mayCopy = !proposal.priority().waitsForCopies() || isCopying(route);
@@ -186,7 +195,7 @@ final class Windows {
 
   /** Where both are full, as on shared machines, the other windows let the work go on slowly. */
   private boolean isFullerThan(int taker, int giver) {
-    return (isFull(directory, taker) || directory.room(taker).loop() < RESERVE)
+    return (isFull(directory, taker) || directory.room(taker).least() < RESERVE)
         && directory.usualRoom(giver).least() >= NEARLY_FULL;
   }
 

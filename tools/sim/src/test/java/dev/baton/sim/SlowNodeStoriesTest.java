@@ -455,11 +455,12 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @ParameterizedTest
-  @CsvSource({"30, 45, 60", "90, 80, 80"})
+  @CsvSource({"30, 20, 35", "90, 0, 0"})
   void anOverloadedNodeShedsOnlyWhatItMustAndItsHeirsHaveRoomFor(
-      int heirsPercent, int leastKept, int mostKept) {
+      int heirsPercent, int leastShed, int mostShed) {
     startBusy(3, 0, 240);
     Machine overloaded = leader();
+    long before = leads(overloaded);
     for (Machine heir : realm.allBut(List.of(overloaded))) {
       keepWorking(heir, () -> heirsPercent / 10, 10 - heirsPercent / 10);
     }
@@ -467,7 +468,7 @@ class SlowNodeStoriesTest extends MaintenanceStories {
 
     assertThat(realm.timeline().runUntil(this::isAnySlow, 25_000)).isFalse();
 
-    assertThat(leads(overloaded)).isBetween((long) leastKept, (long) mostKept);
+    assertThat(before - leads(overloaded)).isBetween((long) leastShed, (long) mostShed);
   }
 
   @Test

@@ -45,10 +45,12 @@ class YieldingStoriesTest extends OperatorStories {
     overload(NEW);
 
     scenario.startMove(OLD, NEW);
-    scenario.runFor(30_000);
+    // An idle disk shows that it is slow only once it has some partitions.
+    scenario.runFor(12_000);
+    List<PartitionId> left = partitionsOn(OLD);
+    scenario.runFor(18_000);
 
-    // An idle disk shows that it is slow only once it has some.
-    assertThat(partitionsOn(NEW)).hasSizeLessThan(6);
+    assertThat(partitionsOn(OLD)).isNotEmpty().isEqualTo(left);
     assertThat(status().progress().waitsFor())
         .matches("room on node 1\\d .* of its disk is spare.");
     realm.heal();
