@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -338,6 +339,27 @@ class JournalTest {
       appendOfSize(node, fileBytes / 2_000);
     }
     assertThat(node.storage.written().of(Kind.ZEROS)).isGreaterThan(fileBytes);
+  }
+
+  @Example
+  void theStoresWritesGiveWayToItUnlessTheyHaveABacklog() throws IOException {
+    var node = started(1);
+    var steps = new ArrayList<BooleanSupplier>();
+    node.onGivingWay = steps::add;
+    long offset = 0;
+    while (offset * 200 <= TestSettings.TINY.restingBytes()) {
+      node.store().add(PARTITION, Samples.batch(offset++, 200));
+    }
+    node.settle();
+    assertThat(steps).hasSizeGreaterThan(20).allMatch(BooleanSupplier::getAsBoolean);
+
+    var answers = new ArrayList<Boolean>();
+    node.onGivingWay = mayWait -> answers.add(mayWait.getAsBoolean());
+    while (offset * 200 <= 3 * TestSettings.TINY.unwrittenBytes()) {
+      node.store().add(PARTITION, Samples.batch(offset++, 200));
+    }
+    node.settle();
+    assertThat(answers).contains(false);
   }
 
   private static void appendOfSize(SimulatedNode node, int bytes) {

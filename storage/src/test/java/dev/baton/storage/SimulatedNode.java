@@ -2,6 +2,7 @@ package dev.baton.storage;
 
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.RecordStore;
+import dev.baton.core.port.Scale;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.host.StorageHost;
 import dev.baton.storage.host.StorageSettings;
@@ -11,6 +12,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Storage on a memory disk, whose tasks run one at a time in a seeded order. */
 final class SimulatedNode {
@@ -23,6 +26,7 @@ final class SimulatedNode {
   boolean backgroundStalled;
 
   Runnable onRest = () -> {};
+  Consumer<BooleanSupplier> onGivingWay = _ -> {};
   NodeStorage storage;
   private final StoreFormat format;
   private final StorageSettings settings;
@@ -81,12 +85,15 @@ final class SimulatedNode {
     return new StorageHost(
         tasks::add,
         tasks::add,
+        () -> {},
+        mayWait -> onGivingWay.accept(mayWait),
         backgroundTasks::add,
         tasks::add,
         (_, action) -> tasks.add(action),
         _ -> onRest.run(),
         random,
-        failures::add);
+        failures::add,
+        Scale.FULL);
   }
 
   Journal journal() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Knows where the journal has put each large entry, by the array that it was copied from.
  *
- * <p>An entry stays in its array from its append until its fold, and an array's next entry is
+ * <p>An entry stays in its array from its append until its fold, and whatever takes its place is
  * appended before it is folded. So an array's latest note is of what it holds. Should an array be
  * filled in another way, the two ends of the entry no longer match, and the store writes it itself.
  */
