@@ -193,7 +193,7 @@ public final class Credit {
     }
     for (Window window : windows) {
       if (delayMs > roundTripMs + Rank.BACKGROUND.queueMs) {
-        window.limitIfUnused(wasOut);
+        window.limitIfUnused(wasOut * (roundTripMs + window.rank.queueMs) / delayMs);
       }
       window.resize();
     }

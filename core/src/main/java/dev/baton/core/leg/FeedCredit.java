@@ -44,7 +44,7 @@ final class FeedCredit {
       return term != null && term.isNew() ? Rank.SPARE_COPY : Rank.BACKGROUND;
     }
     boolean isLive =
-        feed.toMember && ((term != null && term.hasUrgentHandoff()) || areAllShort(replica, feed));
+        (term != null && term.hasUrgentHandoff()) || (feed.toMember && areAllShort(replica, feed));
     return isLive ? Rank.LIVE : Rank.SPARE_COPY;
   }
 

@@ -7,11 +7,11 @@ import dev.baton.core.proto.Member;
 
 /**
  * Sees that the next members catch up when a move goes back or a leader is drained, however little
- * room there is. While they are far behind, the partition takes one write for each two that they
- * store. Any other handoff just waits for room.
+ * room there is. They have live credit, and while they are far behind, the partition takes one
+ * write for each two that they store. Any other handoff just waits for room.
  */
 final class UrgentHandoff {
-  /** Within a few seconds, {@link Handoff} takes a lap of this length for a short one. */
+  /** From the first lap of this length until the seal, writes are slowed. */
   private static final long LONG_LAP_MS = 300;
 
   /** Writes do not wait for members that have stopped. */
@@ -26,7 +26,7 @@ final class UrgentHandoff {
   private final Leg next;
   private long lapIndex;
   private long lapStartMs;
-  private long lastLapMs;
+  private boolean slows;
   private long storedIndex;
   private long storedAtMs;
   private double allowedIndex;
@@ -58,17 +58,16 @@ final class UrgentHandoff {
     allowedIndex += (stored - storedIndex) / 2.0;
     storedAtMs = stored > storedIndex ? nowMs : storedAtMs;
     storedIndex = stored;
+    slows |= stored < lapIndex && nowMs - lapStartMs > LONG_LAP_MS;
     if (stored >= lapIndex) {
-      lastLapMs = nowMs - lapStartMs;
       lapIndex = commitIndex;
       lapStartMs = nowMs;
+      hasSkipped = false;
     } else if (nowMs - lapStartMs > SKIP_AFTER_MS && !hasSkipped) {
       hasSkipped = true;
       next.getMembersList().forEach(member -> replica.feeds().skipAhead(member.getNode()));
     }
-    if (stored >= commitIndex
-        || Math.max(lastLapMs, nowMs - lapStartMs) <= LONG_LAP_MS
-        || nowMs - storedAtMs > STOPPED_MS) {
+    if (stored >= commitIndex || !slows || nowMs - storedAtMs > STOPPED_MS) {
       allowedIndex = (double) lastIndex + 1;
       return 0;
     }

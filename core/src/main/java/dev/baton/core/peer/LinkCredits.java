@@ -18,6 +18,9 @@ final class LinkCredits {
    */
   private static final double SHARES_OF_LINKS = 3;
 
+  /** Only urgent handoffs are live between clusters, where many links may share a narrow way. */
+  private static final double WEIGHT_ACROSS = 0.125;
+
   private final NodeDirectory directory;
   private final Scheduler scheduler;
   private final Intake intake;
@@ -65,7 +68,8 @@ final class LinkCredits {
   void onDelivered(Link link, Envelope envelope) {
     if (link.credit != null) {
       link.credit.setBacklogged(envelope.getNodeState().getBacklogPercent() > 0);
-      link.credit.describePath(link.delay.roundTripMs(), weight);
+      link.credit.describePath(
+          link.delay.roundTripMs(), directory.isInOwnCluster(link) ? weight : WEIGHT_ACROSS);
       if (envelope.hasDoneSequence()) {
         link.credit.onReturned(envelope.getDoneSequence(), envelope.getDoneDelayMs());
       } else {
