@@ -13,7 +13,7 @@
 | `Rank` | Live copies bear a queue of 300 ms, spare copies 125 and background 50, beyond the link's round trip. So a lower rank shrinks to its floor first, whether the link, loop, journal or store is short |
 | `FeedCredit` | A member gets spare copies. It gets live credit if the quorum needs it, if it has consumers, or if all members are short |
 | `StorePace` | With a backlog, credit returns at the node's recent rate, times two at its start and zero at its limit |
-| `UrgentHandoff` | For a way back or a drain, a partition takes one write for each two that its next members store. After 3 s the shadows skip ahead |
+| `UrgentHandoff` | For a way back or a drain, the next members get live credit, and a partition takes one write for each two that its next members store. After 3 s the shadows skip ahead |
 
 A write needs its leader's credit to start. Without a quorum's it waits in the log, and its port's limit on unanswered writes holds back the rest. So one peer without credit blocks no port.
 
@@ -33,6 +33,9 @@ One seed each. "Credit" is its first version, beside the pacer of background wor
 | `surge` | 71; not by 150 | 54; 92 | 40; 78 |
 | `ramp`: a node's lowest 5 s, of its peak | 14% | 32% | 24% |
 | `ramp`: the nodes' means in the overload, in thousands a second | not recorded | 9.3 to 15.5 | 11.1 to 12.7 |
+
+On real processes, with writes of 24 Mbit/s on a link of 20, all writes were back 31 s after `move back`, where they had not been after 90 s. With spare credit alone that took 83 s, and with live credit
+but writes slowed only after each long lap, 57 s. These are single runs on a busy machine.
 
 **Two targets are missed.** Nodes now get even shares, but not steadily. A store's backlog rises until each checkpoint ends and then drops to nothing, on all nodes at about the same time, and the rate swings with it.
 Thinning adds to that, as a full batch stands for 1.6 MB: with a fifth of the thinning the lowest was 52%, and with cores short in place of disks 70%.
