@@ -71,13 +71,45 @@ groups:
           summary: "{{ $value }} partitions wait for history that nobody is copying"
           action: "`baton verify` says which nodes lack it. Check the room on their disks."
 
+      - alert: BatonWritesWait
+        expr: baton_write_longest_wait_seconds >= 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes wait {{ $value | humanizeDuration }} at {{ $labels.instance }}, and longer in their producers"
+          action: "`baton status` says which node is short of what. Add that, lower the load, or pause any move."
+
+      - alert: BatonProducersFallBehind
+        expr: baton_record_age_seconds >= 3 and on (job) baton_spare_ratio == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Records are {{ $value | humanizeDuration }} old when {{ $labels.instance }} stores them, while the realm is short of room"
+          action: "Unless they are replayed, they wait in their producers. `baton status` says which node is short of what."
+
+      - alert: BatonShortOfRoom
+        expr: avg_over_time(baton_spare_ratio[5m]) < 0.05 and on (job, instance) rate(baton_history_copied_bytes_total[5m]) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no room left on its {{ $labels.resource }}"
+          action: Copies and other background work yield first, and then writes wait. Add nodes, or lower the load.
+
+      - alert: BatonMembersLag
+        expr: baton_replicas_lagging{role="member"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} are out of sync"
+          action: "Their partitions have one copy fewer. `baton status` says what that node is short of."
+
       - alert: BatonWritesSlow
         expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(baton_write_wait_seconds_bucket[2m]))) > 0.25
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The p99 of writes through {{ $labels.instance }} is {{ $value | humanizeDuration }}"
-          action: Look at baton_journal_sync_seconds and baton_loop_lag_seconds. Slow or pause any move.
+          summary: "The p99 of writes that {{ $labels.instance }} has admitted is {{ $value | humanizeDuration }}"
+          action: Run baton status, and look at baton_journal_sync_seconds and baton_loop_lag_seconds.
 
       - alert: BatonHandoffsSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(baton_seal_to_open_seconds_bucket[2m]))) > 0.25

@@ -99,3 +99,21 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 9m
         exp_samples: [{labels: '{alertname="BatonWritesSlow",instance="slow"}', value: 1}]
+
+  - name: a wait outside the node alerts, but neither a replay nor a copy that takes what is spare
+    interval: 30s
+    input_series:
+      - {series: 'baton_write_longest_wait_seconds{job="baton",instance="a"}', values: 0.003x59 4x20}
+      - {series: 'baton_record_age_seconds{job="baton",instance="a"}', values: 30x80}
+      - {series: 'baton_spare_ratio{job="baton",instance="b",resource="disk"}', values: 0.02x59 0x60}
+      - {series: 'baton_history_copied_bytes_total{job="baton",instance="b"}', values: 0+1000x59 59000x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 29m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 33m
+        exp_samples:
+          - {labels: '{alertname="BatonWritesWait"}', value: 1}
+          - {labels: '{alertname="BatonProducersFallBehind"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 55m
+        exp_samples: [{labels: '{alertname="BatonShortOfRoom"}', value: 1}]

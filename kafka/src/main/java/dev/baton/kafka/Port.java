@@ -81,7 +81,7 @@ final class Port {
   /** For the protocol loop. Tells the realm from now on how full the port is. */
   synchronized void keepReporting(Acceptor acceptor) {
     broker.setConnectionsPercent(closed ? 0 : acceptor.connectionsPercent());
-    broker.noteWriteWait(acceptor.takeLongestWaitMs());
+    broker.noteWriteDelays(acceptor.takeWriteDelays());
     if (!closed) {
       broker.scheduler().after(CHECK_MS, () -> keepReporting(acceptor));
     }

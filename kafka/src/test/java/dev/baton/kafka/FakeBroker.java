@@ -7,6 +7,7 @@ import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.ReadLease;
 import dev.baton.core.api.Reassignments;
 import dev.baton.core.api.Sender;
+import dev.baton.core.api.WriteDelays;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.HistoryHolders;
@@ -112,6 +113,8 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   /** While it is set, replies to calls wait here. */
   List<Runnable> heldReplies;
+
+  final List<WriteDelays> writeDelays = new ArrayList<>();
 
   ClientPort clientPort;
 
@@ -312,6 +315,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public void diskUsage(Consumer<DiskUsage> done) {
     answerOrHold(() -> done.accept(diskUsage));
+  }
+
+  @Override
+  public void noteWriteDelays(WriteDelays delays) {
+    writeDelays.add(delays);
   }
 
   private void answerOrHold(Runnable answer) {

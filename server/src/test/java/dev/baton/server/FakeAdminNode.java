@@ -88,8 +88,10 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   }
 
   RealmStatus status() {
-    var node = new NodeStatus(port, "a", "k:1", "a:2", "serving", 3, 4, "", "0.1.0+1", 1, "");
-    var cluster = new ClusterStatus("old", "packs", false, port, List.of(node));
+    var node =
+        new NodeStatus(
+            port, "a", "k:1", "a:2", "serving", 3, 4, "", "0.1.0+1", 1, "", RealmStatus.Load.NONE);
+    var cluster = new ClusterStatus("old", "packs", false, port, List.of(node), "");
     var problem = new Problem("commandé-0", "a \"cause\"", "");
     return new RealmStatus(
         port, "serving", 1, List.of(cluster), 5, 6, 9, 7, 8, 0, List.of(problem));

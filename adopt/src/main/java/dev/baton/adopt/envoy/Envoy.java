@@ -6,6 +6,7 @@ import dev.baton.adopt.link.KafkaView;
 import dev.baton.adopt.survey.OwnListeners;
 import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.WriteDelays;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Move;
@@ -167,7 +168,7 @@ public final class Envoy {
     Move move = adopter.move();
     boolean isCutting = isTaking(move) && move.getState() == Move.State.RUNNING && !isRetired();
     waits.ask(isCutting ? kafka.view().liveBrokers() : List.of());
-    broker.noteWriteWait(waits.commonMs());
+    broker.noteWriteDelays(new WriteDelays(waits.commonMs(), 0));
   }
 
   private void probe(KafkaLink link, Node to, Consumer<Boolean> done) {

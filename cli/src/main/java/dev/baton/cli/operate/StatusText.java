@@ -1,6 +1,9 @@
 package dev.baton.cli.operate;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.baton.cli.console.Table;
+import dev.baton.core.api.LoadNote;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RealmStatus.ClusterStatus;
@@ -35,6 +38,10 @@ public final class StatusText {
         .flatMap(cluster -> cluster.nodes().stream())
         .filter(node -> !node.slow().isEmpty())
         .forEach(node -> text.add("Node %d is slow: %s".formatted(node.id(), node.slow())));
+    List<LoadNote> notes = LoadNote.of(realm);
+    if (!notes.isEmpty()) {
+      text.add(notes.stream().map(StatusText::line).collect(joining("\n")));
+    }
     if (!realm.problems().isEmpty()) {
       Table problems = new Table("PARTITION", "PROBLEM", "REMEDY");
       realm.problems().forEach(each -> problems.add(each.partition(), each.cause(), each.remedy()));
@@ -70,6 +77,11 @@ public final class StatusText {
           each.weight());
     }
     return table.toString();
+  }
+
+  private static String line(LoadNote note) {
+    String remedy = note.remedy().isEmpty() ? "" : " (" + note.remedy() + ")";
+    return note.what() + ": " + note.why() + remedy;
   }
 
   private static String of(ClusterStatus cluster) {

@@ -40,10 +40,12 @@ class MetricsIT {
   /** In the dashboard's queries, a metric's name comes before its selector or a label's name. */
   private static final Pattern METRIC = Pattern.compile("\\w+(?=\\{)|(?<=label_values\\()\\w+");
 
+  private static final Pattern OWN_METRIC = Pattern.compile("baton_(?!cluster)\\w+");
+
   @RegisterExtension final TestRealm realm = new TestRealm();
 
   @Test
-  void countsReadsErrorsAndFailedLoginsAndHasAllThatTheDashboardNames() throws Exception {
+  void countsReadsErrorsAndFailedLoginsAndHasAllThatTheDocsName() throws Exception {
     realm.up("old", 1);
     String password = Logins.require(realm);
     String kafka = realm.node(1001).kafka();
@@ -90,6 +92,13 @@ class MetricsIT {
             .map(name -> name.replaceAll("\\{.*", ""))
             .toList();
     assertThat(metricsOfDashboard()).contains("baton_responses_total").isSubsetOf(served);
+    for (String document : List.of("alerts.yml", "monitoring.md")) {
+      String text = Files.readString(Path.of("../docs", document));
+      assertThat(OWN_METRIC.matcher(text).results().map(MatchResult::group))
+          .as(document)
+          .isNotEmpty()
+          .allMatch(name -> served.contains(name) || served.contains(name + "_bucket"));
+    }
   }
 
   private static List<String> metricsOfDashboard() throws Exception {

@@ -212,7 +212,7 @@ public final class Controller {
   private void reconcile() {
     nextRound = null;
     hasOwnWork = false;
-    mover.publishBottleneck();
+    queue.publishBottlenecks();
     if (isInCharge()) {
       copyBlocks();
       round = new Round();

@@ -15,9 +15,7 @@ final class ClusterLoad {
 
   private ClusterLoad() {}
 
-  /**
-   * Why it may be, if so. Only writes that succeed are timed, and on the slowest disks none may.
-   */
+  /** Why it may be, if so. Older builds time only writes that succeed, and there may be none. */
   static Optional<String> overload(NodeDirectory directory, String cluster) {
     return isCommon(
             directory,

@@ -15,7 +15,6 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
-import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
@@ -179,15 +178,6 @@ public final class Mover {
                         && left.unplaced < MAX_UNPLACED_IN_A_ROUND)
             .map(MoveQueue::remove);
     Slices.run(host.scheduler(), items.iterator(), item -> consider(item, left, placer), done);
-  }
-
-  /** Tells every node, for its status, what the last round's handoffs have come to wait for. */
-  public void publishBottleneck() {
-    NodeState own = host.directory().nodeState();
-    String waitsFor = queue.bottleneck(Priority.MOVE);
-    if (!own.getMoveWaitsFor().equals(waitsFor)) {
-      host.directory().setNodeState(own.toBuilder().setMoveWaitsFor(waitsFor));
-    }
   }
 
   /** Whether the last survey found partitions of a running move that have yet to come here. */

@@ -159,6 +159,7 @@ public final class Node {
   private final LowDiskLeaders lowDiskLeaders;
   private final DiskRollback turnBack;
   private final Calls calls;
+  private final WriteWaits writeWaits;
   private final UnsequencedWrites unsequenced;
   private final SharedState shared;
   private final CatalogCopy catalog;
@@ -294,6 +295,7 @@ public final class Node {
     ownLineage = new OwnLineage(host, replicas);
     lineage = new LineageGate(host, ownLineage, stamps, lifecycle::onSuperseded);
 
+    writeWaits = new WriteWaits(host, calls::takeLongestWriteMs);
     broker =
         new NodeBroker(
             host,
@@ -310,6 +312,7 @@ public final class Node {
             counter,
             inquiries,
             urgentListeners,
+            writeWaits,
             lifecycle);
     services =
         new LeaderServices(
@@ -359,7 +362,7 @@ public final class Node {
       probes.start();
       staleRoutes.start();
       services.start();
-      new WriteWaits(host, calls::takeLongestWriteMs).start();
+      writeWaits.start();
       var pace = new NodePace(host, pacer);
       var queues = new OwnQueues(host.directory(), host.scheduler(), host.journal(), host.store());
       probes.onInterval(

@@ -14,6 +14,7 @@ import dev.baton.core.api.GroupShard;
 import dev.baton.core.api.ReadLease;
 import dev.baton.core.api.Reassignments;
 import dev.baton.core.api.Sender;
+import dev.baton.core.api.WriteDelays;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.HedgedCommits;
 import dev.baton.core.call.UnsequencedWrites;
@@ -76,6 +77,7 @@ record NodeBroker(
     NodeCounter counter,
     Inquiries inquiries,
     List<Runnable> urgentListeners,
+    WriteWaits writeWaits,
     Lifecycle lifecycle)
     implements Broker {
   private static final Set<NodeState.Drain> IN_SERVICE =
@@ -453,8 +455,8 @@ record NodeBroker(
   }
 
   @Override
-  public void noteWriteWait(long waitMs) {
-    calls.noteWriteWait(waitMs);
+  public void noteWriteDelays(WriteDelays delays) {
+    writeWaits.note(delays);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.baton.control.node;
 
+import dev.baton.core.api.WriteDelays;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Headroom;
 import dev.baton.core.proto.NodeState;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Puts the longest recent wait of this node's producers in its state, to steer moves by, and
+ * Puts the worst recent {@link WriteDelays} in this node's state, for operators and moves, and
  * whether it has lacked {@link Headroom} for long enough to give some leaders away.
  */
 final class WriteWaits {
@@ -19,7 +20,10 @@ final class WriteWaits {
   private static final long MIN_KEPT_MS = 1_000;
   private static final long MAX_KEPT_MS = 10_000;
 
-  private record Sample(long waitMs, long keptUntilMs) {}
+  /** Younger records say nothing, and every envelope would carry their age. */
+  private static final long MIN_RECORD_AGE_MS = 1_000;
+
+  private record Sample(WriteDelays delays, long keptUntilMs) {}
 
   private static final int LONG_WAIT_MS = 150;
   private static final long LASTING_MS = 3_000;
@@ -27,6 +31,7 @@ final class WriteWaits {
   private final Host host;
   private final LongSupplier takeLongestWriteMs;
   private final List<Sample> samples = new ArrayList<>();
+  private WriteDelays noted = WriteDelays.NONE;
   private long copedAtMs;
 
   WriteWaits(Host host, LongSupplier takeLongestWriteMs) {
@@ -35,20 +40,30 @@ final class WriteWaits {
     this.copedAtMs = host.scheduler().nowMs();
   }
 
+  /** Takes what the Kafka port has seen. */
+  void note(WriteDelays delays) {
+    noted = noted.max(delays);
+  }
+
   void start() {
     host.scheduler().after(INTERVAL_MS, this::start);
     NodeState nodeState = host.directory().nodeState();
     host.directory().averageHeadroom().sample(INTERVAL_MS);
     // A request has waited for the loop before it is timed.
-    long latestMs = takeLongestWriteMs.getAsLong() + nodeState.getLagMs();
+    note(new WriteDelays(takeLongestWriteMs.getAsLong() + nodeState.getLagMs(), 0));
     long nowMs = host.scheduler().nowMs();
     samples.removeIf(it -> it.keptUntilMs() <= nowMs);
-    samples.add(new Sample(latestMs, nowMs + Math.clamp(2 * latestMs, MIN_KEPT_MS, MAX_KEPT_MS)));
-    int waitMs = (int) samples.stream().mapToLong(Sample::waitMs).max().orElseThrow();
-    if (waitMs != nodeState.getWriteWaitMs()) {
-      host.directory().setNodeState(nodeState.toBuilder().setWriteWaitMs(waitMs));
+    samples.add(
+        new Sample(noted, nowMs + Math.clamp(2 * noted.waitMs(), MIN_KEPT_MS, MAX_KEPT_MS)));
+    noted = WriteDelays.NONE;
+    WriteDelays worst = samples.stream().map(Sample::delays).reduce(WriteDelays::max).orElseThrow();
+    int waitMs = Math.clamp(worst.waitMs(), 0, Integer.MAX_VALUE);
+    int ageMs = worst.recordAgeMs() < MIN_RECORD_AGE_MS ? 0 : (int) worst.recordAgeMs();
+    if (waitMs != nodeState.getWriteWaitMs() || ageMs != nodeState.getRecordAgeMs()) {
+      host.directory()
+          .setNodeState(nodeState.toBuilder().setWriteWaitMs(waitMs).setRecordAgeMs(ageMs));
     }
-    // Requests that the port holds back or refuses wait where nothing times them.
+    host.observer().measured(host.directory().nodeState());
     Headroom room = Headroom.of(nodeState);
     boolean pushesBack =
         nodeState.getOccupiedPercent() == 100

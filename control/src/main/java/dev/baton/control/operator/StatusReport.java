@@ -43,6 +43,7 @@ public final class StatusReport {
   private final Replication replication;
   private final Map<Integer, Integer> leads = new HashMap<>();
   private final Map<Integer, Integer> seats = new HashMap<>();
+  private final NodeLoads loads;
   private final List<RealmStatus.Problem> unavailable = new ArrayList<>();
   private final List<RealmStatus.Problem> lacking = new ArrayList<>();
   private final List<RealmStatus.Problem> degraded = new ArrayList<>();
@@ -53,6 +54,7 @@ public final class StatusReport {
   public StatusReport(Host host, CatalogCopy catalog) {
     this.host = host;
     this.catalog = catalog;
+    this.loads = new NodeLoads(host);
     this.replication = new Replication(host.directory(), catalog.content());
   }
 
@@ -142,6 +144,7 @@ public final class StatusReport {
   public Health examine(Survey.Item item) {
     Route route = item.route();
     leads.merge(route.getLeader(), 1, Integer::sum);
+    loads.count(route);
     var down = new ArrayList<Integer>();
     var restarted = new ArrayList<Integer>();
     var cutOff = new ArrayList<Integer>();
@@ -345,7 +348,8 @@ public final class StatusReport {
         host.directory().nodesOf(name).stream()
             .filter(node -> !retired || host.directory().isUp(node.getId()))
             .map(this::node)
-            .toList());
+            .toList(),
+        loads.handoffsWaitFor(name));
   }
 
   private RealmStatus.NodeStatus node(NodeInfo node) {
@@ -361,7 +365,8 @@ public final class StatusReport {
         duty(id),
         node.getBuild(),
         node.getMaxFeatureLevel(),
-        host.directory().slowNodes().reason(id));
+        host.directory().slowNodes().reason(id),
+        loads.of(id));
   }
 
   private String duty(int node) {

@@ -7,6 +7,7 @@ import dev.baton.control.placement.Windows.Window;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
@@ -137,8 +138,25 @@ public final class HandoffQueue {
     return Stream.of(priorities).allMatch(it -> lane(it).proposed == 0);
   }
 
+  /** Tells every node, for its status, what the last round's handoffs have come to wait for. */
+  public void publishBottlenecks() {
+    String ofMove = bottleneck(Priority.MOVE);
+    String ofOthers =
+        Stream.of(Priority.values())
+            .filter(priority -> priority != Priority.MOVE)
+            .map(this::bottleneck)
+            .filter(text -> !text.isEmpty())
+            .findFirst()
+            .orElse("");
+    NodeState own = host.directory().nodeState();
+    if (!own.getMoveWaitsFor().equals(ofMove) || !own.getHandoffsWaitFor().equals(ofOthers)) {
+      host.directory()
+          .setNodeState(own.toBuilder().setMoveWaitsFor(ofMove).setHandoffsWaitFor(ofOthers));
+    }
+  }
+
   /** What most of that priority's handoffs wait for, or nothing if none waits for a node. */
-  public String bottleneck(Priority priority) {
+  private String bottleneck(Priority priority) {
     return lane(priority).lines.entrySet().stream()
         .filter(_ -> gates.getOrDefault(priority, Gate.OPEN).isOpen())
         .filter(it -> it.getKey().equals(closedTo(it.getValue().element())))

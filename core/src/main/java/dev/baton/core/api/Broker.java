@@ -341,8 +341,8 @@ public interface Broker extends RealmView {
   /** Reports how full the Kafka port is, so that a full one is given no more leaders. */
   default void setConnectionsPercent(int percent) {}
 
-  /** Reports how long a write has waited at the Kafka port, so that moves and copies yield. */
-  default void noteWriteWait(long waitMs) {}
+  /** Reports how long writes wait, for operators and for a move's limit on waits. */
+  default void noteWriteDelays(WriteDelays delays) {}
 
   /** Whether writes wait inside this node for its own credit, so that more would only join them. */
   default boolean isOutOfCredit() {

@@ -49,9 +49,24 @@ public record RealmStatus(
         Stream.concat(first.stream(), problems.stream()).limit(MAX_PROBLEMS).toList());
   }
 
-  /** {@code controller} is the node that leads the cluster's control partition, or zero. */
+  /**
+   * One cluster, and its nodes.
+   *
+   * @param controller the node that leads the cluster's control partition, or zero
+   * @param handoffsWaitFor what its next handoffs wait for, or empty if none waits for a node
+   */
   public record ClusterStatus(
-      String name, String store, boolean retired, int controller, List<NodeStatus> nodes) {}
+      String name,
+      String store,
+      boolean retired,
+      int controller,
+      List<NodeStatus> nodes,
+      String handoffsWaitFor) {
+    /** Nodes before release 0.10.0 leave {@code handoffsWaitFor} out of their answers. */
+    public ClusterStatus {
+      handoffsWaitFor = Objects.requireNonNullElse(handoffsWaitFor, "");
+    }
+  }
 
   /**
    * {@code stage} is a node's own, or "down". {@code duty} is empty for a node in service, and
@@ -69,11 +84,33 @@ public record RealmStatus(
       String duty,
       String build,
       int maxFeatureLevel,
-      String slow) {
-    /** A node of release 0.1.0 leaves {@code slow} out of its answer. */
+      String slow,
+      Load load) {
+    /** Nodes of earlier releases leave {@code slow} or {@code load} out of their answers. */
     public NodeStatus {
       slow = Objects.requireNonNullElse(slow, "");
+      load = Objects.requireNonNullElse(load, Load.NONE);
     }
+  }
+
+  /**
+   * How a node has coped over the last few seconds.
+   *
+   * @param writeWaitMs see {@link WriteDelays}
+   * @param recordAgeMs likewise, and zero under a second
+   * @param shortOf any of loop, disk and link
+   * @param backgroundYields whether its copies and other background work are slowed
+   * @param laggingSeats its replicas that are members and out of sync, though no handoff is copying
+   * @param laggingCopies those that are out of sync as former members or standbys
+   */
+  public record Load(
+      int writeWaitMs,
+      int recordAgeMs,
+      List<String> shortOf,
+      boolean backgroundYields,
+      int laggingSeats,
+      int laggingCopies) {
+    public static final Load NONE = new Load(0, 0, List.of(), false, 0, 0);
   }
 
   /**

@@ -210,11 +210,6 @@ public final class Calls {
     return ms;
   }
 
-  /** Counts a wait that came before the call. */
-  public void noteWriteWait(long waitMs) {
-    longestWriteMs = Math.max(longestWriteMs, waitMs);
-  }
-
   public int heldCalls() {
     return heldCalls;
   }

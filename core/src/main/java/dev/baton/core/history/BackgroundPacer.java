@@ -76,6 +76,7 @@ public final class BackgroundPacer {
   private int weightAskingBefore;
   private long spentBytes;
   private boolean heldBack;
+  private long yieldedAtMs = Integer.MIN_VALUE;
 
   /** The pacer of a node. */
   public BackgroundPacer(Scheduler scheduler) {
@@ -118,6 +119,7 @@ public final class BackgroundPacer {
     // far.
     long doublingMs = liveBytes > 0 ? 2 * feedbackMs : feedbackMs;
     rate.onInterval(queuePercent, feedbackMs, doublingMs, heldBack);
+    yieldedAtMs = heldBack && wasShortLately() ? intervalStartMs : yieldedAtMs;
     interval++;
     weightAskingBefore = weightAsking;
     weightAsking = 0;
@@ -130,8 +132,16 @@ public final class BackgroundPacer {
     loopRate.onCarried(spentOnLoopBytes * scheduler.scale().traffic() * 1000.0 / INTERVAL_MS, 0);
     loopRate.onInterval(queuePercent, feedbackMs, feedbackMs, heldBackByLoop);
     loopBytesPerSecond = loopRate.bytesPerSecond();
+    if (heldBackByLoop && loopRate.calmForMs() < LATELY_MS) {
+      yieldedAtMs = scheduler.nowMs();
+    }
     spentOnLoopBytes = 0;
     heldBackByLoop = false;
+  }
+
+  /** Whether work has been held back for a queue in the last seconds. */
+  boolean hasYieldedLately() {
+    return scheduler.nowMs() - yieldedAtMs < LATELY_MS;
   }
 
   /** Whether a queue has stood in front of the resource in the last seconds. */

@@ -33,6 +33,11 @@ public final class NodePace {
     int loop = own.getIdle() ? worstOnHost(Queues::getLoopPercent) : own.getLoopPercent();
     pacer.onInterval(Math.max(disk, own.getLinkPercent()), FEEDBACK_MS, liveBytes);
     pacer.onLoopInterval(loop, FEEDBACK_MS);
+    NodeState state = host.directory().nodeState();
+    if (state.getBackgroundYields() != pacer.hasYieldedLately()) {
+      host.directory()
+          .setNodeState(state.toBuilder().setBackgroundYields(pacer.hasYieldedLately()));
+    }
   }
 
   /** The store's threads keep to a rate by themselves, and the flow hears of it afterwards. */

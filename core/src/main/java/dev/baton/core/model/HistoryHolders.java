@@ -58,6 +58,12 @@ public final class HistoryHolders {
         || (!known.lacking.contains(route.getPartition()) && showsWhole(route, node));
   }
 
+  /** Whether the node is up, and has said that its replica of that partition is not whole. */
+  public boolean lacks(Route route, int node) {
+    Reported known = byNode.get(node);
+    return known != null && known.lacking.contains(route.getPartition());
+  }
+
   /** Whether the leg names the node's present incarnation, which so counts towards a majority. */
   public boolean isSeated(Route route, int node) {
     Reported known = byNode.get(node);

@@ -86,6 +86,9 @@ public interface Observer {
 
   default void timed(Timing timing, long ms) {}
 
+  /** The node's own state, several times a second for as long as the protocol loop runs. */
+  default void measured(NodeState state) {}
+
   /** History has been copied to this node. */
   default void copied(long bytes) {}
 

@@ -34,6 +34,11 @@ record StripedObserver(Stripes stripes, Observer observer) implements Observer {
   }
 
   @Override
+  public void measured(NodeState state) {
+    observer.measured(state);
+  }
+
+  @Override
   public void copied(long bytes) {
     observer.copied(bytes);
   }

@@ -62,6 +62,7 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   private boolean reading = true;
   private boolean readable;
   private boolean readIsDue;
+  private long readBytes;
 
   /** The client sends no more, so what it has sent is read to the end, even in most pauses. */
   private boolean hungUp;
@@ -155,6 +156,13 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
   @Override
   public boolean hasUnread() {
     return readable;
+  }
+
+  @Override
+  public long unreadBytes() {
+    return readable
+        ? TcpInfo.of(this).map(info -> Math.max(info.receivedBytes() - readBytes, 0)).orElse(0L)
+        : 0;
   }
 
   @Override
@@ -318,6 +326,7 @@ public final class ClientSocket extends Socket implements ClientStream, EpollIoH
             : recv(room, room.position(), room.limit());
     readable = count == wanted || (hungUp && count > 0);
     if (count > 0) {
+      readBytes += count;
       unansweredSinceNanos = unansweredSinceNanos == 0 ? System.nanoTime() : unansweredSinceNanos;
       if (room != null) {
         owner.gathered(count);

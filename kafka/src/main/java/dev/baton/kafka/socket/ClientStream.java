@@ -71,6 +71,9 @@ public interface ClientStream extends TcpState {
   /** Whether the kernel may hold bytes that have been announced, and not read. */
   boolean hasUnread();
 
+  /** How many, before any decryption. It costs a system call if there are some. */
+  long unreadBytes();
+
   /** How much longer round trips have lately been than the shortest, which distance explains. */
   int queueDelayMicros();
 

@@ -15,6 +15,7 @@ final class TcpInfo {
   // Positions in the struct.
   private static final int UNACKNOWLEDGED_SEGMENTS = 24;
   private static final int SMOOTHED_ROUND_TRIP_MICROS = 68;
+  private static final int RECEIVED_BYTES = 128;
   private static final int UNSENT_BYTES = 144;
   private static final int LEAST_ROUND_TRIP_MICROS = 148;
 
@@ -37,6 +38,11 @@ final class TcpInfo {
 
   boolean isAllAcknowledged() {
     return struct.getInt(UNACKNOWLEDGED_SEGMENTS) == 0 && struct.getInt(UNSENT_BYTES) == 0;
+  }
+
+  /** All that the kernel has taken in, whether or not it has been read. */
+  long receivedBytes() {
+    return struct.getLong(RECEIVED_BYTES);
   }
 
   int queueDelayMicros() {

@@ -1,5 +1,6 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.core.api.WriteDelays;
 import dev.baton.groups.request.Moment;
 import dev.baton.kafka.listener.Listener;
 import dev.baton.kafka.memory.ConnectionQuotas;
@@ -70,9 +71,11 @@ public final class Acceptor {
     return loops.stream().mapToLong(loop -> loop.admission().deferrals()).sum();
   }
 
-  /** See {@link Admission#takeLongestWaitMs}. */
-  public long takeLongestWaitMs() {
-    return loops.stream().mapToLong(loop -> loop.admission().takeLongestWaitMs()).max().orElse(0);
+  /** The worst since the last call. Any loop may ask. */
+  public WriteDelays takeWriteDelays() {
+    return loops.stream()
+        .map(loop -> loop.writeTimer().take())
+        .reduce(WriteDelays.NONE, WriteDelays::max);
   }
 
   /** See {@link ConnectionQuotas#usedPercent}. Any loop may ask. */

@@ -45,7 +45,6 @@ final class Admission {
     private final LongSupplier quietMs;
     private TurnQueue.@Nullable Place @Nullable [] places;
     private long requests;
-    private long queuedAtMs;
     private boolean queued;
 
     /** {@code quietMs} gives the time since the connection's last answer. */
@@ -116,7 +115,6 @@ final class Admission {
   private final Lane writes = new Lane(2);
   private final Lane[] lanes = {others, commits, writes};
   private final Scheduler scheduler;
-  private final AtomicLong longestWaitMs = new AtomicLong();
   private final AtomicLong deferrals = new AtomicLong();
 
   /** Handed to the protocol loop, with no receipt yet. */
@@ -156,11 +154,6 @@ final class Admission {
     return deferrals.get();
   }
 
-  /** The longest that a write has waited for its turn since the last call. Any loop may ask. */
-  long takeLongestWaitMs() {
-    return longestWaitMs.getAndSet(0);
-  }
-
   static int workOf(int requestBytes, int fields) {
     return 1 + requestBytes / Limits.BYTES_PER_WORK + fields / Limits.FIELDS_PER_WORK;
   }
@@ -189,7 +182,6 @@ final class Admission {
     }
     if (!flow.queued) {
       flow.queued = true;
-      flow.queuedAtMs = scheduler.nowMs();
       deferrals.incrementAndGet();
       if (lane.queue.isEmpty()) {
         lane.servedWork = Math.max(lane.servedWork, turnLane.servedWork);
@@ -276,9 +268,6 @@ final class Admission {
     for (Lane lane; queuedWork < maxQueuedWork && (lane = nextLane()) != null; ) {
       TurnQueue.Place next = lane.queue.take();
       next.flow.queued = false;
-      if (lane == writes) {
-        longestWaitMs.accumulateAndGet(scheduler.nowMs() - next.flow.queuedAtMs, Math::max);
-      }
       turn = next;
       turnLane = lane;
       turnWorkLeft = TURN_WORK;

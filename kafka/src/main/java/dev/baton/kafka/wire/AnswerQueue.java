@@ -38,6 +38,15 @@ final class AnswerQueue {
     return oldest == null;
   }
 
+  /** Or {@link Exchange#NO_WRITE}. */
+  long oldestWriteSinceMs() {
+    Exchange each = oldest;
+    while (each != null && each.waitingSinceMs == Exchange.NO_WRITE) {
+      each = each.next;
+    }
+    return each == null ? Exchange.NO_WRITE : each.waitingSinceMs;
+  }
+
   void add(Exchange exchange) {
     if (newest == null) {
       oldest = exchange;
@@ -60,6 +69,9 @@ final class AnswerQueue {
       newest = oldest == null ? null : newest;
       if (oldest != null) {
         oldest.becomeNextToBeAnswered();
+      }
+      if (exchange.waitingSinceMs != Exchange.NO_WRITE) {
+        connection.writes().onAnswered(exchange);
       }
       budget.answered(exchange);
       budget.release(exchange.requestBytes);

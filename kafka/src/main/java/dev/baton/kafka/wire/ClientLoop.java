@@ -27,6 +27,7 @@ record ClientLoop(
     TaskQueue toHandlers,
     TaskQueue toSockets,
     Admission admission,
+    WriteTimer writeTimer,
     SharedBytes.Line forRequestRoom,
     SharedBytes.Line forAnswerRoom) {
   private static final RefusalLog LOG = new RefusalLog(ClientLoop.class);
@@ -66,6 +67,7 @@ record ClientLoop(
         toHandlers,
         toSockets(loop),
         admission,
+        new WriteTimer(mirror.scheduler()),
         room.requests.newLine(loop),
         room.unsent.newLine(loop));
   }

@@ -90,6 +90,9 @@ final class Connection implements ClientStream.Owner {
   /** Null while the realm has never had a quota for it to meet. */
   private @Nullable Throttle throttle;
 
+  /** Null until it has had a write. */
+  private @Nullable WaitingWrites writes;
+
   private String clientId = "";
   private long requestsStarted;
   private int rests;
@@ -145,6 +148,17 @@ final class Connection implements ClientStream.Owner {
       throttle = new Throttle(loop.throttles(), loop.events(), client, resume);
     }
     return throttle;
+  }
+
+  WaitingWrites writes() {
+    if (writes == null) {
+      writes = new WaitingWrites(loop.writeTimer(), answers, this::unstartedBytes);
+    }
+    return writes;
+  }
+
+  private long unstartedBytes() {
+    return (unread == null ? 0 : unread.readableBytes()) + socket.unreadBytes();
   }
 
   @Override
@@ -356,6 +370,9 @@ final class Connection implements ClientStream.Owner {
     socket.setPausesPastClose(false);
     budget.skipNext();
     answers.stopWaiting();
+    if (writes != null) {
+      writes.close();
+    }
     if (reservedBytes > 0) {
       budget.release(takeReservation());
     }
@@ -376,6 +393,7 @@ final class Connection implements ClientStream.Owner {
     int start = bytes.position();
     boolean wantsBytes = true;
     boolean holdsWrite = false;
+    boolean waitsForNode = false;
     while (state != State.GONE && bytes.remaining() >= RequestCodec.HEAD_BYTES) {
       int size = bytes.getInt(bytes.position());
       short apiKey = bytes.getShort(bytes.position() + RequestCodec.PREFIX_BYTES);
@@ -392,6 +410,7 @@ final class Connection implements ClientStream.Owner {
         refuse("a request of " + size + " bytes, where the limit is " + phase.requestBytes(apiKey));
       } else if (isPausedBefore(size, apiKey)) {
         budget.returnPartitions();
+        waitsForNode = state == State.OPEN && socket.isWritable() && !budget.awaitsOtherMembers();
         wantsBytes = false;
         break;
       } else if (isThrottled(apiKey)) {
@@ -400,6 +419,7 @@ final class Connection implements ClientStream.Owner {
         wantsBytes = false;
         break;
       } else if (reservedBytes == 0 && !reserve(size, apiKey)) {
+        waitsForNode = true;
         wantsBytes = false;
         break;
       } else if (bytes.remaining() < RequestCodec.PREFIX_BYTES + size) {
@@ -408,6 +428,7 @@ final class Connection implements ClientStream.Owner {
           || (takesTurns(apiKey) && !admission.admits(flow, Kind.of(apiKey)))) {
         endArrival();
         client.pauseLoginTime();
+        waitsForNode = true;
         wantsBytes = socket.isOpen() && bytes.remaining() < READ_AHEAD_BYTES;
         break;
       } else {
@@ -415,7 +436,16 @@ final class Connection implements ClientStream.Owner {
         int end = bytes.position() + RequestCodec.PREFIX_BYTES + size;
         startRequest(phase, bytes.position(end - size).limit(end));
         bytes.limit(limit).position(end);
+        if (writes != null) {
+          writes.advance(RequestCodec.PREFIX_BYTES + size);
+        }
       }
+    }
+    if (waitsForNode
+        && bytes.getShort(bytes.position() + RequestCodec.PREFIX_BYTES) == ApiKeys.PRODUCE.id) {
+      writes().onHeld(bytes.remaining());
+    } else if (writes != null && !waitsForNode && !(wantsBytes && socket.hasUnread())) {
+      writes.onNotHeld();
     }
     keepRest(bytes, start);
     // A producer with acks=0 must not escape its quota by closing, whatever it waits for.
@@ -534,6 +564,7 @@ final class Connection implements ClientStream.Owner {
     int size = takeReservation();
     Exchange exchange;
     int work;
+    long timestamp = -1;
     Throttle meter = throttle();
     long fromNanos = meter == null ? 0 : loop.throttles().nanos();
     try {
@@ -559,7 +590,8 @@ final class Connection implements ClientStream.Owner {
       exchange.arrivedAfterMs = arrivals.afterMs();
       exchange.work = request.api().handler().prepare(exchange, request.body());
       if (request.body() instanceof Api.WithBatches write) {
-        flow.catchUp.onWrite(write.oldestBatchTimestamp(), arrivals.afterMs(), arrivals.nowMs());
+        timestamp = write.oldestBatchTimestamp();
+        flow.catchUp.onWrite(timestamp, arrivals.afterMs(), arrivals.nowMs());
       }
       work = Admission.workOf(exchange.requestBytes, request.fields());
       work += asksForAllTopics(request) ? clients.topics() / Limits.TOPICS_PER_WORK : 0;
@@ -576,6 +608,9 @@ final class Connection implements ClientStream.Owner {
       budget.overdraw(exchange.requestBytes - size);
     }
     budget.expectAnswer(exchange);
+    if (exchange.header().apiKey() == ApiKeys.PRODUCE) {
+      writes().onStarted(exchange, timestamp);
+    }
     answers.add(exchange);
     requestsStarted++;
     Runnable receive = () -> client.received(exchange);

@@ -20,6 +20,8 @@ public final class Exchange implements Sender {
    */
   private static final int MAX_PROBED_BYTES = 64 << 10;
 
+  static final long NO_WRITE = Long.MAX_VALUE;
+
   /** Sees an answer last, and may change it. If it does not pass, the client has been barred. */
   public interface ResponseFilter {
     boolean passes(Object response);
@@ -44,6 +46,11 @@ public final class Exchange implements Sender {
   int partitionBytes;
   int writingWork;
   long arrivedAfterMs;
+
+  /** For a write, when it reached the socket. See {@link WaitingWrites}. */
+  long waitingSinceMs = NO_WRITE;
+
+  long recordTimestamp;
   Runnable work = () -> {};
 
   /** The connection's next request, while both are in flight. */

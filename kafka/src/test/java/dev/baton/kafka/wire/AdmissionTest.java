@@ -245,16 +245,6 @@ class AdmissionTest {
   }
 
   @Test
-  void theWaitOfAWriteForItsTurnIsReportedOnce() {
-    new Sender(Kind.PRODUCE, 1).send(QUEUED + 1);
-    clock.nowMs += 700;
-    turn();
-
-    assertThat(admission.takeLongestWaitMs()).isEqualTo(700);
-    assertThat(admission.takeLongestWaitMs()).isZero();
-  }
-
-  @Test
   void withoutCreditWritesWaitAtThePortAndGoOnWithNoAnswerToWakeThem() {
     var writer = new Sender(Kind.PRODUCE, 1);
     var reader = new Sender(Kind.OTHER, 1);

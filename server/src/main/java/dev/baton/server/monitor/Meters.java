@@ -1,7 +1,10 @@
 package dev.baton.server.monitor;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.port.Observer.Timing;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.kafka.metrics.PortCounts;
 import dev.baton.storage.disk.WrittenBytes;
@@ -18,6 +21,8 @@ import java.util.function.Supplier;
 /** A node's running counts. Any thread may read them, even while the protocol loop is stuck. */
 @SuppressWarnings("EnumOrdinal")
 public final class Meters {
+  private static final long MEASURED_WITHIN_MS = 500;
+
   private final AtomicLongArray events = new AtomicLongArray(Event.values().length);
   private final Map<Timing, Histogram> timings = new EnumMap<>(Timing.class);
   private final Histogram journalSyncs = new Histogram();
@@ -27,6 +32,9 @@ public final class Meters {
   private Supplier<PortCounts> kafkaPort = () -> PortCounts.NONE;
 
   private WrittenBytes written = new WrittenBytes();
+
+  private volatile NodeState state = NodeState.getDefaultInstance();
+  private volatile long measuredAtNanos;
 
   public Meters() {
     for (Timing timing : Timing.values()) {
@@ -74,6 +82,25 @@ public final class Meters {
 
   void time(Timing timing, long ms) {
     of(timing).record(ms * 1_000);
+  }
+
+  void measured(NodeState own) {
+    measuredAtNanos = System.nanoTime();
+    state = own;
+  }
+
+  /** As the protocol loop last told it. */
+  NodeState state() {
+    return state;
+  }
+
+  /** A protocol loop that stands still cannot tell of the wait that it causes. */
+  long writeWaitMs() {
+    long stuckMs =
+        measuredAtNanos == 0
+            ? 0
+            : NANOSECONDS.toMillis(System.nanoTime() - measuredAtNanos) - MEASURED_WITHIN_MS;
+    return Math.max(state.getWriteWaitMs(), stuckMs);
   }
 
   void copied(long bytes) {

@@ -2,6 +2,8 @@ package dev.baton.server.monitor;
 
 import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.api.RealmStatus.NodeStatus;
+import dev.baton.core.model.Room;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.port.Observer.Timing;
 import dev.baton.core.proto.Move;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +77,7 @@ final class Metrics {
     addHistograms();
     addCounters();
     addPortCounters();
+    addLoadGauges();
     addNodeGauges();
     addRealmGauges();
     List.of(
@@ -96,7 +100,7 @@ final class Metrics {
     for (Timing timing : Timing.values()) {
       Histogram counts = meters.of(timing);
       switch (timing) {
-        case WRITE -> histogram("write_wait", "From a batch's arrival to its answer", counts);
+        case WRITE -> histogram("write_wait", "From a batch's admission to its answer", counts);
         case HOLD -> histogram("request_hold", "How long requests waited for a leader", counts);
         case SEAL_TO_OPEN ->
             histogram(
@@ -170,6 +174,25 @@ final class Metrics {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
   }
 
+  /** These need no reading, as they matter most when the loops are too late to give one. */
+  private void addLoadGauges() {
+    Gauge.builder("baton.write.longest.wait.seconds", () -> meters.writeWaitMs() / 1e3)
+        .description("The longest recent wait of a write since it reached the socket")
+        .register(registry);
+    Gauge.builder("baton.record.age.seconds", () -> meters.state().getRecordAgeMs() / 1e3)
+        .description("The oldest batch lately answered, by its own timestamp")
+        .register(registry);
+    for (Room.Resource resource : Room.Resource.values()) {
+      Gauge.builder("baton.spare.ratio", () -> Room.usualOf(meters.state()).spare(resource) / 100.0)
+          .description("What is spare of a resource. At 0 it is short")
+          .tag("resource", resource.toString())
+          .register(registry);
+    }
+    Gauge.builder("baton.background.yields", () -> meters.state().getBackgroundYields() ? 1 : 0)
+        .description("Whether copies and other background work are slowed for want of room")
+        .register(registry);
+  }
+
   private void addNodeGauges() {
     Gauge.builder("baton.ready", () -> reading != null && reading.ready() ? 1 : 0)
         .description("Whether this node serves clients")
@@ -194,8 +217,22 @@ final class Metrics {
         "Uncommitted records where this node leads",
         NodeStats::getConsumerLagRecords);
     stat("loop.lag.seconds", "How late the protocol loop runs", own -> own.getLoopLagMs() / 1e3);
-    gauge("partitions.led", "Partitions that this node leads", now -> own(now, true));
-    gauge("replicas", "Partitions that this node is a member of", now -> own(now, false));
+    gauge("partitions.led", "Partitions that this node leads", now -> own(now, NodeStatus::leads));
+    gauge(
+        "replicas", "Partitions that this node is a member of", now -> own(now, NodeStatus::seats));
+    String lagging = "This node's replicas that are out of sync";
+    gauge(
+        "replicas.lagging",
+        lagging,
+        now -> own(now, it -> it.load().laggingSeats()),
+        "role",
+        "member");
+    gauge(
+        "replicas.lagging",
+        lagging,
+        now -> own(now, it -> it.load().laggingCopies()),
+        "role",
+        "former_or_standby");
   }
 
   private void addRealmGauges() {
@@ -221,6 +258,10 @@ final class Metrics {
         "realm.clusters",
         "Clusters that are not retired",
         status -> status.clusters().stream().filter(cluster -> !cluster.retired()).count());
+    status(
+        "realm.handoffs.held.up",
+        "Clusters whose next handoffs wait for a node",
+        status -> status.clusters().stream().filter(it -> !it.handoffsWaitFor().isEmpty()).count());
     gauge(
         "upgrade.unfinished",
         "Whether a rolling upgrade runs or has halted",
@@ -245,15 +286,12 @@ final class Metrics {
         .anyMatch(phase -> now.summary().phases().getOrDefault(phase, 0) > 0);
   }
 
-  private static int own(Reading now, boolean led) {
+  private static int own(Reading now, ToIntFunction<NodeStatus> figure) {
     RealmStatus status = now.summary().status();
-    return nodes(status).stream()
-        .filter(node -> node.id() == status.node())
-        .mapToInt(node -> led ? node.leads() : node.seats())
-        .sum();
+    return nodes(status).stream().filter(node -> node.id() == status.node()).mapToInt(figure).sum();
   }
 
-  private static List<RealmStatus.NodeStatus> nodes(RealmStatus status) {
+  private static List<NodeStatus> nodes(RealmStatus status) {
     return status.clusters().stream().flatMap(cluster -> cluster.nodes().stream()).toList();
   }
 

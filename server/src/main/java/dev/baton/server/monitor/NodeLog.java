@@ -3,6 +3,7 @@ package dev.baton.server.monitor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.NodeState.Stage;
 import dev.baton.core.proto.NodeStats;
 import java.util.Locale;
@@ -40,6 +41,11 @@ public final class NodeLog implements Observer {
   public void on(Event event, PartitionId partition) {
     meters.count(event);
     activity.on(event);
+  }
+
+  @Override
+  public void measured(NodeState state) {
+    meters.measured(state);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.baton.server.monitor;
 
+import dev.baton.core.api.LoadNote;
 import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.Usage;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent")
 public record Overview(
     RealmStatus status,
+    List<LoadNote> loadNotes,
     @Nullable Intent move,
     Map<String, Integer> phases,
     List<PartitionSummary.Run> topics,
@@ -55,6 +57,7 @@ public record Overview(
   static Overview of(PartitionSummary summary, List<NodeStats> stats) {
     return new Overview(
         summary.status(),
+        LoadNote.of(summary.status()),
         summary.move().getId() == 0 ? null : intent(summary.move()),
         summary.phases(),
         summary.topics(),

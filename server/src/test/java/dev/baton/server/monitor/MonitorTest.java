@@ -7,6 +7,7 @@ import dev.baton.core.api.Usage;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.port.Observer.Timing;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,6 +37,24 @@ class MonitorTest {
             "baton_seal_to_open_seconds_bucket{le=\"10.0\"} 3",
             "baton_seal_to_open_seconds_count 4",
             "baton_seal_to_open_seconds_sum 60.041");
+  }
+
+  @Test
+  void itAlsoGivesItsLoadAndAWaitThatGrows() throws InterruptedException {
+    var meters = new Meters();
+    var state = NodeState.newBuilder().setWriteWaitMs(3).setRecordAgeMs(30_000);
+    state.getUsualQueuesBuilder().setLoopPercent(25).setDiskPercent(140);
+    meters.measured(state.build());
+    var metrics = new Metrics(NodeInfo.getDefaultInstance(), Path.of("."), meters, () -> 0);
+
+    Thread.sleep(700);
+
+    assertThat(meters.writeWaitMs()).isGreaterThanOrEqualTo(200);
+    assertThat(metrics.scrape(null).lines())
+        .contains(
+            "baton_record_age_seconds 30.0",
+            "baton_spare_ratio{resource=\"loop\"} 0.75",
+            "baton_spare_ratio{resource=\"disk\"} 0.0");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.api.LoadNote;
 import dev.baton.core.api.Operator.MoveLimits;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Digests;
@@ -42,6 +43,7 @@ class CreditStoriesTest extends OperatorStories {
     scenario.runFor(18_000);
     assertThat(worstWaitMs).isLessThan(50);
     assertThat(isInSync(weak)).isFalse();
+    assertThat(loadNotes()).contains("Members are out of sync: 1 replica on node " + weak.id());
 
     narrow.mend();
     assertThat(realm.timeline().runUntil(() -> isInSync(weak), 2_000)).isTrue();
@@ -130,6 +132,16 @@ class CreditStoriesTest extends OperatorStories {
     assertThat(worstWaitMs).isLessThan(3_000);
   }
 
+  @Test
+  void theStatusShowsStandbysThatAreBehind() {
+    goOutHeldAndNarrowTheWayBack();
+    assertThat(loadNotes()).isEmpty();
+
+    scenario.runFor(22_000);
+
+    assertThat(loadNotes()).anyMatch(it -> it.startsWith("Former members and standbys are behind"));
+  }
+
   private void goOutHeldAndNarrowTheWayBack() {
     begin(3);
     finish(start(new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of())));
@@ -167,6 +179,12 @@ class CreditStoriesTest extends OperatorStories {
                       acknowledged += Replies.isOk(reply) ? 1 : 0;
                       worstWaitMs = Math.max(worstWaitMs, realm.timeline().nowMs() - sentAtMs);
                     }));
+  }
+
+  private List<String> loadNotes() {
+    return LoadNote.of(leader().process().status()).stream()
+        .map(note -> note.what() + ": " + note.why())
+        .toList();
   }
 
   private boolean isInSync(Machine member) {

@@ -4,6 +4,7 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.LoadNote;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer.Event;
@@ -53,6 +54,9 @@ class YieldingStoriesTest extends OperatorStories {
     assertThat(partitionsOn(OLD)).isNotEmpty().isEqualTo(left);
     assertThat(status().progress().waitsFor())
         .matches("room on node 1\\d .* of its disk is spare.");
+    assertThat(LoadNote.of(realm.machine(1).process().status()))
+        .extracting(LoadNote::what)
+        .contains("Short of disk speed", "Handoffs in new wait");
     realm.heal();
     scenario.runUntil("all have moved", () -> partitionsOn(OLD).isEmpty());
   }

@@ -26,6 +26,9 @@ export function duration(ms) {
   return minutes > 0 ? `${minutes} min ${seconds % 60} s` : `${seconds} s`;
 }
 
+export const wait = (ms) =>
+  ms < 1000 ? `${ms} ms` : `${(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s`;
+
 /** A histogram knows only the bucket of a duration, so this names the bucket's bound. */
 export function bound(ms) {
   if (ms === null) return '–';
@@ -84,13 +87,12 @@ export class Rates {
     return sum([...this.#steps.values()], (step) => step[name]);
   }
 
-  /** One node's or all nodes' histograms of that name, over the latest few answers. */
-  histogram(name, {answers = WINDOW, node} = {}) {
+  /** All nodes' histograms of that name, over the latest few answers. */
+  histogram(name, answers = WINDOW) {
     return added(
       this.#recent
         .slice(-answers)
         .flat()
-        .filter((step) => node === undefined || step.node === node)
         .map((step) => step[name]),
     );
   }
@@ -100,12 +102,9 @@ function difference(before, now) {
   const seconds = (now.uptimeMs - before.uptimeMs) / 1000;
   const grown = (name) => Math.max(0, now[name] - before[name]) / seconds;
   const buckets = (name) => now[name].map((inBucket, i) => Math.max(0, inBucket - before[name][i]));
-  const writeWaits = buckets('writeWaits');
   return {
-    node: now.id,
-    writeWaits,
     sealToOpen: buckets('sealToOpen'),
-    writes: sum(writeWaits) / seconds,
+    writes: sum(buckets('writeWaits')) / seconds,
     forwarded: grown('forwardedRequests'),
     copied: grown('copiedBytes'),
   };

@@ -1,10 +1,11 @@
 // What needs attention, the gravest first. Each warning says what is wrong, why or where, and what
 // helps. A grave one is something that clients notice now.
 
-import {bound, count, duration, percent, percentile} from './figures.js';
+import {count, duration, percent} from './figures.js';
 
 /** The same limits as in the example alerts. */
-export const SLOW_WRITE_MS = 250;
+export const SLOW_WRITE_MS = 1000;
+export const SLOW_HANDOFF_MS = 250;
 export const RETENTION_DANGER = 0.8;
 
 export const DISK_WARNING_MS = 3_600_000;
@@ -47,19 +48,8 @@ function* problems({status}) {
   }
 }
 
-/** Node by node: producers that wait send few batches, which a p99 of all nodes would hide. */
-function* writes({vitals, bucketsMs}, {rates, moving}) {
-  const p99 = (node) => percentile(rates.histogram('writeWaits', {node}), bucketsMs, 0.99);
-  const slow = vitals.map((node) => node.id).filter((node) => p99(node) > SLOW_WRITE_MS);
-  if (slow.length > 0) {
-    yield {
-      grave: true,
-      what: 'Writes are slow',
-      why: `on nodes ${slow.join(', ')}, where the worst p99 is ${bound(Math.max(...slow.map(p99)))}`,
-      remedy: moving ? 'baton move pause, or baton move limit' : "check those nodes' disks and CPU",
-    };
-  }
-}
+/** What waits, what is short and what has yielded, in the words of `baton status`. */
+const load = ({loadNotes}) => loadNotes;
 
 function* nodes({status, vitals}, {disks}) {
   for (const cluster of status.clusters) {
@@ -122,6 +112,6 @@ function* progress({status, move, vitals}, {details, moving}) {
 
 /** The context is what the page has worked out from this answer and earlier ones. */
 export const warnings = (overview, context) =>
-  [availability, stranded, writes, nodes, readers, progress, problems].flatMap((find) => [
+  [availability, stranded, load, nodes, readers, progress, problems].flatMap((find) => [
     ...find(overview, context),
   ]);

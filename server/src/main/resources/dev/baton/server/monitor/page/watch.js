@@ -14,12 +14,14 @@ import {
   percentile,
   Rates,
   sum,
+  wait,
 } from './figures.js';
 import {colour, PartitionMap, PHASES, prepare} from './map.js';
 import {
   DISK_WARNING_MS,
   hasStranded,
   RETENTION_DANGER,
+  SLOW_HANDOFF_MS,
   SLOW_WRITE_MS,
   warnings,
 } from './warnings.js';
@@ -31,6 +33,7 @@ const TIMEOUT_MS = 5000;
 const TREND_POINTS = 120;
 const LISTED_GROUPS = 8;
 const TROUBLED = new Set(['down', 'lapsed']);
+const RESOURCES = {loop: 'CPU', disk: 'disk', link: 'network'};
 const SHADE_NAMES = {
   outside: 'not moving',
   'member-down': 'short of a member',
@@ -127,22 +130,29 @@ function showTile(title, value, note, point, bad = false) {
   context.stroke();
 }
 
-function showTiles({status, vitals, bucketsMs}) {
-  for (const [title, name] of [
-    ['Write wait, p99', 'writeWaits'],
-    ['Seal to open, p99', 'sealToOpen'],
-  ]) {
-    const recent = rates.histogram(name),
-      p99 = percentile(recent, bucketsMs, 0.99),
-      longest = percentile(recent, bucketsMs, 1);
-    showTile(
-      title,
-      bound(p99),
-      longest === null ? 'none in the last 10 s' : `longest ${bound(longest)}`,
-      Math.min(percentile(rates.histogram(name, {answers: 1}), bucketsMs, 0.99), bucketsMs.at(-1)),
-      p99 > SLOW_WRITE_MS,
-    );
-  }
+function showWaitTiles({status, bucketsMs}) {
+  const loads = status.clusters.flatMap((cluster) => cluster.nodes).map((node) => node.load);
+  const longestMs = Math.max(0, ...loads.map((load) => load.writeWaitMs)),
+    ageMs = Math.max(0, ...loads.map((load) => load.recordAgeMs));
+  const p99 = (name, answers) => percentile(rates.histogram(name, answers), bucketsMs, 0.99);
+  showTile(
+    'Longest write wait',
+    wait(longestMs),
+    ageMs > longestMs ? `records up to ${wait(ageMs)} old` : 'from socket to answer',
+    longestMs,
+    longestMs >= SLOW_WRITE_MS,
+  );
+  const longestSeal = percentile(rates.histogram('sealToOpen'), bucketsMs, 1);
+  showTile(
+    'Seal to open, p99',
+    bound(p99('sealToOpen')),
+    longestSeal === null ? 'none in the last 10 s' : `longest ${bound(longestSeal)}`,
+    Math.min(p99('sealToOpen', 1), bucketsMs.at(-1)),
+    p99('sealToOpen') > SLOW_HANDOFF_MS,
+  );
+}
+
+function showTiles({status, vitals}) {
   const writes = rates.total('writes'),
     copied = rates.total('copied'),
     forwarded = rates.total('forwarded');
@@ -253,10 +263,9 @@ function showGroups() {
   );
 }
 
-function nodeRow(node, vitals, bucketsMs) {
+function nodeRow(node, vitals) {
   const rate = rates.of(node.id);
-  const waits = vitals ? rates.histogram('writeWaits', {node: node.id}) : [];
-  const p99 = percentile(waits, bucketsMs, 0.99);
+  const {writeWaitMs, shortOf} = node.load;
   const disk = vitals?.disk;
   return element(
     'tr',
@@ -271,13 +280,14 @@ function nodeRow(node, vitals, bucketsMs) {
     cell(count(node.seats)),
     cell(vitals ? count(vitals.connections) : '–'),
     cell(rate ? count(rate.writes) : '–'),
-    cell(bound(p99), p99 > SLOW_WRITE_MS ? 'bad' : ''),
+    cell(writeWaitMs > 0 ? wait(writeWaitMs) : '–', writeWaitMs >= SLOW_WRITE_MS ? 'bad' : ''),
+    shortOf.length > 0 ? cell(shortOf.map((each) => RESOURCES[each]).join(', '), 'bad') : cell('–'),
     cell(rate?.copied ? `${bytes(rate.copied)}/s` : '–'),
     cell(disk ? percent(diskUsed(disk)) : '–', disk?.filling ? 'bad' : ''),
   );
 }
 
-function showClusters({status, vitals, bucketsMs}) {
+function showClusters({status, vitals}) {
   const vitalsOf = new Map(vitals.map((node) => [node.id, node]));
   const titles = [
     'Node',
@@ -287,7 +297,8 @@ function showClusters({status, vitals, bucketsMs}) {
     'Replicas',
     'Clients',
     'Batches/s',
-    'Wait, p99',
+    'Wait',
+    'Short of',
     'Copy',
     'Disk',
   ];
@@ -321,7 +332,7 @@ function showClusters({status, vitals, bucketsMs}) {
     nodes.hidden = members.length === 0;
     fill(
       body,
-      members.map((node) => nodeRow(node, vitalsOf.get(node.id), bucketsMs)),
+      members.map((node) => nodeRow(node, vitalsOf.get(node.id))),
     );
   }
 }
@@ -351,6 +362,7 @@ async function get(path, query) {
 
 const PARTS = [
   showHeader,
+  showWaitTiles,
   showTiles,
   showDiskTile,
   showWarnings,

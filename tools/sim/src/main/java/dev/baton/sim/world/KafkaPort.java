@@ -65,7 +65,7 @@ final class KafkaPort {
   }
 
   private void keepReporting(Broker broker) {
-    broker.noteWriteWait(service.acceptor().takeLongestWaitMs());
+    broker.noteWriteDelays(service.acceptor().takeWriteDelays());
     process.after(REPORT_MS, () -> keepReporting(broker));
   }
 

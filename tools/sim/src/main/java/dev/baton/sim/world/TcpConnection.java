@@ -190,6 +190,11 @@ public final class TcpConnection {
     }
 
     @Override
+    public long unreadBytes() {
+      return unread.stream().mapToLong(ByteBuffer::remaining).sum();
+    }
+
+    @Override
     public boolean isOpen() {
       return open;
     }
