@@ -21,6 +21,7 @@ The holder serves from its own rate. It gives smaller answers while many wait, s
 
 - **The minimum** of a wait rises only after 10 s of waits that are steady and above the limit. A queue is not steady, and background work keeps none that long (`QueueDelay`).
 - **A node with no live writes** yields only to its link, and to live writes on its host.
+- **A pause** stops a move's copies, unless a holder is down or being drained. Without that, a decommission waited for ever.
 - **The last copy** waits for nothing. Any other repair goes ahead of a move's copies, within the same rate and `--copy-rate`.
 - **Consumers a minute behind** have the node's live rate as their floor. At 5% they would fall further behind, until retention took their records.
 - **Merges** put off at most 64 MB/s of what they need, as unmerged runs fill the heap.
@@ -45,10 +46,11 @@ In the [model](a-model-of-load.md), with one seed unless two are given. "Disks" 
 | Late syncs as a share of time, and one writer while they are late | Disks: partitions moved; worst wait | 600; 3.4 s | 960; 0.8 s |
 | That one writer alone, once the store gave way to the journal | Disks: worst wait | 3.0, 3.8 s | 2.2, 1.0 s |
 | Half as fast a rise beside live writes | Disks: partitions moved; worst wait | 880, 1,000; 2.2, 1.0 s | 840, 940; 0.8, 0.8 s |
+| A rate of its own for the loop | `tenth --history 3000`: partitions moved in 40 s; worst write | 40; 1.25 s | 2,210; 1.27 s |
 
 0.9.0 moved 1,180 there, with a worst wait of 2.5 s and five false verdicts. So a move on short disks is a quarter slower now.
 
-On real processes, 80 ms apart, with librdkafka beside the source. Each is one run on four cores of a machine that was far overloaded. With no copy, in the hold, the worst write took 0.7 to 0.9 s.
+On real processes, 80 ms apart, with librdkafka beside the source. Each is one run on four cores of a machine that was far overloaded. With no copy, in the hold, the worst write took 0.7 to 2.2 s.
 
 | Link; live writes | Build | Worst write | The move |
 |---|---|--:|--:|
@@ -56,20 +58,26 @@ On real processes, 80 ms apart, with librdkafka beside the source. Each is one r
 | | The rule | 3.5 s | 116 s |
 | | A large batch is sent at the reader's rate | 2.3 s | 116 s |
 | | Half the limit between regions | 1.8 s | 132 s |
+| | All of it | 1.9 s | 136 s |
+| | The same beside a second realm and two simulations, with nodes found short of CPU | **3.9 s** | 184 s |
 | 200 Mbit/s; a sixth | 0.8.0 | 21 s | 36 s |
-| | All of it | 1.4 s | 68 s, of which 37 for paced handoffs |
+| | Up to the half limit | 1.4 s | 68 s, of which 37 for paced handoffs |
 
-With everything together, in the model:
+A pause took the link from 1.6 MB/s to the 0.4 of the live writes. That run shared its cores too, and a write waited 5.7 s. A source was found short of CPU in it.
+
+In the model, with the credits and the queue, and before the loop had its own rate:
 
 | Scenario | Worst wait in 0.9.0, s | Now | The move |
 |---|--:|--:|---|
 | `narrow-link`, with 40 MB of history, at 30, 80 and 150 ms | 43 at 80 ms, with 150 MB | 0.4, 0.6, 0.8 | 32, 35 and 54 s |
 | The same at 80 ms, with live writes at half of the link | | **14** | Not ended after 80 s |
 | `disk-90` | 3.0 | 0.9 | Half done after 70 s |
+| `packets-90`, in its storm | 4.9 | **4.2** | Ended within 90 s |
 | `kills` | 10.3 | 1.2 | 44% done after 60 s |
 | `shared-disk`, on two builds | 14.4 | 2.1, **3.2** | 16% done after 50 s; 6% after 40 s |
 
-In the worst second of `shared-disk`, former members had 18% of the disk, and copies next to nothing. At half of the link, the hold and the consumers want more than the way back carries.
+On the last build `shared-disk` waited 1.1 s with 15% done after 40 s, and `kills` 1.3 s with 57% after 60 s. `packets-90` waits 4.4 s with no move too.
+In the 3.2 s of `shared-disk`, former members had 18% of the disk, and copies next to nothing. At half of the link, the hold and the consumers want more than the way back carries.
 The standbys fall behind there, and what is then sent to them delays deliveries.
 
 A plain copy of 800 MB with no load, on the same four cores, ran at 75 and 64 MB/s a node to `packs`, and 164 and 131 back. One run of 0.9.0 had 73 and 151.
