@@ -20,10 +20,12 @@ import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +42,9 @@ public final class Mover {
   /** What estimates take a node's loop to manage, as the leader of so many new legs. */
   private static final double LEADS_PER_NODE_SECOND = 100;
 
+  /** A source with so many times the mean of the leads that are left gives its own first. */
+  private static final double HEAVY = 1.25;
+
   private static final long RECHECK_MS = 100;
 
   /** An operator's rate is saved up for no longer, so that a pause is not followed by a burst. */
@@ -49,6 +54,9 @@ public final class Mover {
   private final HandoffQueue queue;
   private final BiConsumer<Move, Consumer<Map<Integer, NodeCount>>> counter;
   private final Reservations reservations;
+
+  /** The sources that had clearly more leads left than the others, at the last survey. */
+  private Set<Integer> heaviest = Set.of();
 
   private double nextHandoffAtMs;
   private boolean hasWork;
@@ -85,6 +93,7 @@ public final class Mover {
     private final BooleanSupplier isCurrent;
     private final MoveQueue waiting = new MoveQueue();
     private final List<Survey.Item> withoutQuorum = new ArrayList<>();
+    private final Map<Integer, Integer> leadsLeft = new TreeMap<>();
     private boolean someAreUnderWay;
     private boolean allReleased = true;
     private int proposed;
@@ -138,6 +147,7 @@ public final class Mover {
       waiting.add(item, waits, waits && isPressing(item.route()));
       if (waits) {
         placer.expect(item);
+        leadsLeft.merge(item.route().getLeader(), Routes.weight(item.route()), Integer::sum);
       }
       someAreUnderWay |= underWay && isLed(item);
     }
@@ -145,7 +155,8 @@ public final class Mover {
 
   /** A move is the repair of a partition with a member down, and the relief of a full leader. */
   private boolean isPressing(Route route) {
-    return host.directory().usualRoom(route.getLeader()).isShort()
+    return heaviest.contains(route.getLeader())
+        || host.directory().usualRoom(route.getLeader()).isShort()
         || host.directory().isSlow(route.getLeader())
         || !Routes.nodes(route.getLeg()).stream().allMatch(host.directory()::isUp);
   }
@@ -153,6 +164,18 @@ public final class Mover {
   /** Proposes what it can of the backlog, a few partitions in each turn of the loop. */
   public void advance(Backlog left, Placer placer, Runnable done) {
     Move move = left.scope.move();
+    double meanLeads =
+        (double) left.leadsLeft.values().stream().mapToInt(it -> it).sum()
+            / Math.max(1, host.directory().nodesOf(move.getFrom()).size());
+    // Partitions with a member down must not share the first place with them.
+    boolean allUp =
+        host.directory().nodesOf(move.getFrom()).stream()
+            .allMatch(it -> host.directory().isUp(it.getId()));
+    heaviest =
+        left.leadsLeft.entrySet().stream()
+            .filter(it -> allUp && it.getValue() > HEAVY * meanLeads)
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
     hasWork = !left.waiting.isEmpty() || left.someAreUnderWay;
     if (isOursToRun(move) && !hasWork && left.allReleased && completeMoveId != move.getFirstId()) {
       completeMoveId = move.getFirstId();

@@ -70,6 +70,8 @@ final class Windows {
 
   private static final int NEARLY_FULL = 2 * RESERVE;
 
+  private static final int CLEAR_GAP = 10;
+
   private record Flight(Priority priority, List<Window> windows) {}
 
   private final Host host;
@@ -286,12 +288,17 @@ final class Windows {
         proposal.plan().getTarget().getNodesList().contains(node)
             ? !proposal.plan().getCopyFirst()
                 && (isRelief || Math.min(room.disk(), room.link()) >= ROOM_TO_RUN_AHEAD)
-            : room.disk() >= NEARLY_FULL;
+            : room.disk() >= NEARLY_FULL || !isShortOfDiskAlone(room);
     if (hasRoom) {
       return Integer.MAX_VALUE;
     }
     double share = leadWindows.share() * host.scheduler().scale().partitions();
     return Math.max(HALF_MOVED, (int) (PART_HALF_MOVED * share));
+  }
+
+  /** A lead that goes relieves a source's loop and link, but its disk only at the release. */
+  private static boolean isShortOfDiskAlone(Room room) {
+    return room.disk() + CLEAR_GAP <= Math.min(room.loop(), room.link());
   }
 
   private void enter(PartitionId id, Priority priority, List<Window> windows) {
