@@ -13,6 +13,8 @@ limit the pace halves each second, and after any closed gate it starts gently ag
 
 **Cost.** A realm whose writes always wait over 1 s does not move until the operator raises the limit, and is not upgraded until the load falls.
 
+**Later.** That gate kept a move from relieving a full source. [One queue](../one-queue-of-handoffs.md) now goes by the takers' room, and `WaitLimit` and `MovePace` are gone.
+
 **Test.** `YieldingStoriesTest`, `MovePaceTest.theDefaultPaceFallsWhileWritesWaitLongAndRisesAgainFromThere` and
 `UpgradeStoriesTest.itDrainsNoNodeDuringAnOverloadAndThenGoesOn`. An older test of the pace had it go on at waits of 1.5 s, and now uses 475 ms, which
 gives congested nodes the same share.
