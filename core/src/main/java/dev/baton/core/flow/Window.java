@@ -20,10 +20,12 @@ final class Window {
 
   final Rank rank;
   private final Queue<Runnable> waiters = new ArrayDeque<>(0);
-  private final long burst;
+  private final long wholeBurst;
+  private long burst;
   private final long most;
   private final long wholeFloor;
   private long floor;
+  private double weight = 1;
   private long unreturned;
   private double size;
   private boolean serving;
@@ -34,7 +36,8 @@ final class Window {
 
   Window(Rank rank, int divisor) {
     this.rank = rank;
-    burst = Math.ceilDiv(BURST_BYTES, divisor);
+    wholeBurst = Math.ceilDiv(BURST_BYTES, divisor);
+    burst = wholeBurst;
     most = Math.ceilDiv(MAX_BYTES, divisor);
     wholeFloor = Math.ceilDiv(rank.floorBytes, divisor);
     floor = wholeFloor;
@@ -42,7 +45,12 @@ final class Window {
   }
 
   void setWeight(double weight) {
-    floor = (long) Math.ceil(weight * wholeFloor);
+    if (this.weight != weight) {
+      this.weight = weight;
+      floor = (long) Math.ceil(weight * wholeFloor);
+      burst = (long) Math.ceil(weight * wholeBurst);
+      size = Math.min(size, (double) Math.max(burst, unreturned));
+    }
   }
 
   /** Those who wait come first. While credit is overdue, only the floor is left. */

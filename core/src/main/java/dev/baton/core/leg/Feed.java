@@ -14,6 +14,9 @@ final class Feed {
   /** A bit for each rank in which it waits for credit. */
   int waitsIn;
 
+  /** It lets small entries gather, to send them together. */
+  boolean gathers;
+
   boolean reviewDue;
   boolean lagIsWatched;
 

@@ -44,6 +44,10 @@ final class Feeds {
 
   private static final long REST_AFTER_DAMAGE_MS = 100;
 
+  // After sending a former member or a standby less than this, a leader lets entries gather.
+  private static final long GATHERED_BYTES = 8 << 10;
+  private static final long GATHER_MS = 100;
+
   private final Replica replica;
   private final PersistentState persistent;
   private final Log log;
@@ -288,6 +292,9 @@ final class Feeds {
         send(feed, notice);
       }
       commitUnsent |= lacksCommitIndex(feed);
+      if (feed.isBackground && feed.sentIndex > sentBefore) {
+        gatherIfSmall(feed, sentBefore);
+      }
       fedShadow |= !feed.toMember && feed.sentIndex > sentBefore;
     }
     if (lacksCredit) {
@@ -431,6 +438,27 @@ final class Feeds {
     return feeds.size() > FEEDS_OF_A_CROWD && ReplicationTargets.isEveryone(replica.id());
   }
 
+  /** An append costs each holder far more than a small entry does, and nothing waits for these. */
+  private void gatherIfSmall(Feed feed, long sentBefore) {
+    Leadership leading = replica.leadership();
+    if (leading != null
+        && !leading.isNew()
+        && !feed.gathers
+        && feed.sentIndex == persistent.commitIndex()
+        && log.bytes(sentBefore, feed.sentIndex) < GATHERED_BYTES) {
+      feed.gathers = true;
+      replica
+          .host()
+          .scheduler()
+          .after(
+              GATHER_MS,
+              () -> {
+                feed.gathers = false;
+                replica.flushSoon();
+              });
+    }
+  }
+
   private void endRest() {
     shadowsRest = false;
     replica.flushSoon();
@@ -440,6 +468,7 @@ final class Feeds {
   private boolean mustWait(Feed feed) {
     return feed.awaitsSnapshot
         || feed.rests
+        || (feed.gathers && feed.isBackground && term != 0 && !feed.prompted)
         || (shadowsRest && !feed.toMember && !feed.prompted)
         || (feed.wantedSnapshot > 0 && feed.wantedSnapshot > replica.route().getVersion())
         || (feed.sentIndex < log.baseIndex()

@@ -42,6 +42,7 @@ final class LinkCredits {
     }
     if (link.credit == null) {
       link.credit = intake.newCredit();
+      describePath(link, link.credit);
     }
     return link.credit;
   }
@@ -68,8 +69,7 @@ final class LinkCredits {
   void onDelivered(Link link, Envelope envelope) {
     if (link.credit != null) {
       link.credit.setBacklogged(envelope.getNodeState().getBacklogPercent() > 0);
-      link.credit.describePath(
-          link.delay.roundTripMs(), directory.isInOwnCluster(link) ? weight : WEIGHT_ACROSS);
+      describePath(link, link.credit);
       if (envelope.hasDoneSequence()) {
         link.credit.onReturned(envelope.getDoneSequence(), envelope.getDoneDelayMs());
       } else {
@@ -91,6 +91,11 @@ final class LinkCredits {
           envelope.getSequence(),
           envelope.getCreditSpent());
     }
+  }
+
+  private void describePath(Link link, Credit credit) {
+    credit.describePath(
+        link.delay.roundTripMs(), directory.isInOwnCluster(link) ? weight : WEIGHT_ACROSS);
   }
 
   void onReset(Link link) {

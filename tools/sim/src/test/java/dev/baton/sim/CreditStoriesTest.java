@@ -11,6 +11,7 @@ import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
@@ -21,13 +22,14 @@ import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** One partition takes 1 MB a second or more, and some of its nodes can take less. */
 class CreditStoriesTest extends OperatorStories {
-  private static final int BATCH_BYTES = 10_000;
   private static final int HALF = 500_000;
 
+  private int batchBytes = 10_000;
   private int mostUnanswered = 20;
   private int unanswered;
   private long acknowledged;
@@ -142,10 +144,35 @@ class CreditStoriesTest extends OperatorStories {
     assertThat(loadNotes()).anyMatch(it -> it.startsWith("Former members and standbys are behind"));
   }
 
-  private void goOutHeldAndNarrowTheWayBack() {
+  @Test
+  void standbysGetSmallEntriesTogether() {
+    goOutHeld();
+    scenario.runFor(1_000);
+    var appends = new AtomicInteger();
+    wires.drop(
+        (from, to, message) -> {
+          boolean crosses = from == route().getLeader() && Routes.isStandby(route(), to);
+          appends.addAndGet(crosses && isOurs(message) && message.hasAppend() ? 1 : 0);
+          return false;
+        });
+    batchBytes = 100;
+    write(10);
+
+    scenario.runFor(2_000);
+
+    assertThat(appends.get()).isBetween(10, 40);
+    assertThat(realm.cluster(OLD))
+        .allMatch(it -> it.process().broker().endOffset(partition) > acknowledged - 20);
+  }
+
+  private void goOutHeld() {
     begin(3);
     finish(start(new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of())));
-    realm.cluster(OLD).forEach(standby -> wires.narrow(standby, HALF));
+  }
+
+  private void goOutHeldAndNarrowTheWayBack() {
+    goOutHeld();
+    wires.narrow(realm.cluster(NEW), realm.cluster(OLD), HALF);
     write(10);
   }
 
@@ -160,7 +187,7 @@ class CreditStoriesTest extends OperatorStories {
     if (unanswered >= mostUnanswered) {
       return;
     }
-    var payload = ByteString.copyFrom(new byte[BATCH_BYTES]);
+    var payload = ByteString.copyFrom(new byte[batchBytes]);
     var records =
         Records.newBuilder().setCount(1).setPayload(payload).setChecksum(Digests.checksum(payload));
     Request write = Requests.write(Entry.newBuilder().setRecords(records));

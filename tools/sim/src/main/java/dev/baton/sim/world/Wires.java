@@ -157,7 +157,19 @@ public final class Wires {
   /** The machine reads only this fast from each peer, and the rest queues up. */
   public Mend narrow(Machine machine, int bytesPerSecond) {
     trace.headline("let " + machine + " read " + bytesPerSecond + " bytes a second");
-    List<Wire> narrow = wiresWhere((_, to) -> to == machine.id());
+    return narrow(wiresWhere((_, to) -> to == machine.id()), bytesPerSecond);
+  }
+
+  /** The same for what these machines send to those, on each wire by itself. */
+  public Mend narrow(
+      Collection<Machine> senders, Collection<Machine> receivers, int bytesPerSecond) {
+    trace.headline("narrow " + senders + " > " + receivers + " to " + bytesPerSecond);
+    return narrow(
+        senders.stream().flatMap(from -> receivers.stream().map(to -> wire(from, to))).toList(),
+        bytesPerSecond);
+  }
+
+  private static Mend narrow(List<Wire> narrow, int bytesPerSecond) {
     narrow.forEach(wire -> wire.bytesPerSecond = bytesPerSecond);
     return () -> narrow.forEach(wire -> wire.bytesPerSecond = 0);
   }
