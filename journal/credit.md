@@ -17,6 +17,8 @@
 
 A write needs its leader's credit to start. Without a quorum's it waits in the log, and its port's limit on unanswered writes holds back the rest. So one peer without credit blocks no port.
 
+Former members and standbys get small entries together, every 100 ms. On real machines their loops had stayed 62 to 82% busy in a hold. What that saves has not been measured: the model charges by the entry.
+
 **How far a member may lag.** No write waits for a third copy. It may lag as far as the log is kept, and is shown out of sync after 10 s. Then it gets at most one snapshot in 30 s.
 When all members are short, third copies have the rank of the port, so the lag stops growing: at four times the load it stayed under 200 simulated entries for each leader, and nobody was left behind.
 
