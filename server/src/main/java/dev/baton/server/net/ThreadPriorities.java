@@ -39,6 +39,7 @@ public final class ThreadPriorities {
   private static final Map<String, Integer> NICE_BY_NAME =
       Map.of(
           "clients-", CLIENTS,
+          "handshakes-", CLIENTS,
           "logins-", CLIENTS,
           "recompression-", CLIENTS,
           "decompression-", CLIENTS,

@@ -144,6 +144,7 @@ final class LoopThread implements Hardware.EventThread {
     owed = new Amounts();
     long fromMicros = timeline.nowMicros();
     process.compute(
+        this,
         due,
         () -> {
           long tookMicros = timeline.nowMicros() - fromMicros;

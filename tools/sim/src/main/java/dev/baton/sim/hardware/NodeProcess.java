@@ -26,6 +26,10 @@ final class NodeProcess implements Hardware.Share {
   private static final int TRANSFER_HEADER_BYTES = 64;
   private static final double COMPILER_SLICE_MICROS = 10_000;
 
+  // Linux's weights for the nice values that a node gives its threads, against the protocol loop's.
+  private static final double CLIENT_WEIGHT = 0.33;
+  private static final double BACKGROUND_WEIGHT = 0.11;
+
   private final DataCenter center;
   private final Machine machine;
   private final Host host;
@@ -162,8 +166,8 @@ final class NodeProcess implements Hardware.Share {
     charge(purpose, micros * scale().traffic());
   }
 
-  void compute(Amounts micros, Runnable done) {
-    host.cores.use(micros.total(), micros, done);
+  void compute(LoopThread thread, Amounts micros, Runnable done) {
+    host.cores.use(micros.total(), thread == protocolLoop ? 1 : CLIENT_WEIGHT, micros, done);
   }
 
   void write(long bytes, boolean isJournal, Amounts purposes, Runnable done) {
@@ -171,6 +175,7 @@ final class NodeProcess implements Hardware.Share {
       center.countWrite(bytes);
       host.cores.use(
           Costs.WRITE.of(bytes),
+          isJournal ? 1 : BACKGROUND_WEIGHT,
           purposes,
           () ->
               host.disk.use(
@@ -203,7 +208,9 @@ final class NodeProcess implements Hardware.Share {
     if (alive && !compiling && microsToCompile >= COMPILER_SLICE_MICROS) {
       compiling = true;
       microsToCompile -= COMPILER_SLICE_MICROS;
-      compute(
+      host.cores.use(
+          COMPILER_SLICE_MICROS,
+          BACKGROUND_WEIGHT,
           Amounts.of(Purpose.COMPILING, COMPILER_SLICE_MICROS),
           () -> {
             compiling = false;

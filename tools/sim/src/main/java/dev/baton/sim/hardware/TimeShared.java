@@ -32,7 +32,7 @@ final class TimeShared {
   private double capacity = Double.POSITIVE_INFINITY;
   private long advancedToMicros;
   private long forecasts;
-  private double weights;
+  private double speedPerWeight;
 
   /**
    * @param mostForOne the work that one thread can do in a microsecond
@@ -50,19 +50,30 @@ final class TimeShared {
     forecast();
   }
 
-  void use(double work, Amounts purposes, Runnable done) {
-    use(work, 1, purposes, done);
-  }
-
   void use(double work, double weight, Amounts purposes, Runnable done) {
     advance();
-    weights += weight;
     jobs.add(new Job(work, weight, purposes, done));
     forecast();
   }
 
   private double speed(Job job) {
-    return Math.min(mostForOne, capacity * job.weight / weights);
+    return Math.min(mostForOne, speedPerWeight * job.weight);
+  }
+
+  /** What a heavy thread cannot use of its share goes to the others. */
+  private void divide() {
+    speedPerWeight = 0;
+    for (double last = -1; speedPerWeight > last; ) {
+      last = speedPerWeight;
+      double left = capacity;
+      double weights = 0;
+      for (Job job : jobs) {
+        boolean isAtItsMost = last * job.weight >= mostForOne;
+        left -= isAtItsMost ? mostForOne : 0;
+        weights += isAtItsMost ? 0 : job.weight;
+      }
+      speedPerWeight = weights == 0 ? last : Math.max(last, left / weights);
+    }
   }
 
   private void advance() {
@@ -76,6 +87,7 @@ final class TimeShared {
   private void forecast() {
     long number = ++forecasts;
     if (!jobs.isEmpty()) {
+      divide();
       Job first = Collections.min(jobs, byMicrosLeft);
       timeline.afterMicros(
           (long) Math.ceil(Math.max(0, microsLeft(first))), () -> finish(first, number));
@@ -90,7 +102,6 @@ final class TimeShared {
     if (forecast == forecasts) {
       advance();
       jobs.remove(job);
-      weights -= job.weight;
       forecast();
       meter.count(job.purposes, job.work / capacity);
       job.done.run();

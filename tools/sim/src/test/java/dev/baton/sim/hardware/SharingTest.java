@@ -25,11 +25,21 @@ class SharingTest {
   void threadsShareCoresEquallyAndNoneGetsMoreThanOne() {
     var cores = new TimeShared(timeline, meter, 1);
     cores.setCapacity(1.5);
-    cores.use(30_000, LIVE, () -> endsMs.add(timeline.nowMs()));
-    cores.use(90_000, COPIES, () -> endsMs.add(timeline.nowMs()));
+    cores.use(30_000, 1, LIVE, () -> endsMs.add(timeline.nowMs()));
+    cores.use(90_000, 1, COPIES, () -> endsMs.add(timeline.nowMs()));
     timeline.runFor(100);
     assertThat(endsMs).containsExactly(40L, 100L);
     assertThat(meter.read(100_000)).hasToString("a resource 80% (copies 75, live writes 25)");
+  }
+
+  @Test
+  void whatAHeavyThreadCannotUseGoesToALightOne() {
+    var cores = new TimeShared(timeline, meter, 1);
+    cores.setCapacity(1.5);
+    cores.use(40_000, 1, LIVE, () -> endsMs.add(timeline.nowMs()));
+    cores.use(30_000, 0.1, COPIES, () -> endsMs.add(timeline.nowMs()));
+    timeline.runFor(100);
+    assertThat(endsMs).containsExactly(40L, 50L);
   }
 
   @Test
