@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Names at most one slow node in its cluster: one that two neighbours find late, that is far worse
- * than all others, and that lacks something which most of them have. So an overload names nobody,
- * and one node's relief cannot set off the next.
+ * than all others, and that lacks something which two thirds of them have. So an overload names
+ * nobody, and one node's relief cannot set off the next.
  *
  * <p>The controller judges, and is itself judged by one other node. A verdict is in its judge's
  * state, from which all nodes read it ({@link SlowNodes}), and only that judge lifts it.
@@ -37,8 +37,10 @@ final class SlowNodeJudge {
   /** Witnesses repeat their reports in every interval in which the node is late. */
   private static final long REPORT_MS = 600;
 
-  /** A node whose links are this far behind serves nobody, so even full ones do better. */
+  /** A node that is this far behind serves nobody, so even full ones do better. */
   private static final long CHOKED_MS = 2_000;
+
+  private static final int SLOW_SYNC_MS = 100;
 
   /** A large cluster always has a few nodes that stall for a moment. */
   private static final int NODES_PER_EXCEPTION = 10;
@@ -179,9 +181,7 @@ final class SlowNodeJudge {
       }
       others++;
       boolean isShort =
-          starved
-              ? !Starvation.isBetterOff(other, Room.of(other), state)
-              : lacks(other, worst.getCause());
+          starved ? !Starvation.isBetterOff(other, Room.of(other), state) : lacks(other, worst);
       boolean isAlike =
           starved
               ? isShort
@@ -191,7 +191,7 @@ final class SlowNodeJudge {
       alike += isAlike ? 1 : 0;
     }
     return alike <= others / NODES_PER_EXCEPTION
-        && (2 * withoutRoom < others || isChoked(worst, others))
+        && (3 * withoutRoom < others || isChoked(worst, others))
         && directory.slowNodes().clientsFit(state, reportsOn(worst.getNode()).keySet());
   }
 
@@ -214,10 +214,13 @@ final class SlowNodeJudge {
     return late == null ? ownMs : Math.max(ownMs, late.getWaitMs());
   }
 
-  private static boolean lacks(NodeState node, Suspect.Cause cause) {
-    return switch (cause) {
+  private static boolean lacks(NodeState node, Suspect worst) {
+    return switch (worst.getCause()) {
       case CPU -> Shortage.of(node, Room.Resource.LOOP);
-      case DISK -> Shortage.of(node, Room.Resource.DISK);
+      // Copies use up a disk's room, and that must not hide a dead one.
+      case DISK ->
+          Shortage.of(node, Room.Resource.DISK)
+              && (worst.getWaitMs() < CHOKED_MS || node.getSyncMs() >= SLOW_SYNC_MS);
       // A full loop's turns pass for a queue on its links.
       case LINK, UNRECOGNIZED ->
           node.getOutOfPackets()
