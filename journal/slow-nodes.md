@@ -116,4 +116,60 @@ Delay is left alone. From outside it looks like a busy node that is behind with 
 
 ## One rule
 
-Counting every neighbourhood's accusations let a large realm evacuate many nodes at once. Now the controller names at most one.
+Counting every neighbourhood's accusations let [a large realm](the-full-rate.md) evacuate many nodes at once, and each made its heirs late. A gate for each neighbourhood (`ReactionBudget`) could not bound that.
+Now a cluster has one slow node at most, by construction. `Evidence`, `Suspicion` and `ReactionBudget` are gone.
+
+| Part | Rule |
+|---|---|
+| Witness (`Lateness`) | A neighbour is late beyond 120 ms, and 8 ms more for each percent of CPU that it uses. That must last 1.2 s, or 0.8 s for a disk, unless it says itself that it gets no CPU |
+| Judge (`SlowNodeJudge`) | The controller, and for the controller the lowest other id. It needs two witnesses, a node four times as bad as all others but a tenth, and room at over two thirds of them |
+| Verdict (`SlowNodes`) | In the judge's state. It lasts for a probation of 5 s, which each relapse multiplies by four, and lapses with its judge |
+| Earlier builds | Their accusations count as reports, and two make a verdict where no judge has one. Below level 12 each node repeats a verdict as an accusation, so that they follow it |
+
+### Silence
+
+In the model of load, the elections without a verdict came from TCP. A full network drops packets, a connection's pauses double, and 0.6 s pass with nothing heard.
+The old patience needed most of a neighbourhood to be full, so a lone weak node had none. And then it was 5.4 s for a dead node too.
+
+| Option | Verdict |
+|---|---|
+| 1.5 s for everybody | Each freeze in a calm realm would cost a second more |
+| A multiple of the longest recent gap | The first gap has no history, and one pause would slow the next failover |
+| Heartbeats by UDP | Needs a change to every firewall |
+| **1.8 s where something is short, and 5.4 s only while another node hears the peer** (`Patience`) | Chosen. A node that nobody hears is now missed within 2.5 s in an overload too |
+
+A node that loses most of its CPU or network at one instant, while all had room, still falls silent before it can say so. So does one whose every thread stalls for 0.6 s.
+
+### In the model of load
+
+One seed each. Other changes to flow control came in between, so only the second row shows this rule alone.
+
+| Twenty nodes at 600,000 a second, four weak at a time, with a storm | Elections | Verdicts and hang-ups | Worst wait, s |
+|---|--:|--:|--:|
+| 0.9.0 | 220 | 1 and 1 | 9.1 |
+| The rule's first form, with no limit on a link's queue | 160 | 1 and 1 | 9.7 |
+| With credits | 0 | 0 | 12.1 |
+| And eight peers, the queue of handoffs and threads' priorities | 0 | 0 | 6.6 |
+
+Twice that rate with no weak node, `surge`, `ramp`, `packets-90` and the three `weak-*` had no election, verdict or hang-up. `kills` had one verdict on a target whose disk was full of its own copies,
+while three of eight others lacked room. So room is now needed at two thirds, and not half.
+
+### What stayed
+
+| Mechanism | Without it |
+|---|---|
+| Electing a slow node's leaders away (`SlowPeers`) | Among busy peers, a starved node and a choked one still led after 4 s |
+| `HedgedCommits` | [Deliveries waited 3.75 s for 0.28](commits-in-the-partition.md#a-slow-link) behind one slow link, which has one witness and so names nobody |
+| `LeaderOffload` | Nothing moves leaders off a node that is full of connections, or off a second slow node. For a lone node with half the CPU that it needs, it gained nothing in 10 s: writes waited 6.2 s, and 6.3 without it |
+
+That lone node answered probes in time, as credits keep its queue at the senders. So a witness also reports the only neighbour whose credit has been used up for a second.
+With a first form of that, the node was named after 4 s, the worst wait was 4.6 s, and waits were normal after 8.
+
+On real machines, nodes whose writes waited 40 ms on average called themselves overloaded, as one wait of 150 ms in each second was enough. It now takes waits of a second, or a loop that is 75 ms late.
+
+### Wrong guesses
+
+- **That only a verdict should let a node hang up.** The verdict came after 0.5 s, but the starved node read it 7 to 8 s after the fault, behind all that its peers had sent. So one with almost no CPU
+  still hangs up by itself, if by its last news it is about to be named. Nodes that all lose their CPUs at one instant, under load, can each believe that.
+- **That any node which is 2 s behind may be named though the others are full.** In an overload of CPU the worst off is that far behind. Only a link, or a disk among quick ones, outweighs a want of room.
+- **That an overload ends for all at once.** The last node to drain its queue had an idle loop and late replies, and passed for a choked link. A loop now counts as the cause for as long as its mean is high.

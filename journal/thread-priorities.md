@@ -32,5 +32,8 @@ The same beside a process that never sleeps, with two rounds, while the node sti
 
 So the client loops lost no CPU to it. Many such processes in the node's own group would take more from them than before.
 
+On real machines at 150,000 a second the gain was smaller: a source's loop ran 74% of the time and still waited 20%, where it had waited 27%. Their network's own threads are not the node's, and keep their weight.
+The short slice has not been tried there.
+
 **Wrong guesses.** That the slice was the remedy: a loop that is nearly half busy has mostly had its share when it wakes. It halves the writer's wait, which is about 0.1 ms a sync, but needs a raw system call
 whose number differs by processor, so it was left out. And that stores and compilers were what the loop waited for: on a warm node it is the client loops.

@@ -25,7 +25,12 @@ final class WriteWaits {
 
   private record Sample(WriteDelays delays, long keptUntilMs) {}
 
-  private static final int LONG_WAIT_MS = 150;
+  /** A full loop that keeps up has single waits of a few hundred milliseconds. */
+  private static final int LONG_WAIT_MS = 1_000;
+
+  /** A request needs several turns of so late a loop, even if none is being timed. */
+  private static final int LONG_LAG_MS = 75;
+
   private static final long LASTING_MS = 3_000;
 
   private final Host host;
@@ -66,11 +71,8 @@ final class WriteWaits {
     host.observer().measured(host.directory().nodeState());
     Headroom room = Headroom.of(nodeState);
     boolean pushesBack =
-        nodeState.getOccupiedPercent() == 100
-            || room.connections() == 0
-            || (room.disk() == 0 && nodeState.getBacklogPercent() > 0);
-    // A request needs several turns of a late loop, even if none is being timed.
-    boolean waitsLong = Math.max(waitMs, 2 * nodeState.getLagMs()) >= LONG_WAIT_MS;
+        room.connections() == 0 || (room.disk() == 0 && nodeState.getBacklogPercent() > 0);
+    boolean waitsLong = waitMs >= LONG_WAIT_MS || nodeState.getLagMs() >= LONG_LAG_MS;
     boolean inCharge =
         !host.directory().isSlow(host.node())
             && host.directory().nearPeers().anyMatch(host.directory()::isUp);

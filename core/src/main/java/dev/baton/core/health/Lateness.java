@@ -21,11 +21,11 @@ final class Lateness {
   /** No load explains a sync that takes this much longer than two turns of its loop. */
   private static final long LONGEST_SYNC_MS = 400;
 
-  /** Longer than the largest record takes on a link of 100 Mbit/s. */
-  private static final long LASTING_MS = 1_200;
-
   /** With the wait before it is late, this is longer than a busy disk stalls at a time. */
-  private static final long LASTING_FOR_A_DISK_MS = 800;
+  private static final long LASTING_MS = 800;
+
+  /** Longer than the largest record takes on a link of 100 Mbit/s. */
+  private static final long LASTING_IN_ONE_ROUND_TRIP_MS = 1_200;
 
   /** A link that loses packets is late only now and then. */
   private static final long PROMPT_FOR_MS = 700;
@@ -59,7 +59,7 @@ final class Lateness {
    *
    * @param heard whether anything has come from it. One silence, however long, is not slowness
    */
-  boolean onLate(NodeState peer, Suspect.Cause cause, boolean heard, long nowMs) {
+  boolean onLate(NodeState peer, RoundTrips trips, boolean heard, long nowMs) {
     if (!isRecent(nowMs)) {
       sinceMs = Long.MAX_VALUE;
     }
@@ -67,10 +67,9 @@ final class Lateness {
     if (heard) {
       sinceMs = Math.min(sinceMs, nowMs);
     }
-    return heard
-        && (Starvation.isLastinglyShortOfCpu(peer)
-            || nowMs - sinceMs
-                >= (cause == Suspect.Cause.DISK ? LASTING_FOR_A_DISK_MS : LASTING_MS));
+    long lateForMs = nowMs - sinceMs;
+    long lastingMs = trips.roundTripMs() >= lateForMs ? LASTING_IN_ONE_ROUND_TRIP_MS : LASTING_MS;
+    return heard && (Starvation.isLastinglyShortOfCpu(peer) || lateForMs >= lastingMs);
   }
 
   boolean isRecent(long nowMs) {

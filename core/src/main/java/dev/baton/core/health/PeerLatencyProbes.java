@@ -35,6 +35,9 @@ public final class PeerLatencyProbes {
   private static final long ACTIVE_FOR_MS = 3_000;
   private static final long OVERDUE_WHEN_BEHIND_MS = 500;
 
+  /** One burst leaves a node short of credit for up to this long. */
+  private static final long BURST_MS = 1_000;
+
   /** What is known of one incarnation. */
   private static final class Peer {
     final Link link;
@@ -161,9 +164,9 @@ public final class PeerLatencyProbes {
       long received = peer.link.receivedSequence + peer.link.receivedParts;
       boolean heard = peer.heard != received;
       peer.heard = received;
-      if (standsOut(peer)
-          && peer.lateness.onLate(peer.link.nodeState, peer.cause(), heard, nowMs)
-          && (latest == null || peer.trips.recentMs() > latest.trips.recentMs())) {
+      if ((standsOut(peer) || creditUsedUpMs(peer) > 0)
+          && peer.lateness.onLate(peer.link.nodeState, peer.trips, heard, nowMs)
+          && (latest == null || waitMs(peer) > waitMs(latest))) {
         latest = peer;
       }
       if (peer.lateness.isRecent(nowMs) || directory.starvation().isOn()) {
@@ -175,9 +178,27 @@ public final class PeerLatencyProbes {
           Suspect.newBuilder()
               .setNode(latest.link.node())
               .setCause(latest.cause())
-              .setWaitMs((int) latest.trips.recentMs())
+              .setWaitMs((int) waitMs(latest))
               .build());
     }
+  }
+
+  private long waitMs(Peer peer) {
+    return Math.max(peer.trips.recentMs(), creditUsedUpMs(peer));
+  }
+
+  /**
+   * A node that cannot take its load answers probes in time, as its work waits at the senders. Zero
+   * unless it is the only such neighbour. On a link, one connection's pauses would pass for that.
+   */
+  private long creditUsedUpMs(Peer peer) {
+    long usedUpMs = peers.credit(peer.link.node()).usedUpForMs();
+    return usedUpMs >= BURST_MS
+            && peer.cause() != Suspect.Cause.LINK
+            && probed.values().stream()
+                .noneMatch(it -> it != peer && peers.credit(it.link.node()).isShort())
+        ? usedUpMs
+        : 0;
   }
 
   /** Busy peers make waits of 100 ms or more, and a starved one would take long to pass those. */

@@ -50,6 +50,11 @@ final class RoundTrips {
     return nowMs - awaitedSinceMs;
   }
 
+  /** The longest of the last interval. */
+  long roundTripMs() {
+    return roundTripMs;
+  }
+
   int diskMs() {
     return diskMs;
   }

@@ -110,6 +110,18 @@ class OverloadStoriesTest extends Stories {
   }
 
   @Test
+  void aLoopThatIsFullButKeepsUpKeepsItsLeaders() {
+    startLoad();
+    Machine busy = leader();
+    long before = leads(busy);
+
+    keepFull(busy);
+    scenario.runFor(15_000);
+
+    assertThat(leads(busy)).isEqualTo(before);
+  }
+
+  @Test
   void aChokedNodeLosesItsLeadersEvenToHeirsThatAreOutOfPackets() {
     packetsPerSecond = 170;
     startLoad();
@@ -253,6 +265,10 @@ class OverloadStoriesTest extends Stories {
       keepWriting(producers.getLast());
     }
     scenario.runFor(2_000);
+  }
+
+  private void keepFull(Machine machine) {
+    machine.work(10, () -> keepFull(machine));
   }
 
   private void keepWriting(Producer producer) {

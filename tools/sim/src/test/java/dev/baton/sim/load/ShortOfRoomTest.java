@@ -85,6 +85,14 @@ class ShortOfRoomTest {
   }
 
   @Test
+  void aLoneNodeThatCannotTakeItsLoadIsRelieved() {
+    String run =
+        "cpu-90 --control --new 0 --history 0 --storm -1 --cores 1.3 --weak 1 --weak-in CPU"
+            + " --weak-share 0.35 --warm-up 5 --seconds 6";
+    assertThat(linesOf(run)).filteredOn(it -> it.contains("is called slow")).hasSize(1);
+  }
+
+  @Test
   void aSharedDiskCarriesItsLoadWithNoMove() {
     assertHolds(Property.THREE_SECONDS, SHARED_DISK + " --control --seconds 10");
   }
