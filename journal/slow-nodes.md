@@ -152,7 +152,21 @@ One seed each. Other changes to flow control came in between, so only the second
 | And eight peers, the queue of handoffs and threads' priorities | 0 | 0 | 6.6 |
 
 Twice that rate with no weak node, `surge`, `ramp`, `packets-90` and the three `weak-*` had no election, verdict or hang-up. `kills` had one verdict on a target whose disk was full of its own copies,
-while three of eight others lacked room. So room is now needed at two thirds, and not half.
+while three of eight others lacked room. So room is now needed at two thirds, and not half. It had one again while a disk's used-up credit counted as lateness, so only a loop's does.
+
+### On real processes
+
+`scripts/measure slow-cpu`, `slow-disk` and `slow-link` with `--scale 0.02 --rate 10000`, four nodes to three, and the data in memory. Each job had ten cores of a quiet 32-core machine, and the builds took turns.
+Runs were cut short 25 s into the move, before their final checks. Cells are worst waits in seconds.
+
+| A tenth of | 0.9.0 | This rule, with the other changes to flow control |
+|---|---|---|
+| CPU | 8.2, 2.8, 23.4 | **19.4, 15.6, 16.4** |
+| Disk | 1.6, 1.4, 1.5 | 1.5, 1.4, 1.1 |
+| Packets | 4.9, 5.3, 5.4 | 4.8, 5.2, 5.1 |
+
+**The CPU's row is worse, and is not traced.** In three of the four runs above 15 s, the slowest write waited to connect to the starved node, from the moment of the fault.
+The suspects are the port, which opens again after 3 s while the node is still starved, and the narrower refresh of clients, which no longer frees one that uses the node's topics only there.
 
 ### What stayed
 
@@ -162,7 +176,7 @@ while three of eight others lacked room. So room is now needed at two thirds, an
 | `HedgedCommits` | [Deliveries waited 3.75 s for 0.28](commits-in-the-partition.md#a-slow-link) behind one slow link, which has one witness and so names nobody |
 | `LeaderOffload` | Nothing moves leaders off a node that is full of connections, or off a second slow node. For a lone node with half the CPU that it needs, it gained nothing in 10 s: writes waited 6.2 s, and 6.3 without it |
 
-That lone node answered probes in time, as credits keep its queue at the senders. So a witness also reports the only neighbour whose credit has been used up for a second.
+That lone node answered probes in time, as credits keep its queue at the senders. So a witness also reports the only neighbour whose credit has been used up for a second, if its loop is full.
 With a first form of that, the node was named after 4 s, the worst wait was 4.6 s, and waits were normal after 8.
 
 On real machines, nodes whose writes waited 40 ms on average called themselves overloaded, as one wait of 150 ms in each second was enough. It now takes waits of a second, or a loop that is 75 ms late.

@@ -14,4 +14,4 @@ The stories themselves are unchanged. With the last fix, `ShortOfRoomTest.overlo
 nodes that all starve by turns hung up on their clients on 7 seeds of 8, and a node with a choked link kept its leaders for over 4 s on 5 of 8. So those stories pass only because that loop favours peers more than a real one does.
 That step from 32 requests to one was a tuning of the simulator, and no fix.
 
-**Since then** the loop takes 32 again. With credits and [one slow node at most](../slow-nodes.md#one-rule), those stories pass on seeds 1 to 3. `-Dbaton.story.seed=N` runs any story on another.
+**Since then** the loop takes 32 again. With credits and [one slow node at most](../slow-nodes.md#one-rule), those stories passed on seeds 1 to 3. `-Dbaton.story.seed=N` runs any story on another.

@@ -188,13 +188,13 @@ public final class PeerLatencyProbes {
   }
 
   /**
-   * A node that cannot take its load answers probes in time, as its work waits at the senders. Zero
-   * unless it is the only such neighbour. On a link, one connection's pauses would pass for that.
+   * A loop that cannot take its load answers probes in time, as its work waits at the senders. Zero
+   * unless it is the only such neighbour. A disk's copies or a link's pauses would pass for that.
    */
   private long creditUsedUpMs(Peer peer) {
     long usedUpMs = peers.credit(peer.link.node()).usedUpForMs();
     return usedUpMs >= BURST_MS
-            && peer.cause() != Suspect.Cause.LINK
+            && peer.cause() == Suspect.Cause.CPU
             && probed.values().stream()
                 .noneMatch(it -> it != peer && peers.credit(it.link.node()).isShort())
         ? usedUpMs
