@@ -110,6 +110,14 @@ class JournalApartTest {
   }
 
   @Test
+  void aCheckpointWithNothingInItDoesNotMakeTheDisksDiffer() throws IOException {
+    node.journal().discardBefore(node.journal().position(), () -> {});
+    node.settle();
+
+    assertThat(node.start()).isEmpty();
+  }
+
+  @Test
   void aCopyInTheJournalsPlaceCountsAsABackup() throws IOException {
     node.journalDisk.keepBirths(MemoryDisk.Births.CREATION);
     node.start();

@@ -210,6 +210,61 @@ class ReferencesTest {
   }
 
   @Property
+  void aFullDiskGetsBackEvenASmallTopicsSpace(@ForAll StoreFormat format) throws IOException {
+    settings = settings.with(new ReferenceLimits(1 << 10, 1 << 10, 0, 75));
+    start(1, format);
+    for (int i = 0; i < 50; i++) {
+      write(19, ORDERS);
+      write(1, CLICKS);
+    }
+    checkpoint();
+    long before = node.disk.usedBytes();
+    node.disk.limitTo(before + (1 << 20), 10 * before);
+    stored.remove(CLICKS);
+    node.store().remove(CLICKS, 0, Long.MAX_VALUE);
+    node.settle();
+
+    assertThat(before - node.disk.usedBytes()).isGreaterThan(25L * BATCH_BYTES);
+    node.start();
+    assertThatAllIsRead();
+  }
+
+  /** The files at both ends of a write stay for as long as the writes beside it need them. */
+  @Property
+  void noCopyTakesMoreSpaceThanItFrees(@ForAll StoreFormat format) throws IOException {
+    start(1, format);
+    for (int i = 0; i < 20; i++) {
+      write(8, ORDERS);
+      write(2, CLICKS);
+      write(2, ORDERS);
+      checkpoint();
+      write(25, ORDERS);
+      checkpoint();
+    }
+    long before = node.disk.usedBytes();
+    node.disk.limitTo(before + (1 << 20), 10 * before);
+    stored.remove(CLICKS);
+    node.store().remove(CLICKS, 0, Long.MAX_VALUE);
+    node.settle();
+
+    assertThat(node.disk.usedBytes()).isLessThanOrEqualTo(before);
+    node.start();
+    assertThatAllIsRead();
+  }
+
+  @Property
+  void whereLinksAreRefusedOrNotCountedBatchesAreWrittenTwice(
+      @ForAll StoreFormat format, @ForAll boolean areRefused) throws IOException {
+    start(1, format);
+    node.disk.keepLinks(areRefused ? MemoryDisk.Links.REFUSED : MemoryDisk.Links.UNCOUNTED);
+    write(400, ORDERS);
+    node.start();
+
+    assertThatAllIsRead();
+    assertThat(namesEndingIn(".batches")).isEmpty();
+  }
+
+  @Property
   void aCheckFindsAMissingLinkAndKeepsTheRest(@ForAll StoreFormat format) throws IOException {
     start(1, format);
     write(200, ORDERS);

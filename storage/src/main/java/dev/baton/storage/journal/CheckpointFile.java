@@ -58,7 +58,7 @@ public final class CheckpointFile {
     }
   }
 
-  /** Puts an empty one where there is none, or one that an earlier build has let grow stale. */
+  /** Puts an empty one where there is none, or one from before the journal's start. */
   void ensure(long startPosition) throws IOException {
     store.delete(DRAFT);
     if (find(store, diskId).filter(it -> it.number() >= startPosition).isEmpty()) {

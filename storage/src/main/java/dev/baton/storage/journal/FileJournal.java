@@ -214,7 +214,8 @@ public final class FileJournal implements Journal, Closeable {
     Invariants.check(newStart <= position, "only appended records are discarded", newStart);
     long extraKeptBytes = extraBytes;
     var parts = new ArrayList<CheckpointFile.Part>();
-    if (newStart > startPosition) {
+    boolean movesStart = newStart > startPosition;
+    if (movesStart) {
       checkpointParts.stream().filter(it -> it.from() >= newStart).forEach(parts::add);
       checkpointParts.clear();
     }
@@ -222,6 +223,8 @@ public final class FileJournal implements Journal, Closeable {
         () -> {
           if (!parts.isEmpty()) {
             checkpointFile.replace(parts);
+          } else if (movesStart) {
+            checkpointFile.ensure(newStart);
           }
           folder.discardBefore(newStart, extraKeptBytes);
           workers.onLoop(() -> discarded(newStart, done));

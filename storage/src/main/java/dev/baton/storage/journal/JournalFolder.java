@@ -214,8 +214,17 @@ final class JournalFolder {
     folder.delete(name);
   }
 
+  /** Only the count of its names keeps a file from being reused, so the link must show in that. */
   synchronized boolean link(long number, Disk other, String name) throws IOException {
-    return number >= manifest.firstFile() && folder.link(JournalFile.name(number), other, name);
+    String own = JournalFile.name(number);
+    if (number < manifest.firstFile() || !folder.link(own, other, name)) {
+      return false;
+    }
+    boolean isCounted = other.hasOtherNames(name) && folder.hasOtherNames(own);
+    if (!isCounted) {
+      other.delete(name);
+    }
+    return isCounted;
   }
 
   /** What the header of an open file says, which must be that it is this one, and whole. */

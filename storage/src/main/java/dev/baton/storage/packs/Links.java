@@ -8,11 +8,14 @@ import dev.baton.storage.run.RunFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The list of the journal's files that one file of references needs. With it a check finds one that
@@ -21,7 +24,7 @@ import java.util.regex.Pattern;
 final class Links {
   private static final String SUFFIX = ".links";
   private static final Pattern NAME =
-      Pattern.compile("(\\d{1,18})(?:\\.links(?:\\.tmp)?|-\\d{1,18}\\.batches)");
+      Pattern.compile("(\\d{1,18})(?:\\.links(?:\\.tmp)?|-(\\d{1,18})\\.batches)");
 
   private Links() {}
 
@@ -29,6 +32,24 @@ final class Links {
   static OptionalLong ownerOf(String name) {
     var parts = NAME.matcher(name);
     return parts.matches() ? OptionalLong.of(Long.parseLong(parts.group(1))) : OptionalLong.empty();
+  }
+
+  /** The numbers of the journal's files that the links among these names lead to. */
+  static Set<Long> journalFilesOf(List<String> names) {
+    return names.stream()
+        .map(NAME::matcher)
+        .filter(parts -> parts.matches() && parts.group(2) != null)
+        .map(parts -> Long.parseLong(parts.group(2)))
+        .collect(Collectors.toSet());
+  }
+
+  /** Zero for a link that is missing. */
+  static long sizeOf(Disk folder, RunFile references, long journalFile) throws IOException {
+    try (DiskFile file = folder.open(Reference.linkName(references, journalFile))) {
+      return file.size();
+    } catch (NoSuchFileException missing) {
+      return 0;
+    }
   }
 
   /** Makes the list durable, and the links too. Gives its name. */

@@ -15,7 +15,7 @@ final class MergePace {
    * So much of the need may wait for room. More is not background work, as unmerged runs fill the
    * heap and dead bytes the disk.
    */
-  private static final long PUT_OFF_BYTES_PER_SECOND = 64 << 20;
+  static final long PUT_OFF_BYTES_PER_SECOND = 64 << 20;
 
   /** No dead pack is deleted during a merge, and a stop waits for its step, so each must end. */
   private static final long LEAST_BYTES_PER_SECOND = 2 << 20;

@@ -61,10 +61,6 @@ public abstract class ReferringFiles extends RecordFiles {
   /** Each change between references and other files may begin a segment, so changes are rare. */
   private static final int RUNS_TO_BEGIN = 4;
 
-  private static final int LIVE_BYTES_FOR_A_DEAD_ONE = 8;
-  private static final long SECONDS_TO_FREE_SPACE = 30;
-  private static final long MAX_BYTES_PER_SECOND = 256 << 20;
-
   /** Holds a long copy to its rate. */
   protected interface Pace {
     /** Returns whether to go on. */
@@ -72,10 +68,11 @@ public abstract class ReferringFiles extends RecordFiles {
   }
 
   /** A file of references, with the names of its links and their list. */
-  private static final class Group {
+  private final class Group implements ReferencePolicy.Usage {
     final RunFile file;
     final List<Run> runs;
     final List<String> names = new ArrayList<>();
+    final Map<Long, Long> sizeByJournalFile = new HashMap<>(0);
     volatile boolean isDamaged;
 
     /** What {@code Extents} gave for the file when the others were set, or when it was whole. */
@@ -93,12 +90,29 @@ public abstract class ReferringFiles extends RecordFiles {
           runs.stream().mapToLong(it -> it.bytesBetween(it.firstOffset(), it.endOffset())).sum();
     }
 
-    long deadBytes() {
+    @Override
+    public long liveBytes() {
+      return liveBytes;
+    }
+
+    @Override
+    public long deadBytes() {
       return totalBytes - liveBytes;
     }
 
-    long deadEighths() {
-      return 8 * deadBytes() / Math.max(1, totalBytes);
+    @Override
+    public Set<Long> journalFiles() {
+      return Links.journalFilesOf(names);
+    }
+
+    @Override
+    public long sizeOf(long journalFile) throws IOException {
+      Long size = sizeByJournalFile.get(journalFile);
+      if (size == null) {
+        size = Links.sizeOf(folder, file, journalFile);
+        sizeByJournalFile.put(journalFile, size);
+      }
+      return size;
     }
   }
 
@@ -248,49 +262,27 @@ public abstract class ReferringFiles extends RecordFiles {
       measure(group);
     }
     DiskSpace space = folder.space();
-    List<Group> fitting =
-        groups.values().stream().filter(it -> it.liveBytes <= space.freeBytes() / 2).toList();
-    lacksRoomToRepair = hasDamagedGroup() && fitting.stream().noneMatch(it -> it.isDamaged);
-    long excessBytes = excessBytes(space);
-    long leastEighths = space.isFilling() ? 1 : 2;
-    // The oldest goes first, so that the next can extend the same segments.
+    List<Group> all = List.copyOf(groups.values());
+    Optional<Group> toRepair =
+        all.stream().filter(it -> it.isDamaged && ReferencePolicy.fits(it, space)).findFirst();
+    lacksRoomToRepair = hasDamagedGroup() && toRepair.isEmpty();
     Optional<Group> due =
-        fitting.stream()
-            .filter(it -> it.isDamaged)
-            .findFirst()
-            .or(
-                () ->
-                    fitting.stream()
-                        .filter(it -> excessBytes > 0 && it.deadEighths() >= leastEighths)
-                        .findFirst());
+        toRepair.isPresent() ? toRepair : ReferencePolicy.choose(all, space, settings);
     if (due.isEmpty()) {
       return false;
     }
-    long rate =
-        due.get().isDamaged || space.isShortForMerges()
-            ? MAX_BYTES_PER_SECOND
-            : Math.min(MAX_BYTES_PER_SECOND, excessBytes / SECONDS_TO_FREE_SPACE);
-    var pace =
-        new MergePace(rest, () -> rate, () -> folder.space().freeBytes() >= space.freeBytes() / 4);
+    MergePace.Rate rate =
+        () ->
+            hasDamagedGroup()
+                ? ReferencePolicy.MAX_BYTES_PER_SECOND
+                : ReferencePolicy.bytesPerSecond(all, folder.space(), settings);
+    var pace = new MergePace(rest, rate, () -> folder.space().freeBytes() >= space.freeBytes() / 4);
     takeOver(due.get().runs, pace::after);
     return true;
   }
 
   private boolean hasDamagedGroup() {
     return groups.values().stream().anyMatch(it -> it.isDamaged);
-  }
-
-  /** Records that expire together leave files part empty for a while, which must cost no copy. */
-  private long excessBytes(DiskSpace space) {
-    long deadBytes = groups.values().stream().mapToLong(Group::deadBytes).sum();
-    long wholeGroups = groups.values().stream().filter(it -> it.totalBytes == 0).count();
-    long liveBytes =
-        groups.values().stream().mapToLong(it -> it.liveBytes).sum()
-            + wholeGroups * settings.restingBytes();
-    return space.isFilling()
-        ? deadBytes
-        : deadBytes
-            - Math.max(liveBytes / LIVE_BYTES_FOR_A_DEAD_ONE, 2 * settings.unwrittenBytes());
   }
 
   /** A reference has one size whatever its batch's, so the bytes are known only from the file. */

@@ -46,11 +46,21 @@ public final class MemoryDisk implements Disk {
   private final SortedMap<String, MemoryFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, MemoryFile>>> unsyncedNames = new ArrayList<>();
 
+  /** What a file system does about hard links. */
+  public enum Links {
+    COUNTED,
+
+    /** It makes them, but says that every file has one name. */
+    UNCOUNTED,
+    REFUSED
+  }
+
   /** What all the folders of one disk share. */
   private final class Device {
     final SplittableRandom random;
     final MemoryDisk root = MemoryDisk.this;
     final WrittenBytes written = new WrittenBytes();
+    Links links = Links.COUNTED;
     long changesLeft = Long.MAX_VALUE;
     long capacityBytes = Long.MAX_VALUE;
     long totalBytes = Long.MAX_VALUE;
@@ -192,6 +202,10 @@ public final class MemoryDisk implements Disk {
     return Optional.of(victim.getKey());
   }
 
+  public void keepLinks(Links links) {
+    device.links = links;
+  }
+
   /** The size of all the files in and below this folder. */
   public long usedBytes() {
     return allFiles().distinct().mapToLong(MemoryFile::size).sum();
@@ -272,7 +286,10 @@ public final class MemoryDisk implements Disk {
   public boolean link(String name, Disk otherFolder, String otherName) throws IOException {
     MemoryFile file = files.get(name);
     var other = (MemoryDisk) otherFolder;
-    if (file == null || !other.device.equals(device) || other.files.containsKey(otherName)) {
+    if (file == null
+        || device.links == Links.REFUSED
+        || !other.device.equals(device)
+        || other.files.containsKey(otherName)) {
       return false;
     }
     file.wasLinked = true;
@@ -283,7 +300,9 @@ public final class MemoryDisk implements Disk {
   @Override
   public boolean hasOtherNames(String name) throws IOException {
     MemoryFile file = existing(name);
-    return file.wasLinked && device.root.allFiles().filter(file::equals).count() > 1;
+    return file.wasLinked
+        && device.links == Links.COUNTED
+        && device.root.allFiles().filter(file::equals).count() > 1;
   }
 
   @Override
