@@ -624,6 +624,7 @@ class AbandonStoriesTest extends Stories {
     scenario.startMove(OLD, NEW);
     scenario.runFor(5_000);
     realm.retired(NEW);
+    wires.heal();
     scenario.runFor(11_000);
     var rounds = new ArrayList<Losses>();
     Consumer<Losses> record =
