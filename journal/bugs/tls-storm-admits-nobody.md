@@ -17,6 +17,16 @@ With an EC key, no client threads and 13,000 clients, it took 9 s, and the conne
 In the first of those it was for the 10 s limit, and the clients were short of CPU too. With clients on cores of their own, and the node on two beside two other nodes and two busy processes, none was closed, but the connected waited 3.4 s.
 There the loop was slower than the handshakes, so the SASL requests of all clients took turns, and most logins ended late: a tenth after 9 s, half after 16 and all after 18.
 
+**A second reading**, by another model, found four things:
+
+- A login lost its place in `Admission` if its client took a second to answer, or if its first request had not queued. Connected clients' heartbeats and Metadata also queued among all logins. Logins now have a queue of their own, and keep their first place in it.
+- The handshakes' thread could hand its loop any number of outcomes for one turn. It now stays within 32.
+- Without client threads it had the protocol loop's priority. It now has that of client loops.
+- A client that spoke in the last millisecond of its 10 s made its timer fire every millisecond for as long as it queued.
+
+The last run above was repeated once before these changes and once after, now with the connected clients on the storm's cores. They waited 1.29 s and then 1.17 s, so **1 s is still missed** on such a node, whose loop had single turns of 0.5 s.
+Before, the node gave up all its 16 leads, and afterwards 3. Logins took longer, 28 s for 18, as the handshakes now yield to the other processes too. The gain of each change was not measured.
+
 **Not chosen.** A limit on the logins under way, as slow clients would fill it. Slices of time on the loop, as one signature takes 6 ms, and on a small node that loop also replicates.
 
-**Tests.** `ClientSocketTest.handshakesTakeTurnsBesideTheLoopAndThoseThatLeftCostNothing` and `LoginTest.aWaitForTheNodeDoesNotCountAgainstALogin`.
+**Tests.** `ClientSocketTest.handshakesTakeTurnsBesideTheLoopAndThoseThatLeftCostNothing` and `LoginTest.aWaitForTheNodeDoesNotCountAgainstALogin`. `HandshakeQueueTest`, and the two tests of logins in `AdmissionTest`.

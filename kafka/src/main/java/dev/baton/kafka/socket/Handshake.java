@@ -31,6 +31,11 @@ final class Handshake {
   /** Then it goes to the back, or clients that send byte by byte could keep all others waiting. */
   private static final int STEPS_PER_TICKET = 8;
 
+  /**
+   * The time left stands still during a step, and a millisecond of it must not make a busy timer.
+   */
+  private static final long RECHECK_MS = 1_000;
+
   private final SocketLoop loop;
   private final TlsPort port;
   private final Consumer<Outcome> outcomes;
@@ -121,6 +126,7 @@ final class Handshake {
   }
 
   private void stepped(Outcome outcome) {
+    loop.handshakes().onTaken();
     stepsNanos += System.nanoTime() - stepSinceNanos;
     inStep = false;
     hasReplied |= outcome.reply.length > 0;
@@ -134,7 +140,8 @@ final class Handshake {
   private void checkTime() {
     long leftMs = Limits.LOGIN_MS + nodeMs() - NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     if (leftMs > 0) {
-      limit = loop.events.schedule(this::checkTime, leftMs, MILLISECONDS);
+      long delayMs = inStep ? Math.max(leftMs, RECHECK_MS) : leftMs;
+      limit = loop.events.schedule(this::checkTime, delayMs, MILLISECONDS);
     } else {
       var late = new SSLException("the handshake took over " + Limits.LOGIN_MS + " ms");
       outcomes.accept(new Outcome(new byte[0], new byte[0], late));

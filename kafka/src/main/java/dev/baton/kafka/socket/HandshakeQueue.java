@@ -17,8 +17,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A connection has a step here only while its bytes wait for the node, so a silent one holds no
  * place. It has one at most, so the limit on connections bounds the queue.
+ *
+ * <p>The thread gets only a little ahead of its loop, whose turns a storm would otherwise fill.
  */
 final class HandshakeQueue {
+  /** The steps whose outcomes the loop has yet to take. */
+  static final int MAX_AHEAD = 32;
+
   private static final int IDLE_THREAD_SECONDS = 10;
 
   private final Executor thread =
@@ -32,19 +37,34 @@ final class HandshakeQueue {
   private final TlsStream.Buffers buffers = new TlsStream.Buffers();
   private final TreeMap<Long, Consumer<TlsStream.Buffers>> steps = new TreeMap<>();
   private long tickets;
+  private int ahead;
   private boolean working;
 
   synchronized long nextTicket() {
     return tickets++;
   }
 
-  /** The step is lent the thread's buffers, and must not throw. */
+  /** The step is lent the thread's buffers, and must not throw. {@link #onTaken} must follow. */
   synchronized void add(long ticket, Consumer<TlsStream.Buffers> step) {
     steps.put(ticket, step);
-    if (!working) {
+    wake();
+  }
+
+  /** The loop has taken a step's outcome. */
+  synchronized void onTaken() {
+    ahead--;
+    wake();
+  }
+
+  private void wake() {
+    if (!working && hasWork()) {
       thread.execute(this::work);
       working = true;
     }
+  }
+
+  private boolean hasWork() {
+    return !steps.isEmpty() && ahead < MAX_AHEAD;
   }
 
   /** False if the step has begun. */
@@ -59,7 +79,11 @@ final class HandshakeQueue {
   }
 
   private synchronized Map.@Nullable Entry<Long, Consumer<TlsStream.Buffers>> next() {
-    working = !steps.isEmpty();
+    working = hasWork();
+    if (!working) {
+      return null;
+    }
+    ahead++;
     return steps.pollFirstEntry();
   }
 }

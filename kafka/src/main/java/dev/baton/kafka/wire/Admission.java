@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * its peers. What it cannot take yet stays as bytes, mostly in the sockets, where it costs nothing
  * and where it can still be put in order. Each {@link Kind} of request has its own {@link
  * TurnQueue}, and the kinds that wait get equal work. So neither a flood of records nor a stalled
- * disk holds up a heartbeat or Metadata, and no flood holds up a commit.
+ * disk nor a storm of logins holds up a heartbeat or Metadata, and no flood holds up a commit.
  *
  * <p>While the node is out of credit, far fewer writes may be unanswered, so they wait here, in a
  * fair order. Nothing is refused or closed.
@@ -28,7 +28,10 @@ final class Admission {
   enum Kind {
     OTHER,
     COMMIT,
-    PRODUCE;
+    PRODUCE,
+
+    /** Whatever comes before its connection has logged in. */
+    LOGIN;
 
     static Kind of(short apiKey) {
       if (apiKey == ApiKeys.PRODUCE.id) {
@@ -113,7 +116,8 @@ final class Admission {
   private final Lane others = new Lane(0);
   private final Lane commits = new Lane(1);
   private final Lane writes = new Lane(2);
-  private final Lane[] lanes = {others, commits, writes};
+  private final Lane logins = new Lane(3);
+  private final Lane[] lanes = {others, commits, writes, logins};
   private final Scheduler scheduler;
   private final AtomicLong deferrals = new AtomicLong();
 
@@ -161,9 +165,12 @@ final class Admission {
   /** Whether the flow's next request may start now. If not, the flow is resumed in its turn. */
   boolean admits(Flow flow, Kind kind) {
     Lane lane = laneOf(kind);
-    if (flow.requests == 0 && !flow.queued && lane == others) {
+    if (flow.requests == 0 && !flow.queued && !isWriting(lane)) {
       // A producer connects because it has batches waiting, so its handshake counts as their wait.
       writes.queue.startAge(flow.placeFor(writes.index));
+      if (lane == logins) {
+        logins.queue.startAge(flow.placeFor(logins.index));
+      }
     }
     boolean hasTurn = turn != null && turn.flow == flow;
     if (hasTurn
@@ -186,7 +193,10 @@ final class Admission {
       if (lane.queue.isEmpty()) {
         lane.servedWork = Math.max(lane.servedWork, turnLane.servedWork);
       }
-      boolean carriesOn = (hasTurn && lane == turnLane) || flow.isCatchingUp();
+      // A login ends only with its last request, however late in a storm its client answers.
+      boolean carriesOn =
+          (hasTurn && lane == turnLane)
+              || (lane == logins ? flow.catchUp.keepsPlace() : flow.isCatchingUp());
       if (!carriesOn && lane == writes) {
         flow.catchUp.onNewPlace();
       }
@@ -198,7 +208,7 @@ final class Admission {
   /** The request that was last admitted has been handed to the protocol loop. */
   void started(int work, Kind kind) {
     queuedWork += work;
-    if (kind != Kind.OTHER) {
+    if (isWriting(laneOf(kind))) {
       laneOf(kind).unansweredWork += work;
     }
     workSinceReceiptAsked += work;
@@ -224,7 +234,12 @@ final class Admission {
       case OTHER -> others;
       case COMMIT -> commits;
       case PRODUCE -> writes;
+      case LOGIN -> logins;
     };
+  }
+
+  private boolean isWriting(Lane lane) {
+    return lane == writes || lane == commits;
   }
 
   private void giveTurnsSoon() {
@@ -235,7 +250,7 @@ final class Admission {
   }
 
   private boolean hasRoom(Lane lane) {
-    if (lane == others || lane.unansweredWork < maxWritingWork / CUT_WITHOUT_CREDIT) {
+    if (!isWriting(lane) || lane.unansweredWork < maxWritingWork / CUT_WITHOUT_CREDIT) {
       return true;
     }
     if (!outOfCredit.getAsBoolean()) {

@@ -425,7 +425,7 @@ final class Connection implements ClientStream.Owner {
       } else if (bytes.remaining() < RequestCodec.PREFIX_BYTES + size) {
         break;
       } else if (!budget.hasRoomForAnswer(apiKey)
-          || (takesTurns(apiKey) && !admission.admits(flow, Kind.of(apiKey)))) {
+          || (takesTurns(apiKey) && !admission.admits(flow, kindOf(phase, apiKey)))) {
         endArrival();
         client.pauseLoginTime();
         waitsForNode = true;
@@ -483,6 +483,10 @@ final class Connection implements ClientStream.Owner {
       unread.release();
       unread = null;
     }
+  }
+
+  private static Kind kindOf(ConnectionPhase phase, short apiKey) {
+    return phase == ConnectionPhase.OPEN ? Kind.of(apiKey) : Kind.LOGIN;
   }
 
   /** Most fetches never reach the protocol loop, so they must not use up the writes' room there. */
@@ -617,8 +621,8 @@ final class Connection implements ClientStream.Owner {
     toHandlers.execute(meter == null ? receive : meter.started(exchange, work, fromNanos, receive));
     // A commit that queues behind a join would hold the writes' room without writing.
     short apiKey = exchange.header().apiKey().id;
-    Kind kind = budget.awaitsOtherMembers() ? Kind.OTHER : Kind.of(apiKey);
-    exchange.writingWork = kind == Kind.OTHER ? 0 : work;
+    Kind kind = budget.awaitsOtherMembers() ? Kind.OTHER : kindOf(phase, apiKey);
+    exchange.writingWork = kind == Kind.PRODUCE || kind == Kind.COMMIT ? work : 0;
     if (takesTurns(apiKey)) {
       admission.started(work, kind);
     }

@@ -125,6 +125,34 @@ class AdmissionTest {
   }
 
   @Test
+  void aStormOfLoginsHoldsUpNoConnectedClient() {
+    Stream.generate(() -> new Sender(Kind.LOGIN, 1)).limit(13_000).forEach(each -> each.send(1));
+    var connected = new Sender(Kind.OTHER, 1);
+
+    connected.send(1);
+    turn();
+
+    assertThat(connected.served).isOne();
+  }
+
+  @Test
+  void loginsEndInTheOrderInWhichTheyBeganThoughTheirClientsAnswerLate() {
+    int requests = 4;
+    quietMs = 5_000;
+    var storm = Stream.generate(() -> new Sender(Kind.LOGIN, 1)).limit(13_000).toList();
+
+    while (started < storm.size() * requests / 2) {
+      storm.stream()
+          .filter(it -> it.unstarted == 0 && it.served < requests)
+          .forEach(it -> it.send(1));
+      turn();
+    }
+
+    assertThat(storm.stream().takeWhile(it -> it.served == requests).count())
+        .isGreaterThan(storm.size() / 3);
+  }
+
+  @Test
   void aHeavierConnectionWaitsNoLongerThanTheLightOnesThatFillTheNode() {
     var heavy = new Sender(Kind.OTHER, 8);
     for (int sent = 5; sent <= 50; sent += 5) {
