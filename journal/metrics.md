@@ -19,8 +19,29 @@ page that shows 24,000 partitions must not hold up the one thread that runs the 
 | An answer counts once for each distinct error | Once for each partition | One wide fetch would look like thousands of failures |
 | Error codes in Kafka's generated classes are found by reflection | Parsing the answer again for Kafka's `errorCounts` | That allocated 5 MB for a Metadata answer of 24,000 partitions, against 8 kB |
 
+## The whole wait
+
+The page once showed 3 ms while applications waited 30 s. It timed a batch from its admission, and only once it was answered. Flow control makes that worse, as it moves the wait into sockets and producers.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| While a write is held back, marks of how far its stream has arrived, four times a second (`WaitingWrites`) | The age of the connection's backlog | A producer that always has a request ready would seem to wait for ever. The marks err on the short side, and cost a system call only if bytes lie in the kernel |
+| The longest wait of the last seconds | A second histogram | A histogram counts a wait only when it ends, and producers that wait send few requests. A write pays two looks at the clock, and allocates nothing |
+| The age of records by their timestamps, ignoring those over 5 minutes | That age less the connection's least, which cancels a clock's error | After a handoff or a timeout, a connection's first batch is already old. So the age is called what it is, and alerts only while a resource is short |
+| The wait, the age and two notes in every envelope | Asking nodes, as for the page's other figures | A node that is short of CPU does not answer in time. All but the wait, which was there, are absent while there is room |
+
+Three nodes, the bench's eight stock producers and a browser shared four cores. Each node's ration lasted 34 s, and each row is one run.
+
+| Ration of each node | Bench's longest acknowledgement | Longest wait shown | Age of records shown | Shown as short |
+|---|---|---|---|---|
+| 1.5 MB a second of disk, under 4,000 messages a second | 29.1 s | 17.8 s | 28.9 s | Disk, after 7 to 10 s |
+| 0.2 cores, under 12,000 | 11.6 s | 2.5 s | 11.3 s | CPU, within 4 s |
+
+So even the whole wait at the node can be a fifth of the application's, and only the age of records comes near it.
+
 ## Wrong guesses
 
+- **That a node's room could be shown as it is measured.** With too little CPU all three nodes were also "short of network", as a late loop lengthens round trips. The status now names only the CPU then.
 - **That the page could borrow `move status` as it was.** Each call held the loop for some 12 ms at 24,000 partitions. It now works in
   slices too.
 - **That forwarded requests show clients left behind by a move.** A steady cluster forwarded 60 a second from one node: a group's
