@@ -1,6 +1,7 @@
 package dev.baton.sim.check;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
@@ -20,7 +21,9 @@ import java.util.Set;
 /**
  * When a Release lets earlier members go, no member's history has a garbled batch from before the
  * Seal. A store frees expired and compacted batches only later, and those are no history. The one
- * exception is a stand-in that has not stored that batch, and so takes no copy away.
+ * exception is a stand-in that has not stored that batch, and so takes no copy away. It had a lent
+ * seat, or else it has had one only since the last Release, goes alone, and the batch is a plain
+ * one.
  */
 final class ReleasedHistoryIsRight implements Witness {
   private record Copy(Member holder, PartitionId key, long offset) {}
@@ -31,6 +34,8 @@ final class ReleasedHistoryIsRight implements Witness {
   private static final class Chain {
     final Map<PartitionId, Long> lastOffsets = new HashMap<>();
     final Set<Integer> keepers = new HashSet<>();
+    final Set<Integer> seatedByLoan = new HashSet<>();
+    final Set<Integer> seatedSinceRelease = new HashSet<>();
     Map<PartitionId, Long> lastOffsetsAtSeal = Map.of();
     Map<PartitionId, List<Chunk>> retained = Map.of();
     Leg leg = Leg.getDefaultInstance();
@@ -86,7 +91,7 @@ final class ReleasedHistoryIsRight implements Witness {
 
   @Override
   public void applied(Member by, PartitionId partition, long index, Entry entry) {
-    if (!entry.hasSeal() && !entry.hasRelease()) {
+    if (!entry.hasSeal() && !entry.hasRelease() && !entry.getPlan().getLends()) {
       return;
     }
     Chain chain = chain(partition);
@@ -94,13 +99,21 @@ final class ReleasedHistoryIsRight implements Witness {
       return;
     }
     chain.index = index;
-    if (entry.hasSeal()) {
+    if (entry.hasPlan()) {
+      chain.seatedByLoan.addAll(entry.getPlan().getTarget().getNodesList());
+    } else if (entry.hasSeal()) {
       chain.leg.getMembersList().forEach(member -> chain.keepers.add(member.getNode()));
+      Routes.nodes(entry.getSeal().getNext()).stream()
+          .filter(node -> !chain.keepers.contains(node))
+          .forEach(chain.seatedSinceRelease::add);
       chain.leg = entry.getSeal().getNext();
       chain.lastOffsetsAtSeal = Map.copyOf(chain.lastOffsets);
     } else {
       chain.leg.getMembersList().forEach(member -> chain.keepers.remove(member.getNode()));
       garbled.forEach(copy -> check(chain, copy));
+      chain.seatedByLoan.removeAll(chain.keepers);
+      chain.leg.getMembersList().forEach(member -> chain.seatedByLoan.remove(member.getNode()));
+      chain.seatedSinceRelease.clear();
       chain.keepers.clear();
     }
   }
@@ -110,7 +123,7 @@ final class ReleasedHistoryIsRight implements Witness {
         copy.offset > chain.lastOffsetsAtSeal.getOrDefault(copy.key, -1L)
             || !isRetained(chain, copy)
             || !chain.leg.getMembersList().contains(copy.holder)
-            || chain.keepers.stream().allMatch(node -> stoodInWithout(node, copy)),
+            || chain.keepers.stream().allMatch(node -> stoodInWithout(chain, node, copy)),
         this,
         () ->
             "nodes %s were let go while node %d had a garbled batch of %s at %d"
@@ -122,8 +135,13 @@ final class ReleasedHistoryIsRight implements Witness {
         .anyMatch(it -> it.getFirstOffset() <= copy.offset && copy.offset < it.getEndOffset());
   }
 
-  private boolean stoodInWithout(int node, Copy copy) {
-    return !everStored.contains(new Stored(node, copy.key, copy.offset));
+  private boolean stoodInWithout(Chain chain, int node, Copy copy) {
+    boolean isAlone =
+        chain.seatedSinceRelease.contains(node)
+            && chain.keepers.size() == 1
+            && copy.key.equals(copy.key.owner());
+    return (isAlone || chain.seatedByLoan.contains(node))
+        && !everStored.contains(new Stored(node, copy.key, copy.offset));
   }
 
   private Chain chain(PartitionId partition) {

@@ -287,6 +287,26 @@ class ChecksTest {
   }
 
   @Test
+  void aSeatThatWasNotLentExcusesOnlyALoneStandIn() {
+    store(Garbling.garble(stored(send(0), 0, 0)));
+    seatAndRelease(1, 2);
+
+    assertBreaks("ReleasedHistoryIsRight", () -> seatAndRelease(3, 2, 3));
+  }
+
+  private void seatAndRelease(int leg, int... standIns) {
+    Leg.Builder away = Leg.newBuilder().setNumber(leg + 1);
+    for (int node : standIns) {
+      away.addMembers(NODE.toBuilder().setNode(node));
+    }
+    Leg back = Leg.newBuilder().setNumber(leg + 2).addMembers(NODE).build();
+    int index = 2 * leg;
+    apply(index, Entry.newBuilder().setLeg(leg).setSeal(Seal.newBuilder().setNext(away)));
+    apply(index + 1, Entry.newBuilder().setLeg(leg + 1).setSeal(Seal.newBuilder().setNext(back)));
+    apply(index + 2, Entry.newBuilder().setLeg(leg + 2).setRelease(Release.getDefaultInstance()));
+  }
+
+  @Test
   void foundDamageExcusesOnlyWhatItsPartitionThenHeld() {
     lead(NODE.toBuilder().setNode(2).build(), 1);
     findDamage(PARTITION);
