@@ -62,7 +62,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Adopting a partition from Kafka](adopting-a-partition.md): the proof, the tail and the lock, and a fault at each step.
 - [Busy loops and cold targets](busy-loops-and-cold-targets.md): waits from loops that wake too often, and from fresh JVMs.
 - [The history copy](copy-rate.md): where its time goes.
-- [Pacing background work](background-pace.md) by the wait of live writes.
+- [Pacing background work](background-pace.md) by the queues at the loop, the disk and the link.
+- [One queue of handoffs](one-queue-of-handoffs.md): windows and priorities in place of nine paces.
 
 ## Faults
 
@@ -70,6 +71,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Silent nodes](silent-nodes.md): freeing the clients of a frozen node.
 - [Heirs and drains](heirs-and-drains.md): placement, and the waits of restarts and moves on real machines.
 - [Admission on an overloaded node](admission.md): bounding the work that clients hand to the protocol loop.
+- [Credit](credit.md): a short node slows all who feed it, and live writes come first.
+- [An outage among many partitions](an-outage-among-many-partitions.md): elections, renewals and timers at 100,000.
 - [Overload](overload.md): one model of each node's room, and one budget for all reactions to slowness.
 - [Stalls on seven cores](stalls-on-seven-cores.md): moves under storms with the limit on waits, and where their seconds go.
 - [Stalls on ten cores](stalls-on-ten-cores.md): the same moves with kills, and their causes.
@@ -83,6 +86,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 ## Storage
 
+- [What a node writes, and when](written-bytes.md): bytes by kind, and a disk at 90%.
 - [Two store formats](store-formats.md): `segments` and `packs` on one shared logic.
 - [Tail files](tail-files.md): `segments` pays for bytes, not partitions, and starts without opening every file.
 - [Packs that die whole](packs-by-expiry.md): grouping by expiry, a bound on dead bytes, and several writers.
@@ -94,6 +98,9 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## Speed
 
 - [Where the time goes](where-the-time-goes.md): a move of Northwind on 225 machines, beside its limit.
+- [The new flow control on real machines](the-new-flow-control-on-real-machines.md): `tenth` with credit, spare room and one queue.
+- [Replicating by the link](replicating-by-the-link.md): the protocol loop's profile, and what a new layout gained.
+- [The protocol loop goes first](thread-priorities.md): nice values for a node's other threads.
 - [What the bug fixes cost](cost-of-correctness.md).
 - [The baseline](baseline.md): the first commit that did the whole job.
 - [Libraries on the hot path](libraries-on-the-hot-path.md): Netty, Kafka's classes and one shared journal, from prototypes.
@@ -120,7 +127,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Northwind at its full rate](the-full-rate.md): three runs on 252 machines, and what only that size showed.
 - [One weak node in 150](one-weak-node.md): why a zone's drain did not end, a move's end crawled, and checks timed out.
 - [A tenth of Northwind on real machines](tenth-on-real-machines.md): what gives way first at its rate for a node.
-- [Big batches](big-batches.md): written twice, copied less.
+- [Big batches](big-batches.md): written once, and copied less.
 - [Compilers in a move](compilers-in-a-move.md): the CPU that the JVM's compilers take from a move, and the flags that were tried.
 - [Training and memory](training-and-memory.md): starting a JVM warm, and what a node's heap holds.
 - [Figures of single parts](figures-of-single-parts.md): the runs behind the sizing advice, and timings of storage, admin jobs and clients.

@@ -240,6 +240,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A stopped transactional application held up an adoption for a day](stopped-transactions-block-adoption.md)
 - [A store of an earlier release stayed set aside for ever](upgrade-bad-journal-fills-disk.md)
 - [A store outlived its journal, and was believed](old-records-in-new-topic.md)
+- [A storm of TLS logins admitted nobody](tls-storm-admits-nobody.md)
 - [A story of leases lost the answers that it waited for](lease-story-lost-its-answers.md)
 - [A stranded consumer gets deleted records](stranded-consumer-gets-deleted-records.md)
 - [A stranded librdkafka group never arrived](stranded-librdkafka-group-never-arrives.md)
@@ -363,9 +364,11 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Deleting `origin` made a folder that was ever restored a lost disk](second-copy-loses-restore-id.md)
 - [Deleting a credential gave PLAIN the replaced password back](password-comes-back-to-plain.md)
 - [Deleting a small topic freed nothing on a full disk](packs-delete-frees-nothing.md)
+- [Deleting a small topic of large batches freed nothing on a full disk, and a larger one could cost space](references-free-too-little.md)
 - [Deleting offsets failed in a planned move](offset-delete-fails-in-move.md)
 - [Deleting the only operator's line revoked nothing](last-operator-not-revoked.md)
 - [Different names with equal hashes counted as repeats](colliding-names-close-connection.md)
+- [Disks that ran low together piled their leaders on the last](low-disks-pile-up-leaders.md)
 - [Each start of a full standby ate its reserve](replay-eats-the-reserve.md)
 - [Emptied source nodes counted as holders of a history](wiped-source-counts-as-holder.md)
 - [Errors and long waits that planned steps still cause](errors-in-planned-steps.md)
@@ -439,6 +442,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [One wrong clock made Java 4 skip the start of a recreated topic](wrong-clock-skips-recreated-topic.md)
 - [Other records under a used sequence were acknowledged and dropped](W8-other-records-dropped.md)
 - [Over 16 restarts hid a fork](many-restarts-hide-a-fork.md)
+- [Overlapping runs of `abandon` at one node never ended](overlapping-abandons-never-end.md)
 - [Oversized records stalled a Java producer for 22 s, and failed good ones](refused-records-stall-java.md)
 - [Oversized records stalled franz-go's good ones](refused-records-stall-franz-go.md)
 - [PLAIN took the old password after a new one was set](old-password-works-with-plain.md)
