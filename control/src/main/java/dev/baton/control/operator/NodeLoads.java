@@ -9,7 +9,10 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -26,17 +29,22 @@ final class NodeLoads {
     this.host = host;
   }
 
-  /** Nodes that are down, have restarted or still copy after a handoff are reported as such. */
-  void count(Route route) {
+  /**
+   * Gives the members that are out of sync. Nodes that are down, have restarted or still copy after
+   * a handoff are reported as such.
+   */
+  List<Integer> count(Route route) {
     if (route.getDeleted()) {
-      return;
+      return List.of();
     }
+    var lagging = new ArrayList<Integer>();
     HistoryHolders holders = host.routes().holders();
     for (Member member : route.getLeg().getMembersList()) {
       if (!route.getUnreleased()
           && holders.hears(member)
           && !holders.has(route, member.getNode())) {
         laggingSeats.merge(member.getNode(), 1, Integer::sum);
+        lagging.add(member.getNode());
       }
     }
     for (int node : Routes.otherHolders(route)) {
@@ -46,6 +54,8 @@ final class NodeLoads {
         laggingCopies.merge(node, 1, Integer::sum);
       }
     }
+    Collections.sort(lagging);
+    return lagging;
   }
 
   Load of(int node) {

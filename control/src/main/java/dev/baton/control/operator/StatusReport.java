@@ -144,7 +144,7 @@ public final class StatusReport {
   public Health examine(Survey.Item item) {
     Route route = item.route();
     leads.merge(route.getLeader(), 1, Integer::sum);
-    loads.count(route);
+    List<Integer> lagging = loads.count(route);
     var down = new ArrayList<Integer>();
     var restarted = new ArrayList<Integer>();
     var cutOff = new ArrayList<Integer>();
@@ -231,6 +231,9 @@ public final class StatusReport {
       degraded.add(
           new RealmStatus.Problem(
               name, "nodes " + restarted + " are catching up after a restart", ""));
+      return Health.RECOVERING;
+    } else if (!lagging.isEmpty()) {
+      degraded.add(new RealmStatus.Problem(name, "nodes " + lagging + " have yet to catch up", ""));
       return Health.RECOVERING;
     } else if (host.routes().formerHoldersAreUp(route)) {
       moving++;

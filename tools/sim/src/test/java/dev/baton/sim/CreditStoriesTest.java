@@ -46,6 +46,7 @@ class CreditStoriesTest extends OperatorStories {
     assertThat(worstWaitMs).isLessThan(50);
     assertThat(isInSync(weak)).isFalse();
     assertThat(loadNotes()).contains("Members are out of sync: 1 replica on node " + weak.id());
+    assertThat(leader().process().status().degraded()).isOne();
 
     narrow.mend();
     assertThat(realm.timeline().runUntil(() -> isInSync(weak), 2_000)).isTrue();
