@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteWaitsTest {
   @ParameterizedTest
-  @CsvSource({"70, 200, true", "70, 50, false", "25, 200, false"})
+  @CsvSource({"70, 1200, true", "70, 200, false", "25, 1200, false"})
   void aNodeIsOverloadedIfItsWritesWaitLongAndItsLoopHasNoRoom(
       int turnMs, int waitMs, boolean overloaded) {
     var realm = new TestRealm();
