@@ -31,6 +31,7 @@ import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Transaction;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -523,7 +524,17 @@ final class FakeBroker implements Broker, Broker.Topics {
         batch -> {
           watcher.onStability(stability(partition));
           if (batch != null && hasReplicas && showsBatches) {
-            watcher.onBatch(batch);
+            byte[] lent = batch.getPayload().toByteArray();
+            watcher.onBatch(
+                batch.getBaseOffset(),
+                batch.getCount(),
+                batch.getLeaderEpoch(),
+                batch.getMaxTimestamp(),
+                batch.getChecksum(),
+                lent,
+                0,
+                lent.length);
+            Arrays.fill(lent, (byte) -1);
           }
           watcher.onBounds(
               startOffset(partition), hasReplicas ? realm.logs.get(partition).endOffset : -1);

@@ -98,6 +98,20 @@ class FetchTest extends OnFakeRealm {
   }
 
   @Test
+  void aWaitingFetchKeepsItsRecordsThoughTheCacheTurnsOver() throws IOException {
+    // The first fetch has this connection's loop cache both partitions, which it does for a while.
+    ask(fetch(0, 0).setMaxWaitMs(0));
+    client.send(fetch(0).setMinBytes(1_500), BY_NAME);
+    write(producer, 0, batch(1_000));
+    for (int i = 0; i < 200; i++) {
+      write(producer, 1, batch(30_000));
+    }
+    write(producer, 0, batch(900));
+
+    assertThat(records(client.receive(FetchResponseData.class))).containsExactly("0@0", "0@1");
+  }
+
+  @Test
   void waitsUntilItHasTheMinimumBytes() throws IOException {
     client.send(fetch(0, 0).setMinBytes(2_500), BY_NAME);
     write(producer, 0, batch(1_000));

@@ -4,6 +4,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerPosition;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Stability;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
@@ -61,6 +62,21 @@ public interface Broker extends RealmView {
 
     /** Most small batches are shown before the bounds that include them. They may be kept. */
     default void onBatch(Batch batch) {}
+
+    /** The same, for one that copies the payload itself. The array is good only during the call. */
+    default void onBatch(
+        long baseOffset,
+        int count,
+        int leaderEpoch,
+        long maxTimestamp,
+        int checksum,
+        byte[] bytes,
+        int from,
+        int length) {
+      onBatch(
+          BatchSink.batch(
+              baseOffset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length));
+    }
 
     /** Compaction may have removed records below this offset, so copies of them must go too. */
     default void onCleaned(long cleanedTo) {}

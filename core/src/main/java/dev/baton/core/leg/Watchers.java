@@ -10,6 +10,7 @@ import dev.baton.core.model.Stability;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.stripe.Stripes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +35,9 @@ final class Watchers implements BatchSink {
         int from,
         int length) {
       stored.add(offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length);
-      if (length <= MAX_SHOWN_BYTES) {
-        watchers.show(
-            BatchSink.batch(
-                offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length));
+      // A damaged batch is left to a read, which gets it from another node.
+      if (length <= MAX_SHOWN_BYTES && Digests.checksum(bytes, from, length) == checksum) {
+        watchers.show(offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length);
       }
     }
   }
@@ -110,19 +110,38 @@ final class Watchers implements BatchSink {
     }
   }
 
-  /** A damaged batch is left to a read, which gets it from another node. */
-  private void show(Batch batch) {
-    if (!Digests.isIntact(batch)) {
-      return;
-    }
+  private void show(
+      long baseOffset,
+      int count,
+      int leaderEpoch,
+      long maxTimestamp,
+      int checksum,
+      byte[] bytes,
+      int from,
+      int length) {
     showStability();
+    if (stripes.isForked()) {
+      // The entry's buffer may have been used again by the time that the loop goes on.
+      byte[] kept = Arrays.copyOfRange(bytes, from, from + length);
+      stripes.onLoop(
+          () -> tell(baseOffset, count, leaderEpoch, maxTimestamp, checksum, kept, 0, length));
+    } else {
+      tell(baseOffset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length);
+    }
+  }
+
+  private void tell(
+      long baseOffset,
+      int count,
+      int leaderEpoch,
+      long maxTimestamp,
+      int checksum,
+      byte[] bytes,
+      int from,
+      int length) {
     for (int i = 0; i < all.size(); i++) {
-      Broker.Watcher watcher = all.get(i);
-      if (stripes.isForked()) {
-        stripes.onLoop(() -> watcher.onBatch(batch));
-      } else {
-        watcher.onBatch(batch);
-      }
+      all.get(i)
+          .onBatch(baseOffset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length);
     }
   }
 }

@@ -14,8 +14,12 @@ public final class Digests {
   }
 
   public static int checksum(byte[] payload, int length) {
+    return checksum(payload, 0, length);
+  }
+
+  public static int checksum(byte[] bytes, int from, int length) {
     var crc = new CRC32C();
-    crc.update(payload, 0, length);
+    crc.update(bytes, from, length);
     return (int) crc.getValue();
   }
 

@@ -2,7 +2,7 @@ package dev.baton.kafka.fetch;
 
 import dev.baton.core.model.SplitBatches;
 import dev.baton.core.proto.AbortedTransaction;
-import dev.baton.core.proto.Batch;
+import dev.baton.kafka.mirror.OutgoingBatch;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -19,7 +19,8 @@ final class AbortedTransactions {
    * appear. Other libraries sort the list, but kafkajs takes up one item at each record, and in any
    * other order would deliver aborted records.
    */
-  static List<AbortedTransaction> among(List<Batch> batches, List<AbortedTransaction> aborted) {
+  static List<AbortedTransaction> among(
+      List<OutgoingBatch> batches, List<AbortedTransaction> aborted) {
     var byProducer = new HashMap<Long, NavigableMap<Long, AbortedTransaction>>();
     for (AbortedTransaction each : aborted) {
       byProducer
@@ -27,11 +28,10 @@ final class AbortedTransactions {
           .put(each.getMarkerOffset(), each);
     }
     var found = new LinkedHashSet<AbortedTransaction>();
-    for (Batch batch : batches) {
-      long producerId =
-          batch.getPayload().asReadOnlyByteBuffer().slice().getLong(SplitBatches.PRODUCER_AT);
+    for (OutgoingBatch batch : batches) {
+      long producerId = batch.longAt(SplitBatches.PRODUCER_AT);
       // A compacted batch also spans the removed records before it, so only its end is its own.
-      long lastOffset = batch.getBaseOffset() + batch.getCount() - 1;
+      long lastOffset = batch.endOffset() - 1;
       var next =
           byProducer
               .getOrDefault(producerId, Collections.emptyNavigableMap())

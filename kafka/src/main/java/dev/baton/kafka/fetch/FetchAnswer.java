@@ -1,7 +1,7 @@
 package dev.baton.kafka.fetch;
 
 import dev.baton.core.proto.AbortedTransaction;
-import dev.baton.core.proto.Batch;
+import dev.baton.kafka.mirror.OutgoingBatch;
 import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ final class FetchAnswer {
   /** One partition's part. */
   static final class Share {
     final Cursor cursor;
-    final List<Batch> batches = new ArrayList<>(2);
+    final List<OutgoingBatch> batches = new ArrayList<>(2);
     List<AbortedTransaction> aborted = List.of();
     int bytes;
     long nextOffset;
@@ -39,6 +39,13 @@ final class FetchAnswer {
     Share(Cursor cursor) {
       this.cursor = cursor;
       this.nextOffset = cursor.offset;
+    }
+
+    void releaseBatches() {
+      for (int i = 0; i < batches.size(); i++) {
+        batches.get(i).release();
+      }
+      batches.clear();
     }
   }
 
@@ -85,11 +92,12 @@ final class FetchAnswer {
     return bytes;
   }
 
-  void add(Share share, Batch batch) {
-    int size = batch.getPayload().size();
+  void add(Share share, OutgoingBatch batch) {
+    int size = batch.size();
+    batch.hold();
     share.batches.add(batch);
     share.bytes += size;
-    share.nextOffset = batch.getBaseOffset() + batch.getCount();
+    share.nextOffset = batch.endOffset();
     batches++;
     bytes += size;
   }
@@ -98,7 +106,7 @@ final class FetchAnswer {
   void dropRecords() {
     for (Share share : shares) {
       if (!share.batches.isEmpty()) {
-        share.batches.clear();
+        share.releaseBatches();
         share.aborted = List.of();
         share.bytes = 0;
         share.nextOffset = share.cursor.offset;

@@ -95,6 +95,9 @@ record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implement
 
   @Override
   public void release() {
+    for (int i = 0; i < shares.size(); i++) {
+      shares.get(i).releaseBatches();
+    }
     for (int i = 0; i < loans.size(); i++) {
       loans.get(i).release();
     }

@@ -4,12 +4,12 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.ReadLease;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.kafka.fetch.FetchAnswer.Share;
 import dev.baton.kafka.memory.Limits;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.mirror.OutgoingBatch;
 import dev.baton.kafka.mirror.ReadRoom;
 import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.rejoin.Rejoins;
@@ -371,7 +371,7 @@ final class LongPoll {
     long room = Math.min((long) cursor.maxBytes - shareBytes, roomLeft() - bytesBeingRead);
     int limit = Math.clamp(room, 1, maxBytes);
     boolean atLeader = routing.readsAtLeader(tail, offset);
-    Broker.Reading cached = tail.readCached(offset, limit, readCommitted, atLeader);
+    Found cached = tail.readCached(offset, limit, readCommitted, atLeader);
     if (cached != null) {
       finishRead(beginRead(cursor, tail), tail, cached);
       return;
@@ -478,7 +478,7 @@ final class LongPoll {
     } else if (!reading.batches().isEmpty()) {
       tail.batchCost = loan.usedBytes() / reading.batches().size();
     }
-    finishRead(share, tail, reading);
+    finishRead(share, tail, Found.of(reading));
     if (share.bytes > bytesBefore) {
       countedBytes += share.bytes - bytesBefore;
       loan.settle();
@@ -488,14 +488,14 @@ final class LongPoll {
     }
   }
 
-  private void finishRead(Share share, Tail tail, Broker.Reading reading) {
+  private void finishRead(Share share, Tail tail, Found reading) {
     take(share, tail, reading);
     if (share == first && share.batches.isEmpty()) {
       first = null;
     }
   }
 
-  private void take(Share share, Tail tail, Broker.Reading reading) {
+  private void take(Share share, Tail tail, Found reading) {
     Cursor cursor = share.cursor;
     // The read may have waited for the election that followed a restart.
     Route route = tail.route();
@@ -524,8 +524,8 @@ final class LongPoll {
     cursor.stableOffset =
         Math.min(Math.max(cursor.stableOffset, reading.stableOffset()), cursor.endOffset);
     for (int i = 0; i < reading.batches().size(); i++) {
-      Batch batch = reading.batches().get(i);
-      int size = batch.getPayload().size();
+      OutgoingBatch batch = reading.batches().get(i);
+      int size = batch.size();
       largestBatchBytes = Math.max(largestBatchBytes, size);
       boolean mayExceed = answer.bytes() == 0 || (share == first && share.batches.isEmpty());
       if (size > cursor.maxBytes && !mayExceed) {

@@ -6,10 +6,10 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.ReadLease;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Stability;
-import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.CachedBatch;
 import dev.baton.kafka.mirror.Mirror;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ final class Tail implements Broker.Watcher {
   private final ObjIntConsumer<Tail> whenCached;
   private final Broker.Watch watch;
   private final Mirror mirror;
-  private final Deque<Batch> batches = new ArrayDeque<>(2);
+  private final Deque<CachedBatch> batches = new ArrayDeque<>(2);
   private @Nullable Route route;
   private boolean known;
   private long startOffset = -1;
@@ -63,7 +63,7 @@ final class Tail implements Broker.Watcher {
     this.whenCached = whenCached;
     this.mirror = mirror;
     this.route = mirror.route(partition);
-    this.watch = mirror.watch(partition, this);
+    this.watch = mirror.watch(partition, this, this::cache);
   }
 
   /** False until the protocol loop has first given the bounds. */
@@ -122,8 +122,7 @@ final class Tail implements Broker.Watcher {
   }
 
   /** As {@link Broker#read} or {@link Broker#readCommitted}, or null if that must be asked. */
-  Broker.@Nullable Reading readCached(
-      long offset, int maxBytes, boolean readCommitted, boolean atLeader) {
+  @Nullable Found readCached(long offset, int maxBytes, boolean readCommitted, boolean atLeader) {
     long start =
         isOnlyAtLeader(offset, readCommitted) ? requireNonNull(leader).startOffset() : startOffset;
     if (offset < start || offset > endOffset()) {
@@ -167,14 +166,13 @@ final class Tail implements Broker.Watcher {
     wakeCursors();
   }
 
-  @Override
-  public void onBatch(Batch batch) {
-    if (batch.getBaseOffset() != endOffset) {
-      cachedFrom = batch.getBaseOffset();
+  private void cache(CachedBatch batch) {
+    if (batch.baseOffset() != endOffset) {
+      cachedFrom = batch.baseOffset();
     }
-    endOffset = endOf(batch);
+    endOffset = batch.endOffset();
     batches.add(batch);
-    whenCached.accept(this, batch.getPayload().size());
+    whenCached.accept(this, batch.size());
     wakeCursors();
   }
 
@@ -203,9 +201,10 @@ final class Tail implements Broker.Watcher {
 
   /** Gives the size of its payload. */
   int evictOldest() {
-    Batch oldest = batches.removeFirst();
-    cachedFrom = Math.max(cachedFrom, endOf(oldest));
-    return oldest.getPayload().size();
+    CachedBatch oldest = batches.removeFirst();
+    cachedFrom = Math.max(cachedFrom, oldest.endOffset());
+    oldest.evict();
+    return oldest.size();
   }
 
   boolean closeIfUnused() {
@@ -227,28 +226,28 @@ final class Tail implements Broker.Watcher {
     return readCommitted ? stability.stableOffset(startOffset, endOffset) : endOffset;
   }
 
-  private Broker.Reading reading(List<Batch> found, long start) {
-    return new Broker.Reading(Status.OK, found, start, endOffset(), 0, stableOffset(), List.of());
+  private Found reading(List<CachedBatch> found, long start) {
+    return new Found(Status.OK, found, start, endOffset(), stableOffset(), List.of());
   }
 
-  private List<Batch> cached(long offset, long until, int maxBytes) {
-    if (batches.getLast().getBaseOffset() <= offset) {
+  private List<CachedBatch> cached(long offset, long until, int maxBytes) {
+    if (batches.getLast().baseOffset() <= offset) {
       return List.of(batches.getLast());
     }
-    var run = new ArrayList<Batch>(4);
+    var run = new ArrayList<CachedBatch>(4);
     for (var older = batches.descendingIterator(); older.hasNext(); ) {
-      Batch batch = older.next();
-      if (batch.getBaseOffset() < until) {
+      CachedBatch batch = older.next();
+      if (batch.baseOffset() < until) {
         run.add(batch);
       }
-      if (batch.getBaseOffset() <= offset) {
+      if (batch.baseOffset() <= offset) {
         break;
       }
     }
     Collections.reverse(run);
     long bytes = 0;
     for (int i = 0; i < run.size(); i++) {
-      bytes += run.get(i).getPayload().size();
+      bytes += run.get(i).size();
       if (bytes > maxBytes && i > 0) {
         return run.subList(0, i);
       }
@@ -260,9 +259,5 @@ final class Tail implements Broker.Watcher {
     for (Cursor cursor = cursors; cursor != null; cursor = cursor.next) {
       cursor.session.wake(cursor);
     }
-  }
-
-  private static long endOf(Batch batch) {
-    return batch.getBaseOffset() + batch.getCount();
   }
 }

@@ -177,9 +177,12 @@ public final class Mirror implements RealmView {
     search(ReadRoom.USUAL_READ_BYTES, false, byTime(partition, offset, timestamp), done);
   }
 
-  /** See {@link Broker#watch}. The watcher first hears the bounds as they are. */
-  public Watch watch(PartitionId partition, Broker.Watcher watcher) {
-    var forwarder = new WatchForwarder(subscriber, watcher);
+  /**
+   * See {@link Broker#watch}. The watcher first hears the bounds as they are. Batches go to {@code
+   * onBatch} instead, which must evict each in time.
+   */
+  public Watch watch(PartitionId partition, Broker.Watcher watcher, Consumer<CachedBatch> onBatch) {
+    var forwarder = new WatchForwarder(subscriber, watcher, onBatch);
     toProtocol.execute(() -> forwarder.start(broker, partition));
     return () -> toProtocol.execute(forwarder::cancel);
   }

@@ -45,6 +45,7 @@ public final class Publisher implements AutoCloseable {
 
   /** One client loop, as the protocol loop sees it. */
   final class Subscriber {
+    final BatchChunks chunks = new BatchChunks();
     private final Queue<Update> updates = new ConcurrentLinkedQueue<>();
     private final Runnable wake;
     private List<Runnable> events = new ArrayList<>();
@@ -63,9 +64,12 @@ public final class Publisher implements AutoCloseable {
       publishSoon();
     }
 
-    /** Counts a batch that is about to be posted, unless the client loop is too far behind. */
+    /**
+     * Counts a batch that is about to be posted, unless it is large or the client loop far behind.
+     */
     boolean takesBatch(int payloadBytes) {
-      if (postedBatchBytes - takenBatchBytes >= MAX_UNTAKEN_BATCH_BYTES) {
+      if (payloadBytes > BatchChunks.CHUNK_BYTES
+          || postedBatchBytes - takenBatchBytes >= MAX_UNTAKEN_BATCH_BYTES) {
         return false;
       }
       postedBatchBytes += payloadBytes + OVERHEAD_BYTES_PER_BATCH;

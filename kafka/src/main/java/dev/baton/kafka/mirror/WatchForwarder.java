@@ -3,26 +3,22 @@ package dev.baton.kafka.mirror;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Stability;
-import dev.baton.core.proto.Batch;
+import java.util.function.Consumer;
 
 /** Passes a partition's changes from the protocol loop to a client loop's watcher. */
 final class WatchForwarder implements Broker.Watcher {
-  private record BatchEvent(Broker.Watcher watcher, Batch batch) implements Runnable {
-    @Override
-    public void run() {
-      watcher.onBatch(batch);
-    }
-  }
-
   private final Publisher.Subscriber subscriber;
   private final Broker.Watcher watcher;
+  private final Consumer<CachedBatch> onBatch;
   private Broker.Watch watch = () -> {};
 
   // What the watcher will know once it has heard all that was posted.
   private long startOffset = Long.MIN_VALUE;
   private long endOffset;
 
-  WatchForwarder(Publisher.Subscriber subscriber, Broker.Watcher watcher) {
+  WatchForwarder(
+      Publisher.Subscriber subscriber, Broker.Watcher watcher, Consumer<CachedBatch> onBatch) {
+    this.onBatch = onBatch;
     this.subscriber = subscriber;
     this.watcher = watcher;
   }
@@ -38,11 +34,20 @@ final class WatchForwarder implements Broker.Watcher {
   }
 
   @Override
-  public void onBatch(Batch batch) {
+  public void onBatch(
+      long baseOffset,
+      int count,
+      int leaderEpoch,
+      long maxTimestamp,
+      int checksum,
+      byte[] bytes,
+      int from,
+      int length) {
     // One that is left out shows in the bounds that follow, and is read from the store.
-    if (subscriber.takesBatch(batch.getPayload().size())) {
-      endOffset = batch.getBaseOffset() + batch.getCount();
-      subscriber.post(new BatchEvent(watcher, batch));
+    if (subscriber.takesBatch(length)) {
+      endOffset = baseOffset + count;
+      subscriber.post(
+          subscriber.chunks.copy(onBatch, baseOffset, count, leaderEpoch, bytes, from, length));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.core.proto.Batch;
+import dev.baton.kafka.mirror.OutgoingBatch;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Layouts;
@@ -95,7 +96,7 @@ class FetchReplyTest {
               .setLeaderEpoch(random.nextInt(9))
               .setPayload(ByteString.copyFrom(payload))
               .build();
-      answer.add(share, batch);
+      answer.add(share, new OutgoingBatch.Stored(batch));
       records.put(OutgoingRecords.copyOf(batch).buffer());
     }
     return new FetchResponseData.PartitionData()
