@@ -31,7 +31,7 @@ def costs($before; $after; $other; $hz):
             busiest: (map(.value + $system[.key]) | max * $tick_us / 1e6)
           })
         | sort_by(-.userUs - .systemUs)),
-      allocated: rate("allocated"),
+      allocated: (rate("allocated") * $seconds / gains("time").allocations),
       packets: rate("packets"),
       peerPackets: rate("peer_packets"),
       diskReads: rate("read_bytes"),

@@ -8,17 +8,17 @@ run_costed() {
   start_load "$@"
   system_calls >"$files.other"
   each_server VM.log output="file=$files.%p.pauses" what=gc decorators=timemillis >/dev/null
-  allocations >"$files.before"
   longest_turns >/dev/null
-  written_bytes >>"$files.before"
+  written_bytes >"$files.before"
+  allocations >>"$files.before"
   counters >>"$files.before"
   begin "$1"
   fill_time
   counters >"$files.after"
+  allocations >>"$files.after"
   written_bytes >>"$files.after"
   longest_turns >>"$files.other"
   touch "$files.stop"
-  allocations >>"$files.after"
   finish "$1"
   pauses "$1" "$files".*.pauses >>"$files.other"
   jq -n -L scripts/measuring --rawfile before "$files.before" --rawfile after "$files.after" \
@@ -40,7 +40,9 @@ each_server() {
 }
 
 # Lines of "allocated THREAD BYTES" and "name THREAD NAME". The kernel keeps only 15 letters of a name.
+# Asking takes a while, so they have a time of their own.
 allocations() {
+  echo "time allocations $EPOCHREALTIME"
   each_server Thread.print -e | awk -F'"' '/^".* nid=/ {
     match($0, / nid=[0-9]+/); thread = substr($0, RSTART + 5, RLENGTH - 5)
     name = $2; gsub(/ /, "-", name); print "name", thread, name
