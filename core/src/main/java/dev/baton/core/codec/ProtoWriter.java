@@ -9,7 +9,9 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Writes Protobuf's wire format into an array that grows, and that can be used again. */
 public final class ProtoWriter {
@@ -28,6 +30,7 @@ public final class ProtoWriter {
 
   private byte[] bytes;
   private int size;
+  private @Nullable ByteBuffer view;
   private int minWatchedBytes = Integer.MAX_VALUE;
   private CopyListener onCopy = (_, _, _, _) -> {};
 
@@ -44,6 +47,15 @@ public final class ProtoWriter {
   /** Good until the next write. */
   public byte[] array() {
     return bytes;
+  }
+
+  /** All that has been written, from position 0. It is the same object for as long as the array. */
+  @SuppressWarnings({"ByteBufferBackingArray", "ReferenceEquality"}) // It wraps that very array.
+  public ByteBuffer buffer() {
+    if (view == null || view.array() != bytes) {
+      view = ByteBuffer.wrap(bytes);
+    }
+    return view.clear().limit(size);
   }
 
   public int size() {

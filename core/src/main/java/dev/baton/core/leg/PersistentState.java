@@ -42,15 +42,10 @@ final class PersistentState {
     void accept(long index, Reply reply);
   }
 
-  /** No lambda, as each batch makes one. See journal/a-cheaper-batch.md. */
+  /** One serves for all appends, as the journal uses it only inside the call. */
   private final class EntriesRecord implements Consumer<ProtoWriter> {
-    private final long firstIndex;
-    private final long committedThrough;
-
-    EntriesRecord(long firstIndex, long committedThrough) {
-      this.firstIndex = firstIndex;
-      this.committedThrough = committedThrough;
-    }
+    long firstIndex;
+    long committedThrough;
 
     @Override
     public void accept(ProtoWriter out) {
@@ -72,6 +67,7 @@ final class PersistentState {
   private final Host host;
   private final EntryPool pool;
   @Hot private final Log log;
+  @Hot private final EntriesRecord entriesRecord = new EntriesRecord();
   private BatchSink toStore;
   private PartitionState state;
   private JournalRecord.Vote vote = JournalRecord.Vote.getDefaultInstance();
@@ -459,7 +455,9 @@ final class PersistentState {
   }
 
   private void writeEntriesFrom(long firstIndex, long committedThrough) {
-    host.journal().append(new EntriesRecord(firstIndex, committedThrough));
+    entriesRecord.firstIndex = firstIndex;
+    entriesRecord.committedThrough = committedThrough;
+    host.journal().append(entriesRecord);
   }
 
   private void writeHead(ProtoWriter out) {

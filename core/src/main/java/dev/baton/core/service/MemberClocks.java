@@ -3,6 +3,7 @@ package dev.baton.core.service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.ClockSteps;
+import dev.baton.core.model.Hot;
 import dev.baton.core.peer.NodeDirectory;
 import java.util.Arrays;
 
@@ -19,6 +20,7 @@ final class MemberClocks {
 
   private final Host host;
   private final Quorum members;
+  @Hot private final long[] lastRead;
   private final RealmClock realm;
   private long lastTimestampMs;
 
@@ -26,6 +28,7 @@ final class MemberClocks {
     this.realm = realm;
     this.host = host;
     this.members = members;
+    this.lastRead = new long[members.size()];
   }
 
   /**
@@ -91,9 +94,12 @@ final class MemberClocks {
     return unknown;
   }
 
-  /** The members' times in order. Unknown ones come first, and the leader's own is known. */
+  /**
+   * The members' times in order, until the next call. Unknown ones come first, and the leader's own
+   * is known.
+   */
   private long[] read(long ownMs, long nowMs) {
-    var timesMs = new long[members.size()];
+    long[] timesMs = lastRead;
     for (int i = 0; i < timesMs.length; i++) {
       timesMs[i] = host.directory().wallClockMs(members.node(i), ownMs, nowMs);
     }

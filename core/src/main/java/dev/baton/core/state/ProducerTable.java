@@ -75,6 +75,7 @@ public final class ProducerTable {
 
   private final IdleProducers idle;
   @Hot private final Refusals refusals;
+  @Hot private final RowOwners owners;
   private final LongPredicate isInTransaction;
   private boolean legacy;
   private boolean keepsIdle;
@@ -101,6 +102,7 @@ public final class ProducerTable {
     idle = new IdleProducers(state);
     keepsIdle = state.getKeepsIdleProducers();
     refusals = new Refusals(state.getRefusalsList());
+    owners = new RowOwners(this, rows, refusals, transactional);
     for (Producer stored : state.getProducersList()) {
       rows.put(stored.getId(), Sequences.of(stored).pack(Sequences.NO_ROW));
     }
@@ -216,7 +218,7 @@ public final class ProducerTable {
   }
 
   RowOwners owners() {
-    return new RowOwners(this, rows, refusals, transactional);
+    return owners;
   }
 
   /** Whether the producer's next sequence in that epoch lies beyond this one. */

@@ -339,6 +339,6 @@ public final class Schedule {
   }
 
   private long sum(ToLongFunction<DueTimes> count) {
-    return lanes.values().stream().map(Lane::dueTimes).mapToLong(count).sum();
+    return lanes.isEmpty() ? 0 : lanes.values().stream().map(Lane::dueTimes).mapToLong(count).sum();
   }
 }

@@ -4,6 +4,7 @@ import dev.baton.core.proto.AbortedTransaction;
 import dev.baton.kafka.mirror.OutgoingBatch;
 import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.shedding.Redirects.Redirect;
+import dev.baton.kafka.wire.ShortList;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
@@ -14,7 +15,7 @@ final class FetchAnswer {
   /** One partition's part. */
   static final class Share {
     final Cursor cursor;
-    final List<OutgoingBatch> batches = new ArrayList<>(2);
+    final List<OutgoingBatch> batches = new ShortList<>();
     List<AbortedTransaction> aborted = List.of();
     int bytes;
     long nextOffset;
@@ -49,7 +50,7 @@ final class FetchAnswer {
     }
   }
 
-  private final List<Share> shares = new ArrayList<>(4);
+  private final List<Share> shares = new ShortList<>();
   private List<Loan> loans = List.of();
   private int batches;
   private int bytes;

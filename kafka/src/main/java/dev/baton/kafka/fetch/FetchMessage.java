@@ -1,6 +1,7 @@
 package dev.baton.kafka.fetch;
 
 import dev.baton.kafka.wire.RequestReader;
+import dev.baton.kafka.wire.ShortList;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.IsolationLevel;
@@ -32,7 +33,7 @@ public final class FetchMessage {
 
   final int sessionId;
   int sessionEpoch;
-  final List<Position> positions = new ArrayList<>(2);
+  final List<Position> positions = new ShortList<>();
   List<Cursor.Key> forgotten = List.of();
 
   public FetchMessage(RequestReader in, short version) {

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * one only while it holds none, and holds one only while nothing else keeps its answer from the
  * socket.
  */
-final class LongPoll {
+final class LongPoll implements Runnable {
   /** What all of a client loop's fetches work with. */
   record Context(
       Mirror mirror,
@@ -193,8 +193,13 @@ final class LongPoll {
   void wake() {
     if (!advancing && !answered && !resting) {
       advancing = true;
-      mirror.scheduler().soon(this::advance);
+      mirror.scheduler().soon(this);
     }
+  }
+
+  @Override
+  public void run() {
+    advance();
   }
 
   /** Answers with what there is, without waiting any longer for more. */

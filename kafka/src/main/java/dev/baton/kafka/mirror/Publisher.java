@@ -48,7 +48,7 @@ public final class Publisher implements AutoCloseable {
     final BatchChunks chunks = new BatchChunks();
     private final Queue<Update> updates = new ConcurrentLinkedQueue<>();
     private final Runnable wake;
-    private List<Runnable> events = new ArrayList<>();
+    private final List<Runnable> events = new ArrayList<>();
     private long postedBatchBytes;
     private volatile long takenBatchBytes;
     private int dependentClients;
@@ -113,8 +113,15 @@ public final class Publisher implements AutoCloseable {
 
     private void queue(long number, List<Route> changedRoutes, List<HistoryReport> newReports) {
       updates.add(
-          new Update(number, catalog, nodes, changedRoutes, newReports, events, postedBatchBytes));
-      events = new ArrayList<>(events.size() + events.size() / 2);
+          new Update(
+              number,
+              catalog,
+              nodes,
+              changedRoutes,
+              newReports,
+              new ArrayList<>(events),
+              postedBatchBytes));
+      events.clear();
     }
   }
 
@@ -157,7 +164,10 @@ public final class Publisher implements AutoCloseable {
     var toProtocol =
         new TaskQueue(
             loop,
-            tasks -> TaskQueue.offer(protocolLoop, () -> PartitionCall.runAll(broker, tasks)));
+            tasks -> {
+              var sent = new ArrayList<>(tasks);
+              TaskQueue.offer(protocolLoop, () -> PartitionCall.runAll(broker, sent));
+            });
     return new Mirror(
         broker,
         scheduler,

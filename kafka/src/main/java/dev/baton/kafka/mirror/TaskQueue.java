@@ -16,8 +16,9 @@ public final class TaskQueue implements Executor {
   private final Consumer<List<Runnable>> receiver;
   private final Runnable send = this::send;
   private List<Runnable> waiting = new ArrayList<>();
+  private List<Runnable> spare = new ArrayList<>();
 
-  /** The receiver is called on the sending loop, and may keep the list. */
+  /** The receiver is called on the sending loop, and has the list only until it returns. */
   public TaskQueue(Executor sender, Consumer<List<Runnable>> receiver) {
     this.sender = sender;
     this.receiver = receiver;
@@ -42,7 +43,12 @@ public final class TaskQueue implements Executor {
 
   private void send() {
     List<Runnable> tasks = waiting;
-    waiting = new ArrayList<>(tasks.size() + tasks.size() / 2);
-    receiver.accept(tasks);
+    waiting = spare;
+    try {
+      receiver.accept(tasks);
+    } finally {
+      tasks.clear();
+      spare = tasks;
+    }
   }
 }

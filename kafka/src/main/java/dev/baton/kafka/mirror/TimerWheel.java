@@ -3,8 +3,6 @@ package dev.baton.kafka.mirror;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.port.Scheduler.Timer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,13 +47,15 @@ final class TimerWheel {
       alarms.set(tick * TICK_NANOS - now, slot);
     }
     var entry = new Entry(action);
-    slot.entries.add(entry);
+    slot.last.next = entry;
+    slot.last = entry;
     return entry;
   }
 
   private final class Slot implements Runnable {
     final long tick;
-    final List<Entry> entries = new ArrayList<>();
+    final Entry head = new Entry(null);
+    Entry last = head;
 
     Slot(long tick) {
       this.tick = tick;
@@ -67,7 +67,7 @@ final class TimerWheel {
       if (slots[index] == this) {
         slots[index] = null;
       }
-      for (Entry entry : entries) {
+      for (Entry entry = head.next; entry != null; entry = entry.unlink()) {
         if (entry.action != null) {
           runner.accept(entry.action);
         }
@@ -77,9 +77,17 @@ final class TimerWheel {
 
   private static final class Entry implements Timer {
     @Nullable Runnable action;
+    @Nullable Entry next;
 
-    Entry(Runnable action) {
+    Entry(@Nullable Runnable action) {
       this.action = action;
+    }
+
+    /** Gives the next. Whoever keeps this timer must not keep the later ones alive. */
+    @Nullable Entry unlink() {
+      Entry later = next;
+      next = null;
+      return later;
     }
 
     @Override

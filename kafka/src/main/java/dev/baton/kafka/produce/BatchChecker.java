@@ -141,8 +141,7 @@ final class BatchChecker {
       throw new InvalidRecordException("A partition must have exactly one record batch");
     }
     try {
-      ByteBuffer bytes = ByteBuffer.wrap(sent.array(), 0, sent.size());
-      Records checked = check(bytes);
+      Records checked = check(sent.buffer());
       return request.setWrite(entry.setRecords(checked).build()).build();
     } catch (ApiException | TooMuchWork e) {
       throw e;
@@ -175,7 +174,7 @@ final class BatchChecker {
         || !(refusal instanceof RecordTooLargeException || refusal instanceof RecordOverLimit)) {
       return null;
     }
-    var batch = new BatchHeader(ByteBuffer.wrap(sent.array(), 0, sent.size()));
+    var batch = new BatchHeader(sent.buffer());
     if (!batch.hasProducerId()) {
       return null;
     }

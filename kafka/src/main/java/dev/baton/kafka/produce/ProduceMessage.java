@@ -11,8 +11,8 @@ import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.RequestReader;
 import dev.baton.kafka.wire.Response;
 import dev.baton.kafka.wire.ResponseWriter;
+import dev.baton.kafka.wire.ShortList;
 import io.netty.util.concurrent.FastThreadLocal;
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
@@ -43,7 +43,7 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Api.WithBatches,
 
   private final @Nullable String transactionalId;
   final short acks;
-  final List<PartitionWrite> writes = new ArrayList<>(1);
+  final List<PartitionWrite> writes = new ShortList<>();
   int throttleMs;
 
   /** Reads a request, and copies its batches. */

@@ -617,8 +617,8 @@ final class Connection implements ClientStream.Owner {
     }
     answers.add(exchange);
     requestsStarted++;
-    Runnable receive = () -> client.received(exchange);
-    toHandlers.execute(meter == null ? receive : meter.started(exchange, work, fromNanos, receive));
+    toHandlers.execute(
+        meter == null ? exchange : meter.started(exchange, work, fromNanos, exchange));
     // A commit that queues behind a join would hold the writes' room without writing.
     short apiKey = exchange.header().apiKey().id;
     Kind kind = budget.awaitsOtherMembers() ? Kind.OTHER : kindOf(phase, apiKey);

@@ -13,7 +13,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
 /** A request on its way to an answer. */
-public final class Exchange implements Sender {
+public final class Exchange implements Sender, Runnable {
   /**
    * A larger request takes several round trips, so a close would have caught up with its end. And
    * its answer may be too long to begin with a zero.
@@ -83,6 +83,12 @@ public final class Exchange implements Sender {
     this.header = header;
     this.wireBytes = requestBytes;
     this.requestBytes = requestBytes;
+  }
+
+  /** Hands the request to its handler, on the client loop's turn for that. */
+  @Override
+  public void run() {
+    client.received(this);
   }
 
   public Client client() {

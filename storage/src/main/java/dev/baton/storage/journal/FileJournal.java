@@ -44,6 +44,7 @@ public final class FileJournal implements Journal, Closeable {
   }
 
   private final JournalFolder folder;
+  private final Backlog ownBacklog = new OwnBacklog();
   private final Workers workers;
   private final StoreState store;
   private final long minLimitBytes;
@@ -182,7 +183,7 @@ public final class FileJournal implements Journal, Closeable {
 
   @Override
   public double backlog() {
-    return Math.max(ownBacklog().share(), store.backlog().share());
+    return Math.max(ownBacklog.share(), store.backlog().share());
   }
 
   private void await(Runnable action, boolean mayBeHeld) {
@@ -241,7 +242,7 @@ public final class FileJournal implements Journal, Closeable {
 
   @Override
   public boolean isOverrun() {
-    return ownBacklog().isOverrun() || store.backlog().isOverrun();
+    return ownBacklog.isOverrun() || store.backlog().isOverrun();
   }
 
   @Override
@@ -299,10 +300,26 @@ public final class FileJournal implements Journal, Closeable {
     return overdueBytes > 0 && (overdueBytes > slackBytes || !store.isRefilling());
   }
 
-  private Backlog ownBacklog() {
-    long limitBytes = Math.max(2 * checkpointBytes(), minLimitBytes) + extraBytes;
-    return new Backlog(
-        position - startPosition, limitBytes * 5 / 8, limitBytes, limitBytes + limitBytes / 8);
+  private final class OwnBacklog implements Backlog {
+    @Override
+    public long bytes() {
+      return position - startPosition;
+    }
+
+    @Override
+    public long usualBytes() {
+      return limitBytes() * 5 / 8;
+    }
+
+    @Override
+    public long limitBytes() {
+      return Math.max(2 * checkpointBytes(), minLimitBytes) + extraBytes;
+    }
+
+    @Override
+    public long overrunBytes() {
+      return limitBytes() * 9 / 8;
+    }
   }
 
   private void leaveFilesThrough(long number) {
@@ -311,7 +328,7 @@ public final class FileJournal implements Journal, Closeable {
   }
 
   private boolean isHoldingBack() {
-    return ownBacklog().isOverLimit() || store.backlog().isOverLimit();
+    return ownBacklog.isOverLimit() || store.backlog().isOverLimit();
   }
 
   private void discarded(long newStart, Runnable done) {

@@ -58,6 +58,7 @@ final class WriteBehind {
   private final long budgetBytes;
   private final long restingBytes;
   private final long gapMs;
+  private final Backlog backlog = new Unflushed();
   private final Workers workers;
   private final Flushes flushes;
   private final TidyPace tidyPace;
@@ -142,7 +143,29 @@ final class WriteBehind {
   }
 
   Backlog backlog() {
-    return new Backlog(unwrittenBytes(), budgetBytes * 11 / 16, budgetBytes, 2 * budgetBytes);
+    return backlog;
+  }
+
+  private final class Unflushed implements Backlog {
+    @Override
+    public long bytes() {
+      return unwrittenBytes();
+    }
+
+    @Override
+    public long usualBytes() {
+      return budgetBytes * 11 / 16;
+    }
+
+    @Override
+    public long limitBytes() {
+      return budgetBytes;
+    }
+
+    @Override
+    public long overrunBytes() {
+      return 2 * budgetBytes;
+    }
   }
 
   void whenRoom(Runnable action) {
