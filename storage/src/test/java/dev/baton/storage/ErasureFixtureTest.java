@@ -2,7 +2,10 @@ package dev.baton.storage;
 
 import static dev.baton.storage.ErasureFixture.CUT;
 import static dev.baton.storage.ErasureFixture.ERASED_FROM;
+import static dev.baton.storage.ErasureFixture.LARGE_ORIGINAL;
+import static dev.baton.storage.ErasureFixture.LARGE_REWRITTEN;
 import static dev.baton.storage.ErasureFixture.ORIGINAL;
+import static dev.baton.storage.ErasureFixture.REFERRED;
 import static dev.baton.storage.ErasureFixture.REWRITTEN;
 import static dev.baton.storage.ErasureFixture.SPARED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,11 +39,17 @@ class ErasureFixtureTest {
     var format = StoreFormat.valueOf(store.getFileName().toString().toUpperCase(Locale.ROOT));
     new LocalNode(dir, format, _ -> {}).close();
     ErasureFixture.copy(store, dir.resolve(format.label()));
-    var expected = new ArrayList<>(ORIGINAL.subList(0, (int) ERASED_FROM));
-    expected.addAll(REWRITTEN);
 
-    assertThat(readAll(format, CUT)).isEqualTo(expected);
+    assertThat(readAll(format, CUT)).isEqualTo(afterErasure(ORIGINAL, REWRITTEN));
     assertThat(readAll(format, SPARED)).isEqualTo(ORIGINAL);
+    if (ErasureFixture.filesOfReferences(store) > 0) {
+      assertThat(readAll(format, REFERRED))
+          .isEqualTo(afterErasure(LARGE_ORIGINAL, LARGE_REWRITTEN));
+    }
+  }
+
+  private static List<Batch> afterErasure(List<Batch> original, List<Batch> rewritten) {
+    return Stream.concat(original.stream().limit(ERASED_FROM), rewritten.stream()).toList();
   }
 
   private List<Batch> readAll(StoreFormat format, PartitionId partition) throws Exception {

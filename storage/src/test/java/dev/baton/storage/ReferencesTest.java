@@ -1,11 +1,13 @@
 package dev.baton.storage;
 
+import static dev.baton.storage.Samples.intactBatch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.baton.core.model.Digests;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.WrittenBytes.Kind;
@@ -14,12 +16,14 @@ import dev.baton.storage.host.StorageSettings.ReferenceLimits;
 import dev.baton.storage.simulated.MemoryDisk;
 import dev.baton.storage.simulated.TestSettings;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -89,11 +93,11 @@ class ReferencesTest {
     for (int i = 0; i < 10; i++) {
       write(1, ORDERS);
       Samples.journal(
-          node.journal(), batch(stored.get(ORDERS).size(), Samples.noise(-i, BATCH_BYTES)));
+          node.journal(), intactBatch(stored.get(ORDERS).size(), Samples.noise(-i, BATCH_BYTES)));
       write(40, ORDERS);
     }
     Samples.journal(
-        node.journal(), batch(stored.get(ORDERS).size(), Samples.noise(-20, BATCH_BYTES)));
+        node.journal(), intactBatch(stored.get(ORDERS).size(), Samples.noise(-20, BATCH_BYTES)));
     checkpoint();
     node.start();
 
@@ -105,7 +109,8 @@ class ReferencesTest {
   void anArrayThatWasFilledAgainIsNotTakenForItsFormerEntry() throws IOException {
     start(1, StoreFormat.SEGMENTS);
     for (int i = 0; i < 100; i++) {
-      byte[] entry = Samples.journal(node.journal(), batch(i, Samples.noise(-i - 1, BATCH_BYTES)));
+      byte[] entry =
+          Samples.journal(node.journal(), intactBatch(i, Samples.noise(-i - 1, BATCH_BYTES)));
       Batch batch = next(ORDERS, Samples.noise(i, BATCH_BYTES));
       batch.getPayload().copyTo(entry, entry.length - BATCH_BYTES);
       Samples.fold(node.store().appender(ORDERS), batch, entry);
@@ -288,6 +293,30 @@ class ReferencesTest {
   }
 
   @Property
+  void aDamagedFrameCostsTheJournalAndOnlyOneBatchOfTheStore(@ForAll StoreFormat format)
+      throws IOException {
+    start(1, format);
+    write(90, ORDERS);
+    node.store().flush(() -> {});
+    node.settle();
+    MemoryDisk journal = node.disk.folder(Identity.load(node.disk).orElseThrow().journalFolder());
+    String shared = journal.list().stream().filter(it -> it.endsWith(".log")).toList().get(2);
+    assertThat(journal.hasOtherNames(shared)).isTrue();
+    try (DiskFile file = journal.open(shared)) {
+      file.write(1 << 10, ByteBuffer.allocate(8));
+    }
+
+    assertThatThrownBy(node::start).isInstanceOf(DamagedJournalException.class);
+    node.storage.resetJournal();
+    node.storage.replay(_ -> {});
+    RecordStore aside = node.storage.folder().setAside().getFirst().store();
+    aside.digest(ORDERS, 0, Long.MAX_VALUE, _ -> {});
+    node.settle();
+
+    assertThat(LongStream.range(0, 90).filter(it -> aside.firstHeld(ORDERS, it) > it)).hasSize(1);
+  }
+
+  @Property
   void aBackupKeepsThemUnderItsNewId(@ForAll StoreFormat format) throws IOException {
     start(1, format);
     write(200, ORDERS);
@@ -333,14 +362,8 @@ class ReferencesTest {
 
   private Batch next(PartitionId partition, ByteString payload) {
     List<Batch> batches = stored.computeIfAbsent(partition, _ -> new ArrayList<>());
-    batches.add(batch(batches.size(), payload));
+    batches.add(intactBatch(batches.size(), payload));
     return batches.getLast();
-  }
-
-  private static Batch batch(long offset, ByteString payload) {
-    return Samples.batch(offset, 1, offset, payload).toBuilder()
-        .setChecksum(Digests.checksum(payload))
-        .build();
   }
 
   private void checkpoint() {

@@ -41,6 +41,13 @@ final class Samples {
     return batch(offset, 1, offset, payload(offset, payloadBytes));
   }
 
+  /** The same, with its payload's checksum. */
+  static Batch intactBatch(long offset, ByteString payload) {
+    return batch(offset, 1, offset, payload).toBuilder()
+        .setChecksum(Digests.checksum(payload))
+        .build();
+  }
+
   /** Half of it is random, and half compresses away. */
   static ByteString payload(long seed, int bytes) {
     var noise = new byte[bytes / 2];

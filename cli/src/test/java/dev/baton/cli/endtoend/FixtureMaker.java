@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -50,6 +51,12 @@ class FixtureMaker {
 
   /** In bytes a second: slow enough that no history gets across. */
   private static final int TRICKLE = 10;
+
+  /** A store keeps a file of the journal only for batches that are a good share of it. */
+  private static final int LARGE_VALUE_BYTES = 900_000;
+
+  /** What {@code packs} tries to compress of a batch, before it writes that only once. */
+  private static final int SAMPLED_BYTES = 64 << 10;
 
   @RegisterExtension final TestRealm realm = new TestRealm();
   private final Random random = new Random(1);
@@ -93,6 +100,7 @@ class FixtureMaker {
         () -> partitions().stream().allMatch(FixtureMaker::isInPlace));
     transact(ledgers);
     ledgers.write(Fate.OPEN);
+    write(1, Instant.EPOCH, this::largeValue);
     // Enough for checkpoints, after which the earlier records are only in the stores.
     write(100, Instant.EPOCH);
     commit("late", "classic", 150);
@@ -148,14 +156,18 @@ class FixtureMaker {
             "User:" + Fixture.READER, "*", AclOperation.READ, AclPermissionType.ALLOW));
   }
 
-  /** Sends that many messages to each topic. They are scheduled unless due at the epoch. */
   private void write(int count, Instant due) throws Exception {
+    write(count, due, this::value);
+  }
+
+  /** Sends that many messages to each topic. They are scheduled unless due at the epoch. */
+  private void write(int count, Instant due, Supplier<String> values) throws Exception {
     try (var producer = new FixtureProducer(realm.bootstrap("old"), password)) {
       for (int i = 0; i < count; i++) {
         int sequence = messages.size() / TOPICS.size();
         for (String topic : TOPICS) {
           long nowMs = System.currentTimeMillis();
-          var message = new Message(topic, sequence, -1, nowMs, due.toEpochMilli(), value());
+          var message = new Message(topic, sequence, -1, nowMs, due.toEpochMilli(), values.get());
           messages.add(producer.send(producerId, message));
         }
       }
@@ -167,6 +179,13 @@ class FixtureMaker {
     var bytes = new byte[20];
     random.nextBytes(bytes);
     return HexFormat.of().formatHex(bytes).repeat(1 + random.nextInt(20));
+  }
+
+  /** Only its start is random, so that the archive stays small. */
+  private String largeValue() {
+    var value = new StringBuilder();
+    random.ints(SAMPLED_BYTES, 0, 128).forEach(value::appendCodePoint);
+    return value.repeat('x', LARGE_VALUE_BYTES - SAMPLED_BYTES).toString();
   }
 
   /** Joins the group, and commits on every topic. */
@@ -224,6 +243,12 @@ class FixtureMaker {
             .collect(Collectors.toMap(FixtureMaker::topicOf, PartitionStatus::cluster));
     Fixture.OpenTransaction open = ledgers.open();
     realm.local("stop", 1001, 2001, "--kill");
+
+    for (String folder : Fixture.DATA_FOLDERS) {
+      try (var files = Files.walk(realm.dir().resolve(folder))) {
+        assertThat(files).as(folder).anyMatch(it -> it.toString().endsWith(".refs"));
+      }
+    }
 
     var passwords = Map.of(Logins.SUPER_USER, password, Fixture.READER, READER_PASSWORD);
     new Fixture(
