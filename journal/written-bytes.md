@@ -60,4 +60,6 @@ and a journal that keeps up costs it nothing.
 
 `journal.dir` needs no new format but a version of `identity`, which says that the journal is elsewhere. A journal that is missing beside its store was lost with the disk.
 One that is missing from another disk may be unmounted, on every node at once, so the node refuses to start. The store's copy of the last checkpoint shows whether the two disks are of one time.
+A model tester found that 0.9.0 still refuses a folder whose journal has been moved back, as only a start of this release lowers the version again. That stays, and the manual has the step.
+Without the version, an operator who only deletes the setting that 0.9.0 does not know would have it take the journal for lost. A start lowers the version before it reads the journal or the store.
 Hard links do not cross disks, so [large batches](big-batches.md#written-once) are then written once to each. Its gain was not measured on two real disks.

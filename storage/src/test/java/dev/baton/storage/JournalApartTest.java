@@ -90,6 +90,15 @@ class JournalApartTest {
   }
 
   @Test
+  void evenAStartThatFailsOpensTheWayBack() throws IOException {
+    node.disk.folder(name);
+    node.journalDisk = node.disk;
+
+    assertThatThrownBy(node::start).isInstanceOf(DamagedJournalException.class);
+    assertThat(identityVersion()).isEqualTo(1);
+  }
+
+  @Test
   void anOlderCopyOfEitherDiskIsRefusedUnlessItIsCalledABackup() throws IOException {
     MemoryDisk oldData = node.disk.copy();
     MemoryDisk oldJournal = node.journalDisk.copy();
