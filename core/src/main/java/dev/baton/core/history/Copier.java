@@ -53,6 +53,8 @@ final class Copier {
   private record Job(
       Replica replica,
       int skip,
+      RecentHoles recent,
+      boolean onlyRecent,
       Map<PartitionId, Long> passedOver,
       Set<PartitionId> copiedTo,
       SideCopies sideCopies,
@@ -114,9 +116,19 @@ final class Copier {
   }
 
   /** Runs {@code done} when the holes are filled, or after a pause if no holder could help. */
-  void copy(Replica replica, int skip, Runnable done) {
+  void copy(Replica replica, int skip, boolean onlyRecent, Runnable done) {
+    var recent = new RecentHoles(replica, host.store());
     enqueue(
-        new Job(replica, skip, new HashMap<>(0), new HashSet<>(0), new SideCopies(), done), false);
+        new Job(
+            replica,
+            skip,
+            recent,
+            onlyRecent,
+            new HashMap<>(0),
+            new HashSet<>(0),
+            new SideCopies(),
+            done),
+        false);
     next();
   }
 
@@ -140,7 +152,8 @@ final class Copier {
   }
 
   private CopyNeed needOf(Job job) {
-    return CopyNeed.of(host, job.replica());
+    CopyNeed need = CopyNeed.of(host, job.replica());
+    return need == CopyNeed.PLANNED && job.recent().next() != null ? CopyNeed.REPAIR : need;
   }
 
   private int sourceOf(Job job) {
@@ -183,11 +196,12 @@ final class Copier {
     if (hole == null) {
       job.sideCopies().endAll();
       job.passedOver().forEach((key, end) -> shortfalls.onFailedTry(job.replica(), key, end));
-      if (!job.passedOver().isEmpty() && !job.copiedTo().isEmpty()) {
+      if ((job.onlyRecent() || !job.passedOver().isEmpty()) && !job.copiedTo().isEmpty()) {
         // The flush that follows the last hole may never come.
         host.store().flush(List.copyOf(job.copiedTo()), () -> {});
       }
-      host.scheduler().after(job.passedOver().isEmpty() ? 0 : RETRY_MS, job.done());
+      boolean failed = job.recent().hasPassedOver() || !job.passedOver().isEmpty();
+      host.scheduler().after(failed ? RETRY_MS : 0, job.done());
     } else if (needOf(job) != queuedAs) {
       enqueue(job, true);
     } else if (isPaused(job)) {
@@ -249,8 +263,9 @@ final class Copier {
     job.sideCopies()
         .beforeRead(hole, host.store())
         .ifPresent(copy -> sideCopies.add(new Waiting(job, copy)));
+    boolean isRecent = job.recent().next() != null;
     // Finishing one partition before starting another releases the source sooner.
-    fetch(job, hole, batches -> store(job, hole, batches), () -> enqueue(job, true));
+    fetch(job, hole, batches -> store(job, hole, isRecent, batches), () -> enqueue(job, true));
   }
 
   /** Returns whether it is worth calling again. */
@@ -331,9 +346,13 @@ final class Copier {
   }
 
   private Verifier.@Nullable Hole nextHole(Job job) {
-    return HistoryRepair.keepsHistory(host, job.replica())
-        ? verifier.firstHole(job.replica(), job.passedOver())
-        : null;
+    if (!HistoryRepair.keepsHistory(host, job.replica())) {
+      return null;
+    }
+    Verifier.Hole recent = job.recent().next();
+    return recent != null || job.onlyRecent()
+        ? recent
+        : verifier.firstHole(job.replica(), job.passedOver());
   }
 
   /** A snapshot may have replaced the state since the hole was found. */
@@ -344,7 +363,7 @@ final class Copier {
         .orElse(hole.history());
   }
 
-  private void store(Job job, Verifier.Hole hole, PackedBatches batches) {
+  private void store(Job job, Verifier.Hole hole, boolean isRecent, PackedBatches batches) {
     History history = historyOf(job, hole);
     if (batches.isEmpty()) {
       long chunkEnd =
@@ -353,7 +372,11 @@ final class Copier {
               .filter(end -> end > hole.offset())
               .findFirst()
               .orElse(history.endOffset());
-      job.passedOver().put(history.key(), chunkEnd);
+      if (isRecent) {
+        job.recent().passOver(chunkEnd);
+      } else {
+        job.passedOver().put(history.key(), chunkEnd);
+      }
     } else {
       shortfalls.onCopied(history.key());
     }

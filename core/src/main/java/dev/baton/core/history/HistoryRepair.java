@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * records are set aside     take back those that a digest proves
  * a hole in a stand-in      wait for the member that it replaces, as StandIns allows
+ * a hole since a move       copy that first, whatever the leader lacks
  * a hole in the store       copy: a leader from anyone, a follower once its leader has all it can get
  * the holes are filled      flush, and check the digests of what was copied
  * no hole, not yet a member report to a plan that copies first
@@ -196,10 +197,14 @@ public final class HistoryRepair {
         copier.copy(
             replica,
             state.failures,
+            /* onlyRecent= */ false,
             () -> {
               state.copiedInLeg = leg;
               resume.run();
             });
+      } else if (new RecentHoles(replica, host.store()).next() != null) {
+        noteHoles(replica, state);
+        copier.copy(replica, state.failures, /* onlyRecent= */ true, occupy(replica, state));
       }
     } else if (state.unflushed && !(state.unchecked.isEmpty() && isDueForRelease(replica))) {
       // No journal has what was copied, so a crash would undo the repair until it is flushed.

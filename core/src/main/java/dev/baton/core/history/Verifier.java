@@ -4,6 +4,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.state.History;
 import java.util.Map;
@@ -34,13 +35,19 @@ final class Verifier {
   /** The first hole, if any, looking in each history from the offset given for it. */
   @Nullable Hole firstHole(Replica replica, Map<PartitionId, Long> from) {
     for (History history : replica.state().content().histories()) {
-      long missing =
-          Holes.firstMissing(host.store(), history, from.getOrDefault(history.key(), 0L));
-      if (missing < history.endOffset()) {
-        return new Hole(history, missing, Math.min(history.endOffset(), history.gapAfter(missing)));
+      Hole hole = firstHole(host.store(), history, from.getOrDefault(history.key(), 0L));
+      if (hole != null) {
+        return hole;
       }
     }
     return null;
+  }
+
+  static @Nullable Hole firstHole(RecordStore store, History history, long from) {
+    long missing = Holes.firstMissing(store, history, from);
+    return missing < history.endOffset()
+        ? new Hole(history, missing, Math.min(history.endOffset(), history.gapAfter(missing)))
+        : null;
   }
 
   boolean isHeld(HistoryRepair.Piece piece) {

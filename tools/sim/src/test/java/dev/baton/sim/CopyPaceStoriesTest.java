@@ -51,6 +51,24 @@ class CopyPaceStoriesTest extends OperatorStories {
   }
 
   @Test
+  void whatWasWrittenOnTheTargetIsRepairedDuringAPause() {
+    moveSlowly();
+    scenario.order("pause", Operator::pauseMove);
+    long sealOffset = route().getSealOffset();
+    scenario.write(partition, 20);
+    long end = leader().process().broker().endOffset(partition);
+
+    for (Machine member : members()) {
+      member.wipe();
+      member.start();
+      scenario.runFor(10_000);
+
+      assertThat(member.process().store().firstMissing(partition, sealOffset)).isEqualTo(end);
+      assertThat(member.process().store().firstMissing(partition, 0)).isZero();
+    }
+  }
+
+  @Test
   void aHolderThatIsDrainedEndsThePause() {
     moveSlowly();
     scenario.order("pause", Operator::pauseMove);
