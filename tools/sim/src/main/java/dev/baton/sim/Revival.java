@@ -10,8 +10,10 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Reply;
 import dev.baton.sim.client.MoveAdmin;
@@ -249,6 +251,16 @@ final class Revival {
 
   /** Shows a check of the logs only what the other nodes do. */
   private record Excusing(List<Integer> nodes, Witness check) implements Witness {
+    @Override
+    public void synced(int node, JournalRecord record) {
+      check.synced(node, record);
+    }
+
+    @Override
+    public void reopened(int node, RecordStore store, List<JournalRecord> journal) {
+      check.reopened(node, store, journal);
+    }
+
     @Override
     public void applied(Member by, PartitionId partition, long index, Entry entry) {
       if (!nodes.contains(by.getNode())) {

@@ -41,6 +41,7 @@ public final class Checks {
           new OneLeaderForEachTerm(),
           new NothingAfterTheSeal(),
           new NoneIsSuperseded(),
+          new SyncedBeforeCounted(),
           errors);
   private final List<Witness> ofRecords;
 

@@ -98,7 +98,7 @@ public final class Incarnation {
                 dice.fork(),
                 loop.share() == null ? this::send : transfers.withBusyNotices(this::send),
                 transfers,
-                storage.journal(),
+                new TappedJournal(storage.journal(), realm, machine.id()),
                 store,
                 storage.folder(),
                 new Coordinators(),

@@ -39,6 +39,9 @@ public interface Witness {
     return () -> {};
   }
 
+  /** A node's journal has this record on disk. */
+  default void synced(int node, JournalRecord record) {}
+
   /** A node has started, and has found this on its disk. */
   default void reopened(int node, RecordStore store, List<JournalRecord> journal) {}
 
