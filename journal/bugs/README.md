@@ -166,6 +166,8 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A paused member skipped records if one node was removed and another drained within a minute](paused-member-skips-after-planned-stop.md)
 - [A paused member with no commit skipped records in a drain](paused-member-skips.md)
 - [A paused move halted an upgrade of its target](paused-move-halts-upgrade.md)
+- [A paused move left the target's own records unrepaired](paused-move-left-new-records-unrepaired.md)
+- [A paused move never made up for a lost source disk](pause-stops-repair-after-restart.md)
 - [A plain batch with another producer's id shut that producer out](borrowed-id-fences-other-producer.md)
 - [A plan named one of three applications at risk](plan-names-one-producer.md)
 - [A planned move doubled the messages of a paused kafka-python producer](paused-kafka-python-doubles-in-move.md)
@@ -482,6 +484,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Skipped sequences filled the heap](sequence-gaps-fill-heap.md)
 - [Small segments broke the way back to Kafka](small-segments-break-way-back.md)
 - [Status did not say why `read_committed` consumers waited](status-hides-stuck-transaction.md)
+- [Status said that all was well while a member lagged](lagging-member-not-degraded.md)
 - [Steady creation of topics starved `decommission` and `retire`](busy-catalog-starves-removal.md)
 - [Steady deletions stopped compaction](deletions-starve-compaction.md)
 - [Steady expiry stopped compaction](retention-starves-compaction.md)

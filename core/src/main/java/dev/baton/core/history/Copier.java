@@ -160,12 +160,16 @@ final class Copier {
     return peers.firstHolder(job.replica(), job.skip());
   }
 
-  /** A holder that is being drained or removed may be waiting for the release. */
+  /**
+   * A pause can last for days, so it holds only while each former member says that it has all the
+   * history. A holder that is being drained or removed may be waiting for the release.
+   */
   private boolean isPaused(Job job) {
     Route route = job.replica().route();
     return limits.isPaused(route)
         && Routes.formerNodes(route).stream().noneMatch(host.directory()::isDraining)
         && Routes.nodes(route.getLeg()).stream().noneMatch(host.directory()::isDraining)
+        && Routes.formerNodes(route).stream().allMatch(it -> host.routes().holders().has(route, it))
         && needOf(job) == CopyNeed.PLANNED
         && nextHole(job) != null;
   }

@@ -96,6 +96,20 @@ class CopyPaceStoriesTest extends OperatorStories {
     assertThat(copiedTo()).isGreaterThan(copiedTo).isLessThan(route().getSealOffset() / 2);
   }
 
+  /** No target has seen that node on its earlier disk. */
+  @Test
+  void aHolderThatIsEmptiedWhileTheTargetIsDownEndsThePause() {
+    moveSlowly();
+    scenario.order("pause", Operator::pauseMove);
+    realm.cluster(NEW).forEach(Machine::kill);
+    sources.getFirst().wipe();
+    sources.getFirst().start();
+    realm.cluster(NEW).forEach(Machine::start);
+    scenario.runFor(10_000);
+
+    assertThat(readsIn(10_000)).isPositive();
+  }
+
   @Test
   void historyThatIsDownToItsLastCopyWaitsForNeither() {
     moveSlowly();
