@@ -94,6 +94,8 @@ public final class Mover {
     private final MoveQueue waiting = new MoveQueue();
     private final List<Survey.Item> withoutQuorum = new ArrayList<>();
     private final Map<Integer, Integer> leadsLeft = new TreeMap<>();
+    private int dataOnSource;
+    private int dataMoved;
     private boolean someAreUnderWay;
     private boolean allReleased = true;
     private int proposed;
@@ -119,6 +121,11 @@ public final class Mover {
     @Override
     public boolean acceptsFullNodes() {
       return scope.move().getIgnoresHealth() || scope.move().getBack();
+    }
+
+    @Override
+    public int percentToCome() {
+      return dataMoved == 0 ? Integer.MAX_VALUE : (int) (100L * dataOnSource / dataMoved);
     }
 
     @Override
@@ -150,6 +157,10 @@ public final class Mover {
         leadsLeft.merge(item.route().getLeader(), Routes.weight(item.route()), Integer::sum);
       }
       someAreUnderWay |= underWay && isLed(item);
+      if (item.id().isData()) {
+        dataOnSource += scope.isOnSource(item) ? 1 : 0;
+        dataMoved += scope.isOnSource(item) ? 0 : 1;
+      }
     }
   }
 

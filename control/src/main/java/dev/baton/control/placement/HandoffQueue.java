@@ -42,6 +42,11 @@ public final class HandoffQueue {
     default boolean acceptsFullNodes() {
       return false;
     }
+
+    /** What its handoffs have yet to bring, as a percentage of what they have brought. */
+    default int percentToCome() {
+      return Integer.MAX_VALUE;
+    }
   }
 
   /** Each priority may propose for so many partitions in a round, or for this part of all. */
@@ -267,8 +272,9 @@ public final class HandoffQueue {
 
   private @Nullable Window closedTo(Proposal proposal) {
     Priority priority = proposal.priority();
-    boolean acceptsFull = gates.getOrDefault(priority, Gate.OPEN).acceptsFullNodes();
-    return windows.closedTo(proposal, priority.waitsForRoom() && !acceptsFull);
+    Gate gate = gates.getOrDefault(priority, Gate.OPEN);
+    return windows.closedTo(
+        proposal, priority.waitsForRoom() && !gate.acceptsFullNodes(), gate.percentToCome());
   }
 
   /** If it is not, the change of its route has called for another round. */

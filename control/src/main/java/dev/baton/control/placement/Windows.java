@@ -92,8 +92,13 @@ final class Windows {
     return new Proposal(number, priority, item, plan, takersOf(next), windowsOf(next, true));
   }
 
-  /** A window that has no place for the handoff now, or null if it may begin. */
-  @Nullable Window closedTo(Proposal proposal, boolean waitsForRoom) {
+  /**
+   * A window that has no place for the handoff now, or null if it may begin.
+   *
+   * @param percentToCome of the takers' present load. A full node takes what fits in its reserve,
+   *     as the last few partitions would otherwise keep a whole cluster from retiring
+   */
+  @Nullable Window closedTo(Proposal proposal, boolean waitsForRoom, int percentToCome) {
     Route route = proposal.item().route();
     if (isExempt(route)) {
       return null;
@@ -107,9 +112,10 @@ final class Windows {
           return new Window(Kind.ROOM, node);
         }
       }
-      if (full.contains(proposal.nextLeader())
-          || 2 * full.size() >= proposal.plan().getTarget().getNodesCount()) {
-        return new Window(Kind.ROOM, full.getFirst());
+      List<Integer> tooFull = full.stream().filter(it -> !fits(percentToCome, it)).toList();
+      if (tooFull.contains(proposal.nextLeader())
+          || 2 * tooFull.size() >= proposal.plan().getTarget().getNodesCount()) {
+        return new Window(Kind.ROOM, tooFull.getFirst());
       }
     }
     boolean mayCopy = !proposal.priority().waitsForCopies() || isCopying(route);
@@ -199,6 +205,10 @@ final class Windows {
   private boolean isFullerThan(int taker, int giver) {
     return (isFull(directory, taker) || directory.room(taker).least() < RESERVE)
         && directory.usualRoom(giver).least() >= NEARLY_FULL;
+  }
+
+  private boolean fits(int percentToCome, int node) {
+    return percentToCome < RESERVE && percentToCome < directory.usualRoom(node).least();
   }
 
   private static boolean changesLeader(Proposal proposal) {
