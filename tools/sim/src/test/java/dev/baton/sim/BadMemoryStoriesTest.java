@@ -50,21 +50,26 @@ class BadMemoryStoriesTest extends Stories {
   @Test
   void aScheduledMessageThatKeepsReachingAFollowerDamagedDoesNotSpreadOnceItLeads() {
     start(3, 0);
-    Machine victim = follower(0);
+    // The leader and its heir succeed each other, so the third member never leads.
+    deposeAndResume();
+    Machine victim = leader();
+    deposeAndResume();
     wires.alter(
         (_, to, message) -> to == victim.id() && hasRecords(message), BadMemoryStoriesTest::garble);
     scenario.schedule(partition, List.of(20_000L));
     scenario.runFor(1_000);
-    while (!leader().equals(victim)) {
-      Machine deposed = depose(Machine::pause);
-      deposed.resume();
-      scenario.runFor(500);
-    }
+    deposeAndResume();
+    assertThat(leader()).isSameAs(victim);
 
     scenario.runFor(20_000);
 
     assertThat(count(Event.DAMAGE_REFUSED)).isPositive();
     assertEveryMemberHasIntact(1);
+  }
+
+  private void deposeAndResume() {
+    depose(Machine::pause).resume();
+    scenario.runFor(500);
   }
 
   private void assertEveryMemberHasIntact(int batches) {
