@@ -152,5 +152,16 @@ Kafka had 83 to 87 MB/s a core on such a machine, so 1.3 times that is still mis
 The ration charges only for bytes, so it does not show the file system's log. What is left beside the journal is checkpoints, which repeat the uncommitted batches twice.
 At first they were 8% of the writes, and 90% of the ration had a p99 of 1.1 s. They are now up to twice as far apart while files are kept.
 
+**A lagging consumer** is slower with small ones. Kafka's `consumer-perf-test` read 1 GB in 12 partitions from one node with `segments`, three times each, on four cores of a busy VM that other tests shared.
+
+| MB/s | 0.9.0 | Once |
+|---|---|---|
+| Batches of 16 KB, just after writing | 217, 188, 273 | 162, 146, 149 |
+| The same, with the page cache emptied | 159, 236, 318 | 178, 133, 160 |
+| Batches of 1 MB, just after writing | 213, 230, 273 | 238, 182, 244 |
+| The same, with the page cache emptied | 227, 217, 291 | 245, 176, 243 |
+
+A second read was hardly faster. It was not profiled, but each batch is a read of its own, and a file that two writes share is always read past the page cache.
+
 **Copies.** A referenced batch is spared the copy into the page cache and the block's checksum on each replica. Storage still copies it three times: into the journal's buffer, into the frame, and into the store's buffer.
 The first could go only if the log lent its array until the sync.
