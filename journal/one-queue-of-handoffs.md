@@ -14,7 +14,7 @@ Nothing bounded the partitions that were half moved, and no leader returned to a
 | A node is half moved | 32, or half a target's share of leads. No limit while there is room | The release |
 | A full leader, or a full majority, in a move or for balance | None, if the giver has room. One for a full follower | It has room |
 
-Each priority may always have one handoff under way at a node, so none starves. A round proposes up to an eighth of all partitions for each priority, so the walks of a move or a drain do not multiply with its size.
+Each priority may always have one handoff under way at a node, so none starves. A round proposes about an eighth of all partitions for each priority, and [some for each leader](bugs/some-handoffs-starved-the-rest.md), so the walks of a move or a drain do not multiply with its size.
 A drain needs no controller, and keeps a window of its own.
 
 ## Choices

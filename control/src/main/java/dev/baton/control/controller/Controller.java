@@ -373,6 +373,9 @@ public final class Controller {
       }
       if (anotherIsDue || !queue.isEmpty()) {
         scheduleRound();
+      } else {
+        // No next round will say that the wait is over.
+        queue.publishBottlenecks();
       }
       watchNodes(standings, restsForUpgrade || offload.isUnderWay());
     }

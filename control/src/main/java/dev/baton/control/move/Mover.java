@@ -1,5 +1,6 @@
 package dev.baton.control.move;
 
+import dev.baton.control.move.MoveQueue.Urgency;
 import dev.baton.control.placement.Balancer;
 import dev.baton.control.placement.HandoffQueue;
 import dev.baton.control.placement.HealthGate;
@@ -12,6 +13,7 @@ import dev.baton.control.placement.Survey;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
@@ -36,7 +38,7 @@ public final class Mover {
   /** State grows while a move waits or runs, so the target's heaps are checked again and again. */
   private static final long RECOUNT_MS = 5_000;
 
-  /** Each costs a look at every node. */
+  /** Each costs a look at every node. Past so many, a round tries as many more, by turns. */
   private static final int MAX_UNPLACED_IN_A_ROUND = 1_000;
 
   /** What estimates take a node's loop to manage, as the leader of so many new legs. */
@@ -58,6 +60,7 @@ public final class Mover {
   /** The sources that had clearly more leads left than the others, at the last survey. */
   private Set<Integer> heaviest = Set.of();
 
+  private long rounds;
   private double nextHandoffAtMs;
   private boolean hasWork;
   private long completeMoveId;
@@ -100,6 +103,8 @@ public final class Mover {
     private boolean allReleased = true;
     private int proposed;
     private int unplaced;
+    private int stride;
+    private long turn;
     private long recheckAtMs;
 
     public Backlog(MoveScope scope, BooleanSupplier isCurrent) {
@@ -151,7 +156,7 @@ public final class Mover {
       allReleased &= scope.phase(item.route()) == MoveScope.Phase.RELEASED;
       boolean underWay = scope.isOnSource(item) && isUnderWay(item, scope.move());
       boolean waits = scope.isOnSource(item) && !underWay;
-      waiting.add(item, waits, waits && isPressing(item.route()));
+      waiting.add(item, waits, waits ? urgencyOf(item.route()) : Urgency.NONE);
       if (waits) {
         placer.expect(item);
         leadsLeft.merge(item.route().getLeader(), Routes.weight(item.route()), Integer::sum);
@@ -165,11 +170,17 @@ public final class Mover {
   }
 
   /** A move is the repair of a partition with a member down, and the relief of a full leader. */
-  private boolean isPressing(Route route) {
-    return heaviest.contains(route.getLeader())
-        || host.directory().usualRoom(route.getLeader()).isShort()
-        || host.directory().isSlow(route.getLeader())
-        || !Routes.nodes(route.getLeg()).stream().allMatch(host.directory()::isUp);
+  private Urgency urgencyOf(Route route) {
+    NodeDirectory directory = host.directory();
+    int leader = route.getLeader();
+    if (directory.isSlow(leader)
+        || !Routes.nodes(route.getLeg()).stream().allMatch(directory::isUp)) {
+      return Urgency.AT_RISK;
+    }
+    if (directory.usualRoom(leader).isShort()) {
+      return heaviest.contains(leader) ? Urgency.FULL_AND_HEAVY : Urgency.FULL;
+    }
+    return heaviest.contains(leader) ? Urgency.HEAVY : Urgency.NONE;
   }
 
   /** Proposes what it can of the backlog, a few partitions in each turn of the loop. */
@@ -178,13 +189,9 @@ public final class Mover {
     double meanLeads =
         (double) left.leadsLeft.values().stream().mapToInt(it -> it).sum()
             / Math.max(1, host.directory().nodesOf(move.getFrom()).size());
-    // Partitions with a member down must not share the first place with them.
-    boolean allUp =
-        host.directory().nodesOf(move.getFrom()).stream()
-            .allMatch(it -> host.directory().isUp(it.getId()));
     heaviest =
         left.leadsLeft.entrySet().stream()
-            .filter(it -> allUp && it.getValue() > HEAVY * meanLeads)
+            .filter(it -> it.getValue() > HEAVY * meanLeads)
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
     hasWork = !left.waiting.isEmpty() || left.someAreUnderWay;
@@ -203,14 +210,10 @@ public final class Mover {
     Balancer.spareColdAndFull(host, placer);
     reservations.renew(placer, left.waiting.partitions());
     queue.setGate(Priority.MOVE, left);
+    left.stride = Math.ceilDiv(left.waiting.size(), MAX_UNPLACED_IN_A_ROUND);
+    left.turn = rounds++;
     Stream<Survey.Item> items =
-        Stream.generate(() -> left.waiting)
-            .takeWhile(
-                waiting ->
-                    !waiting.isEmpty()
-                        && queue.takes(Priority.MOVE)
-                        && left.unplaced < MAX_UNPLACED_IN_A_ROUND)
-            .map(MoveQueue::remove);
+        Stream.generate(() -> left.waiting).takeWhile(it -> !it.isEmpty()).map(MoveQueue::remove);
     Slices.run(host.scheduler(), items.iterator(), item -> consider(item, left, placer), done);
   }
 
@@ -228,6 +231,8 @@ public final class Mover {
   /** The catalog goes after all the others. */
   private void consider(Survey.Item item, Backlog left, Placer placer) {
     if (!isLed(item)
+        || !queue.takes(Priority.MOVE, item)
+        || (left.unplaced >= MAX_UNPLACED_IN_A_ROUND && left.turn++ % left.stride != 0)
         || (item.id().equals(PartitionId.CATALOG)
             && (left.proposed > 0 || placer.hasLeftAnyBehind()))) {
       return;

@@ -92,7 +92,7 @@ public final class AssignmentKeeper {
     if (route.getLeader() == asked.getNodes(0)
         || route.hasPlanned()
         || !lost.isEmpty()
-        || !queue.takes(Priority.REASSIGNMENT)
+        || !queue.takes(Priority.REASSIGNMENT, item)
         || !balancer.mayLead(asked.getNodes(0), asked.getNodesList())) {
       return false;
     }
@@ -204,7 +204,7 @@ public final class AssignmentKeeper {
     // It takes the place of a repair, so with a member down it must not wait for other copies.
     Priority priority =
         members.stream().allMatch(host.directory()::isUp) ? Priority.REASSIGNMENT : Priority.RESCUE;
-    if (possible && queue.takes(priority)) {
+    if (possible && queue.takes(priority, item)) {
       plan(priority, item, Stream.concat(nodes.stream(), absent.stream()).toList(), placer);
     }
     return possible;

@@ -202,14 +202,14 @@ public final class Balancer {
       return;
     }
     boolean allUp = members.stream().allMatch(this::isUp);
-    if (isUrgent && !isAtSeats && queue.takes(Priority.RELIEF)) {
+    if (isUrgent && !isAtSeats && queue.takes(Priority.RELIEF, item)) {
       if ((allUp && offload.isOverloaded(route.getLeader()) && relieve(item, members, placer))
           || freeADisk(item, members, allUp, placer)) {
         return;
       }
     }
     if (!allUp
-        || !queue.takes(isAtSeats ? Priority.BALANCE : Priority.RETURN)
+        || !queue.takes(isAtSeats ? Priority.BALANCE : Priority.RETURN, item)
         || Assignments.inForce(item.topic(), item.id().index(), route.getLeg()) != null) {
       return;
     }

@@ -6,6 +6,7 @@ import dev.baton.control.placement.Windows.Kind;
 import dev.baton.control.placement.Windows.Window;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Plan;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,7 @@ public final class HandoffQueue {
     /** No line is empty. */
     final Map<Window, Queue<Proposal>> lines = new LinkedHashMap<>();
 
+    final Int2IntCounterMap proposedByLeader = new Int2IntCounterMap(0);
     int proposed;
 
     void add(Window window, Proposal proposal) {
@@ -128,10 +131,40 @@ public final class HandoffQueue {
     gates.put(priority, gate);
   }
 
-  /** Whether the round may propose more of that priority. */
-  public boolean takes(Priority priority) {
+  /**
+   * Whether the round may propose this partition too. Each leader may always have its even part of
+   * the limit, or the proposals of one that is stuck would come to fill it in every round.
+   */
+  public boolean takes(Priority priority, Survey.Item item) {
+    Route route = item.route();
+    Lane lane = lane(priority);
+    int leaders = host.directory().nodesOf(route.getLeg().getCluster()).size();
+    return (lane.proposed < limit()
+            || lane.proposedByLeader.get(route.getLeader()) * leaders < limit())
+        && canRecordPlan(route);
+  }
+
+  private int limit() {
     int least = host.scheduler().scale().ofPartitions(MIN_PROPOSALS);
-    return lane(priority).proposed < Math.max(least, host.routes().all().size() / PART_PROPOSED);
+    return Math.max(least, host.routes().all().size() / PART_PROPOSED);
+  }
+
+  /**
+   * Without a quorum it would only keep others from its places. The leader's word counts too, as
+   * the broken links may be the controller's.
+   */
+  private boolean canRecordPlan(Route route) {
+    NodeDirectory directory = host.directory();
+    int leader = route.getLeader();
+    NodeState state = directory.nodeState(leader);
+    if (state == null || state.getUnreachedCount() == 0) {
+      return true;
+    }
+    long lost =
+        route.getLeg().getMembersList().stream()
+            .filter(it -> !directory.isUp(it.getNode()) && directory.isCut(leader, it.getNode()))
+            .count();
+    return 2 * lost < route.getLeg().getMembersCount();
   }
 
   public boolean isEmpty() {
@@ -172,7 +205,7 @@ public final class HandoffQueue {
 
   /** Whether some priority had more to propose, and has nothing left to send. */
   public boolean needsRound() {
-    return lanes.keySet().stream().anyMatch(it -> lane(it).lines.isEmpty() && !takes(it));
+    return lanes.values().stream().anyMatch(it -> it.lines.isEmpty() && it.proposed >= limit());
   }
 
   /** Whether something is proposed or sent for the partition that its route does not answer yet. */
@@ -195,6 +228,7 @@ public final class HandoffQueue {
         windows.prepare(proposals++, priority, item, plan.setTarget(target).build());
     Lane lane = lane(priority);
     lane.proposed++;
+    lane.proposedByLeader.incrementAndGet(item.route().getLeader());
     lane.add(new Window(Kind.SENDING, item.route().getLeader()), proposal);
     waiting.put(item.id(), proposal);
     sendSoon();

@@ -22,9 +22,7 @@ public final class Reassigner {
 
   /** Takes each of this cluster's partitions that may be steered now. */
   public void consider(Survey.Item item, Placer placer) {
-    if (queue.takes(Priority.REASSIGNMENT)
-        && (!item.route().hasPlanned() || isHeldUpByAMove(item.route()))
-        && !queue.awaits(item)) {
+    if ((!item.route().hasPlanned() || isHeldUpByAMove(item.route())) && !queue.awaits(item)) {
       reassign(item, placer);
     }
   }
@@ -49,6 +47,7 @@ public final class Reassigner {
     boolean leaving = staying.size() < members.size();
     boolean misplaced = leaving || (!route.getUnreleased() && placer.spread().isCrowded(members));
     if (!misplaced
+        || !queue.takes(Priority.REASSIGNMENT, item)
         || !staying.stream().allMatch(node -> isUp(item, node))
         || members.stream().anyMatch(host.directory()::isStopping)) {
       return;

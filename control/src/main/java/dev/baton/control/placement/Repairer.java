@@ -62,7 +62,7 @@ public final class Repairer {
     int count = Math.max(placer.replicas(item.id(), item.topic().getReplicas()), members.size());
     List<Integer> kept = members.stream().filter(node -> !isGivenUp(host, node)).toList();
     if ((kept.size() == count && !route.hasPlanned())
-        || (!queue.takes(Priority.REPAIR) && item.id().isData())) {
+        || (!queue.takes(Priority.REPAIR, item) && item.id().isData())) {
       return;
     }
     List<Integer> chosen =

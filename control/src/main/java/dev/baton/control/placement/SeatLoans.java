@@ -75,7 +75,7 @@ public final class SeatLoans {
       return false;
     }
     // Clients follow one change of leader, by the drain, and the loan makes no second.
-    if (queue.takes(Priority.LOAN) && !wave.contains(route.getLeader())) {
+    if (queue.takes(Priority.LOAN, item) && !wave.contains(route.getLeader())) {
       lend(item, placer);
     }
     return true;
@@ -111,7 +111,7 @@ public final class SeatLoans {
         || !members.stream().allMatch(directory::isUp)) {
       return false;
     }
-    if (queue.takes(Priority.LOAN)) {
+    if (queue.takes(Priority.LOAN, item)) {
       plan(item, Plan.newBuilder(), owners, placer);
     }
     return true;

@@ -81,7 +81,7 @@ public final class TemporaryMembers {
     if (chosen.size() < (staying.size() < majority ? majority : needed)) {
       return false;
     }
-    if (queue.takes(Priority.RESCUE)) {
+    if (queue.takes(Priority.RESCUE, item)) {
       var nodes = new LinkedHashSet<>(chosen);
       members.stream().takeWhile(_ -> nodes.size() < members.size()).forEach(nodes::add);
       int leader = chosen.contains(route.getLeader()) ? route.getLeader() : chosen.getFirst();

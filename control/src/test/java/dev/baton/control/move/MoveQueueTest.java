@@ -38,6 +38,8 @@ class MoveQueueTest {
 
   private static void add(MoveQueue queue, PartitionId id) {
     queue.add(
-        new Survey.Item(id, Topic.getDefaultInstance(), Route.getDefaultInstance()), true, false);
+        new Survey.Item(id, Topic.getDefaultInstance(), Route.getDefaultInstance()),
+        true,
+        MoveQueue.Urgency.NONE);
   }
 }

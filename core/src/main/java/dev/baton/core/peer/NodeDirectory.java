@@ -587,6 +587,7 @@ public final class NodeDirectory {
 
   private void compare(NodeState before, NodeState after) {
     if (before.getStopping() != after.getStopping()
+        || before.getDiskLow() != after.getDiskLow()
         || before.getOverloaded() != after.getOverloaded()) {
       scheduler.soon(fitnessListener);
     }

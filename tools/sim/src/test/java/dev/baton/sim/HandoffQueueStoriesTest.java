@@ -6,13 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.sim.client.Producer;
+import dev.baton.sim.client.TopicAdmin;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The order of planned handoffs, and how many each node has under way. */
@@ -113,6 +120,108 @@ class HandoffQueueStoriesTest extends MaintenanceStories {
     scenario.write(partition, 1);
 
     assertThat(realm.timeline().nowMs() - startMs).isLessThan(3_000);
+  }
+
+  @Test
+  void partitionsWithoutAQuorumHoldUpNoRepairOfTheOthers() {
+    start(Layout.wide(9, 0), 2_400);
+    scenario.runFor(6_000);
+    Machine controller = scenario.leader(PartitionId.control(OLD));
+    List<Integer> lost =
+        realm.allBut(List.of(controller)).stream().map(Machine::id).limit(2).toList();
+    ToLongFunction<Route> dead =
+        it -> lost.stream().filter(Routes.nodes(it.getLeg())::contains).count();
+
+    lost.forEach(node -> realm.machine(node).kill());
+    scenario.runFor(5_000);
+
+    assertThat(count(it -> dead.applyAsLong(it) == 2)).isGreaterThan(100);
+    assertThat(count(it -> dead.applyAsLong(it) == 1)).isZero();
+  }
+
+  @Test
+  void aSourceThatCannotHandOverHoldsUpNoOtherHoweverManyItLeads() {
+    start(Layout.wide(2, 3), 2_400);
+    int stuck = route().getLeader();
+    wires.drop(
+        (from, to, message) ->
+            to == stuck
+                && realm.machine(from).cluster().equals(NEW)
+                && message.hasAck()
+                && PartitionId.unpack(message.getPartition()).isData());
+
+    scenario.startMove(OLD, NEW);
+
+    awaitRoutes(
+        "the other leads nothing", () -> count(on(OLD).and(it -> it.getLeader() != stuck)) == 0);
+    assertThat(count(on(OLD))).isGreaterThan(1_000);
+  }
+
+  @Test
+  void partitionsThatFindNoSeatsHoldUpNoOthersHoweverManyTheyAre() {
+    start(Layout.wide(4, 4), 1);
+    var admin = new TopicAdmin(scenario.clients());
+    scenario.<Reply>insist(
+        "create a topic", (via, next) -> admin.create(via, "wide", 1_050, 4, next), Replies::isOk);
+    PartitionId behind = scenario.createTopic("younger", 1);
+
+    moveAt(20);
+    realm.cluster(NEW).getLast().kill();
+
+    scenario.runUntil("it has moved", () -> on(NEW).test(scenario.route(behind)));
+    assertThat(count(on(OLD))).isGreaterThan(1_000);
+  }
+
+  @Test
+  void sourcesWhoseLoopsAreFullAreRelievedHeaviestFirstAndAheadOfTheCopy() {
+    start(3, 3, 120);
+    scenario.clients().partitions().forEach(it -> scenario.write(it, 1));
+    reassign(IntStream.range(60, 120), List.of(1, 2, 3));
+    awaitRoutes("one leads most", () -> leadsOf(realm.machine(1)) >= 70);
+    writeSteadily(new Producer(scenario.clients(), partition));
+    realm.cluster(OLD).forEach(it -> keepWorking(it, () -> 250, 1));
+    realm.machines().forEach(it -> it.drive().slowDownEvenly(30));
+    scenario.runFor(10_000);
+    var ofHeaviest =
+        routes().stream().filter(it -> it.getLeader() == 1).map(Route::getPartition).toList();
+
+    assertThat(realm.machine(1).process().status().clusters().getFirst().nodes())
+        .allMatch(it -> it.load().shortOf().contains("loop"));
+
+    var slowly = new MoveRequest(OLD, NEW, List.of(), 10, 1);
+    scenario.order("start move", (operator, done) -> operator.startMove(slowly, done));
+    awaitRoutes("some have moved", () -> count(on(NEW)) >= 15);
+
+    assertThat(routes()).filteredOn(on(NEW)).map(Route::getPartition).isSubsetOf(ofHeaviest);
+    awaitRoutes("all have moved", () -> count(on(OLD)) == 0);
+    assertThat(count(Route::getUnreleased)).isGreaterThan(60);
+  }
+
+  @Test
+  void aTargetWhoseDiskRunsLowGetsNoneOfTheSeatsThatWereQueuedForIt() {
+    start(3, 6, 300);
+    scenario.runFor(16_000);
+    moveAt(50);
+    awaitRoutes("some have moved", () -> count(on(NEW)) >= 60);
+    Machine low = realm.cluster(NEW).getLast();
+    Predicate<Route> names = it -> Routes.names(it, low.id());
+
+    forbidCopies(low);
+    scenario.runFor(120);
+    var seats = routes().stream().filter(names).map(Route::getPartition).toList();
+
+    for (int step = 0; step < 20; step++) {
+      scenario.runFor(50);
+      assertThat(routes()).filteredOn(names).map(Route::getPartition).isSubsetOf(seats);
+    }
+  }
+
+  /** A look at all routes after each event would take minutes. */
+  private void awaitRoutes(String what, BooleanSupplier condition) {
+    for (int step = 0; step < 300 && !condition.getAsBoolean(); step++) {
+      scenario.runFor(100);
+    }
+    assertThat(condition.getAsBoolean()).as(what).isTrue();
   }
 
   private void moveAt(int perSecond) {

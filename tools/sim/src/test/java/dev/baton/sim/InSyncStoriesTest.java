@@ -4,15 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.DiskUsage;
-import dev.baton.core.api.Sender;
 import dev.baton.core.model.Assignments;
 import dev.baton.core.model.FeatureLevel;
-import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Append;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.PeerMessage;
-import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.ShownReplicas;
 import dev.baton.sim.world.Incarnation;
@@ -22,9 +19,9 @@ import dev.baton.sim.world.Wires;
 import dev.baton.sim.world.Witness;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -408,16 +405,7 @@ class InSyncStoriesTest extends Stories {
   }
 
   private void reassign(List<Integer> nodes) {
-    var replies = new ArrayList<Reply>();
-    Incarnation server = leader().process();
-    server.run(
-        () ->
-            server
-                .broker()
-                .reassignments(Sender.SELF)
-                .reassign(topic(server), Map.of(0, nodes), it -> replies.addAll(it.values())));
-    scenario.runUntil("an answer", () -> !replies.isEmpty());
-    assertThat(replies).allMatch(Replies::isOk);
+    reassign(IntStream.of(0), nodes);
   }
 
   private long missingOffsets(Machine machine) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,7 +109,10 @@ class SafetyStoriesTest extends MaintenanceStories {
     stale.pause();
     scenario.runFor(20_000);
     order((core, done) -> core.undrain(pair, done));
-    scenario.runFor(40_000);
+    scenario.runFor(20_000);
+    // The balancer may give the two no partition in common.
+    reassign(IntStream.of(0), List.of(5, 6, 1));
+    scenario.runFor(20_000);
     assertThat(realm.machine(1).process().partitions())
         .anyMatch(it -> it.name().startsWith("orders") && it.members().containsAll(pair));
     // Only the pair leads what it shares, so nobody is left to tell those routes.

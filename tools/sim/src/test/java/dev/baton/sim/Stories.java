@@ -2,10 +2,12 @@ package dev.baton.sim;
 
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
@@ -36,6 +38,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The stage and common steps of named histories. Every invariant is checked throughout each. */
 abstract class Stories {
@@ -78,6 +81,22 @@ abstract class Stories {
     var config = Map.of(key, Long.toString(value));
     server.run(() -> server.broker().topics().configure(topic, config, List.of(), _ -> {}));
     scenario.runFor(2_000);
+  }
+
+  /** Asks for these members, the leader first, for some partitions of our topic. */
+  void reassign(IntStream indexes, List<Integer> nodes) {
+    Map<Integer, List<Integer>> asked = indexes.boxed().collect(toMap(it -> it, _ -> nodes));
+    var replies = new ArrayList<Reply>();
+    Incarnation server = leader().process();
+    Topic topic = server.broker().catalog().topic(partition.topic());
+    server.run(
+        () ->
+            server
+                .broker()
+                .reassignments(Sender.SELF)
+                .reassign(topic, asked, it -> replies.addAll(it.values())));
+    scenario.runUntil("an answer", () -> !replies.isEmpty());
+    assertThat(replies).allMatch(Replies::isOk);
   }
 
   Route route() {

@@ -9,6 +9,7 @@ import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Reply;
@@ -166,6 +167,20 @@ final class WideRun {
     say("route: from a leg's Open to every node, %s", summary(spreadMs));
     write();
     return loads;
+  }
+
+  /** With how many others the median node of the target shares the topics' partitions. */
+  long medianPeers() {
+    Incarnation server = onlooker();
+    List<List<Integer>> legs =
+        partitions.stream().map(it -> Routes.nodes(route(server, it).getLeg())).toList();
+    List<Long> peers =
+        ordinary(NEW).stream()
+            .map(node -> legs.stream().filter(it -> it.contains(node)).flatMap(List::stream))
+            .map(members -> members.distinct().count() - 1)
+            .sorted()
+            .toList();
+    return peers.get(peers.size() / 2);
   }
 
   /** Returns the longest time for which some node had no live leader for some partition. */

@@ -26,7 +26,10 @@ class WideRunTest {
     assertThat(moving.ordinary().linksAwake())
         .as("the source, and its idle links")
         .isLessThan(24 + 8);
-    assertThat(run.idle().ordinary().linksAwake()).isBetween(1.0, 8.0);
+    Gauges.Load moved = run.idle().ordinary();
+    long peers = run.medianPeers();
+    assertThat(peers).isBetween(2L, 8L);
+    assertThat(moved.linksAwake() - peers).as("links to other nodes").isBetween(0.0, 4.0);
     assertThat(run.failNodes()).as("simulated ms without a leader").isBetween(1L, 1_000L);
     run.check();
   }
