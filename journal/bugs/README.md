@@ -377,6 +377,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Fetches with small limits read whole batches without bound](catch-up-fetches-fill-heap.md)
 - [File backups of running nodes restored nothing](live-backup-cannot-be-restored.md)
 - [Folders that moved to machines from the same image were taken for backups](same-image-move-taken-for-restore.md)
+- [Handoffs that could not be made starved those that could](some-handoffs-starved-the-rest.md)
 - [Idempotent Sarama 1.45 failed sends in a move if `Version` was set](sarama-145-version-refused.md)
 - [Idle partitions' ended transactions kept new ones out](ended-transactions-keep-out-new.md)
 - [Idle transactional ids stopped every transaction and every new consumer](idle-ids-stop-groups-and-transactions.md)
