@@ -58,7 +58,7 @@ The mutants `sync-release-later-turns` and `chunk-reused-with-an-entry` break th
 A full loop, whose turns are long, still takes 15 to 17 µs for each request. So fewer turns can give little more, and the rest is spread over some hundred methods and some 25 passes over a batch's bytes.
 Half would take a leader with a few objects for each partition, where it has about 45, and a fold that parses no Protobuf.
 
-Of what the loops allocate, 30% is the copy of a batch that consumers' `Tail` keeps, and 8% is the `Reply`. Both belong to the hand-over to the client loops.
+Of what the loops allocate, 30% is the copy of a batch that consumers' `Tail` keeps, and 8% is the `Reply`. The copy [has since gone](allocating-less.md).
 
 Large batches still pass through `Outbox` and `EnvelopeCodec`. Lending the array to the links would save 2 of a byte's 31 copies, and was not built. Nor was combining checksums.
 
