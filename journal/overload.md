@@ -211,7 +211,9 @@ A producer retries one batch at a time, and was refused again before it had caug
 
 | Option | Verdict |
 |---|---|
-| Refuse only the connections that use the node's topics, or have looked one up | Kept, now for a silent node too. A client that has shown no live node such a topic waits for its own timeout |
+| Refuse only the connections that use the node's topics, or have looked one up | Kept, now for a silent node too. Alone it is not enough: a client with one topic there and another elsewhere may have looked both up at the silent node, and then waits 30 s |
+| Each node leaves the list of its clients with two others, where all ask for it once it is silent (`ClientLists`) | Added. Under 32 KB a second for each copy, and a repeat every 30 s while no client comes or goes. With 20 stock Java producers that each used two topics, 5 waited for the frozen node's return 12 s later, and with the lists none over 1.5 s. Only clients that write or read are listed: with idle connections, 6 of 10 others retried too. A name with over 16 connections is left out, as it stands for many clients |
+| Refuse all other clients too, but slowly | Not built. Each fault would still reach every client |
 | For one that is really silent, refuse all, and then rest from that for 250 ms for each broker | Dropped. One fault still made the whole realm retry, where a node of 60 concerns about a tenth of the producers |
 | After two verdicts on links in a minute, anywhere in the realm, the next needs 10 s of lateness | Kept. It is the only bound where all clients share one topic |
 | A longer probation | Not built. Most verdicts were a node's first, and its heirs would be overloaded for longer |

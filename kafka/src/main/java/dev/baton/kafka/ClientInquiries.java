@@ -41,6 +41,11 @@ record ClientInquiries(
         arrivals.hear(inquiry.getDetours().getDetoursList());
         done.accept(ClientFinding.getDefaultInstance());
       }
+      case CONNECTED -> {
+        shared.lists().keep(inquiry.getConnected(), nowMs);
+        done.accept(ClientFinding.getDefaultInstance());
+      }
+      case CONNECTED_TO -> done.accept(shared.lists().keptFor(inquiry.getConnectedTo()));
       case KIND_NOT_SET -> done.accept(ClientFinding.getDefaultInstance());
     }
   }

@@ -24,6 +24,7 @@ import dev.baton.kafka.produce.ProducerIdApi;
 import dev.baton.kafka.quota.TokenBuckets;
 import dev.baton.kafka.rejoin.FetchPauses;
 import dev.baton.kafka.rejoin.Rejoins;
+import dev.baton.kafka.roster.ClientLists;
 import dev.baton.kafka.roster.Roster;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
@@ -70,6 +71,7 @@ final class ClientServices implements AutoCloseable {
    *
    * @param groups belongs to the protocol loop
    * @param answerRooms likewise
+   * @param lists likewise
    * @param sessionPartitions how many partitions all fetch sessions hold
    */
   record Shared(
@@ -80,6 +82,7 @@ final class ClientServices implements AutoCloseable {
       SharedByLoops shedding,
       FetchPauses pauses,
       Roster roster,
+      ClientLists lists,
       SentClients sent,
       WakeUps wakeUps,
       Stalls stalls,
@@ -124,7 +127,9 @@ final class ClientServices implements AutoCloseable {
                 shared.adopted().map(kafka -> kafka.broker(id, listener)).orElse(null));
     this.traffic = new ProducerTraffic(mirror, clients, redirects, shared.shedding());
     this.unreadWrites = new UnreadWrites(mirror, clients, traffic);
-    this.refresh = new ForcedRefresh(mirror, clients, metadataCache, leaders, shared.shedding());
+    this.refresh =
+        new ForcedRefresh(
+            mirror, clients, metadataCache, leaders, shared.shedding(), shared.lists());
     this.rejoins = new Rejoins(mirror, metadataCache, leaders, shared.pauses());
     this.fetch =
         new FetchApi(

@@ -16,6 +16,7 @@ import dev.baton.kafka.mirror.ReadRoom;
 import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.quota.TokenBuckets;
 import dev.baton.kafka.rejoin.FetchPauses;
+import dev.baton.kafka.roster.ClientLists;
 import dev.baton.kafka.roster.Roster;
 import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.socket.Platform;
@@ -78,6 +79,7 @@ public final class KafkaService implements AutoCloseable {
     all.addAll(loops.accepting());
     all.add(protocolLoop);
     stalls = new Stalls(all, platform.bootNanos(), broker.scheduler()::lostMs);
+    var roster = new Roster(Runtime.getRuntime().maxMemory());
     shared =
         new ClientServices.Shared(
             settings,
@@ -86,7 +88,8 @@ public final class KafkaService implements AutoCloseable {
             new AnswerRooms(broker.scheduler(), Runtime.getRuntime().maxMemory()),
             new SharedByLoops(loops.clients().size(), broker.scheduler()::nowMs),
             new FetchPauses(broker.scheduler()::nowMs),
-            new Roster(Runtime.getRuntime().maxMemory()),
+            roster,
+            new ClientLists(roster),
             on(protocolLoop, () -> new SentClients(broker.self().getCluster())),
             new WakeUps(),
             stalls,
@@ -114,6 +117,7 @@ public final class KafkaService implements AutoCloseable {
           broker.setIntake(this::afterUnreadWrites);
           broker.onRejoinNotice(shared.pauses()::begin);
           arrivals.start();
+          shared.lists().start(broker);
           broker.setClientPort(
               new ClientInquiries(broker, protocolLoop, shared, arrivals, services));
         });
@@ -154,6 +158,7 @@ public final class KafkaService implements AutoCloseable {
   public void close() {
     stalls.close();
     protocolLoop.execute(arrivals::close);
+    protocolLoop.execute(shared.lists()::close);
     services.forEach((loop, own) -> loop.execute(own::close));
     protocolLoop.execute(publisher::close);
   }

@@ -19,6 +19,8 @@ import dev.baton.core.model.Stability;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.ClientFinding;
+import dev.baton.core.proto.ClientInquiry;
 import dev.baton.core.proto.ListenerInfo;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.OperatorAction;
@@ -164,6 +166,16 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public NodeInfo self() {
     return self;
+  }
+
+  @Override
+  public void askClientPort(int node, ClientInquiry inquiry, Consumer<ClientFinding> done) {
+    ClientPort port = (node == realm.old.self().getId() ? realm.old : realm.fresh).clientPort;
+    if (port != null && (inquiry.hasConnected() || inquiry.hasConnectedTo())) {
+      port.answer(inquiry, done);
+    } else {
+      done.accept(ClientFinding.getDefaultInstance());
+    }
   }
 
   @Override

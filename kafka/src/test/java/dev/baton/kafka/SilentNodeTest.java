@@ -12,6 +12,9 @@ import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.core.model.Listeners;
+import dev.baton.core.proto.ClientInquiry;
+import dev.baton.kafka.clients.KnownClient;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
@@ -236,6 +239,46 @@ class SilentNodeTest extends OnFakeRealm {
     assertThat(view(client)).isEqualTo("brokers [1], leaders [1, 1]");
     realm.skipMs(100);
     assertThat(writeAsOfKafka39(idempotent ? idempotentBatch(1) : batch(1)).errorCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"billing, 1, 6", "stranger, 1, 0", "idle, 1, 0", "billing, 17, 0"})
+  void andThoseThatOnlyTheSilentNodeKnewForItsClients(String id, int namesakes, short code)
+      throws Exception {
+    realm.createTopic("other", 2);
+    var request = Samples.produce(0, idempotentBatch(0));
+    request.topicData().iterator().next().setName("other");
+    var atSilentNode = new ArrayList<RawClient>();
+    try (var producer = new RawClient(realm.old, id);
+        var idle = new RawClient(realm.fresh, "idle")) {
+      idle.call(metadata(TOPIC), 13, MetadataResponseData.class);
+      introduce(producer, "librdkafka", "2.14.1");
+      producer.call(request, BY_NAME, ProduceResponseData.class);
+      for (int count = 0; count <= namesakes; count++) {
+        atSilentNode.add(new RawClient(realm.fresh, count < namesakes ? "billing" : "last"));
+        write(atSilentNode.getLast(), 1, idempotentBatch(0));
+      }
+      long last = KnownClient.of("last", "", "127.0.0.1", Listeners.DEFAULT).key();
+      realm.await(() -> clientsKeptFor(2).contains(last));
+      realm.stopClock();
+
+      failOver(true);
+
+      ProduceResponseData answer = producer.call(request, BY_NAME, ProduceResponseData.class);
+      assertThat(Samples.only(answer).errorCode()).isEqualTo(code);
+    } finally {
+      for (RawClient each : atSilentNode) {
+        each.close();
+      }
+    }
+  }
+
+  private List<Long> clientsKeptFor(int node) {
+    var kept = new ArrayList<Long>();
+    realm.old.clientPort.answer(
+        ClientInquiry.newBuilder().setConnectedTo(node).build(),
+        list -> kept.addAll(list.getClientsList()));
+    return kept;
   }
 
   /** A later version of Produce would prove that a Java client is newer than it says. */

@@ -96,6 +96,9 @@ public final class FeatureLevel {
   /** All nodes read a judge's verdict on a slow node, so none repeats it as its own accusation. */
   public static final int ONE_SLOW_NODE = 12;
 
+  /** A build that has it keeps other nodes' lists of clients, at any level of the realm. */
+  public static final int CLIENT_LISTS = 12;
+
   public static final int LATEST = 12;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

@@ -9,21 +9,27 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
 import dev.baton.kafka.wire.Lookup;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The clients that are connected to this node, and the latest of those that have left. All loops
- * share it. A connection takes its lock when it first asks for something, and when it closes.
+ * share it. A connection takes its lock when it first asks for something, when its client first
+ * writes or reads, and when it closes.
  */
 public final class Roster implements Clients.Register {
   /** One that has left takes about a 64th of this. */
   private static final long HEAP_BYTES_PER_DEPARTED = 32 << 10;
 
   private static final int MAX_DEPARTED = 100_000;
+
+  /** A name with more connections is many clients', most of which a fault would not concern. */
+  private static final int MAX_CONNECTIONS_OF_A_NAME = 16;
 
   private static final class Host {
     int clients;
@@ -35,6 +41,7 @@ public final class Roster implements Clients.Register {
     private final KnownClient name;
     private final Host host;
     private int connections;
+    private volatile boolean isServed;
     private volatile long toldLeadersAtMs = ClientProfile.NEVER;
     private volatile long toldCoordinatorAtMs = ClientProfile.NEVER;
     private volatile long heardAtMs = ClientProfile.NEVER;
@@ -55,6 +62,14 @@ public final class Roster implements Clients.Register {
     public void heard(long nowMs) {
       heardAtMs = nowMs;
       host.heardAtMs = nowMs;
+    }
+
+    @Override
+    public void served() {
+      if (!isServed) {
+        isServed = true;
+        noteConnections(this);
+      }
     }
 
     @Override
@@ -98,6 +113,9 @@ public final class Roster implements Clients.Register {
   /** Those with no connection, in the order in which they left. */
   private final SequencedSet<Entry> departed = new LinkedHashSet<>();
 
+  /** The keys of {@link #distinctClients}. */
+  private final Set<Long> distinct = new HashSet<>();
+
   public Roster(long heapBytes) {
     maxDeparted = Math.min(heapBytes / HEAP_BYTES_PER_DEPARTED, MAX_DEPARTED);
   }
@@ -108,7 +126,21 @@ public final class Roster implements Clients.Register {
     if (entry.connections++ == 0) {
       departed.remove(entry);
     }
+    noteConnections(entry);
     return entry;
+  }
+
+  /** The keys of the clients that write or read here, but for names that very many share. */
+  synchronized List<Long> distinctClients() {
+    return List.copyOf(distinct);
+  }
+
+  private synchronized void noteConnections(Entry entry) {
+    if (entry.isServed && entry.connections <= MAX_CONNECTIONS_OF_A_NAME) {
+      distinct.add(entry.name.key());
+    } else {
+      distinct.remove(entry.name.key());
+    }
   }
 
   /** When a client, or any client of a host, last sent a request. It can be a little early. */
@@ -155,7 +187,9 @@ public final class Roster implements Clients.Register {
   private synchronized void release(Entry entry) {
     if (--entry.connections == 0) {
       departed.add(entry);
+      entry.isServed = false;
     }
+    noteConnections(entry);
     if (departed.size() > maxDeparted) {
       Entry oldest = departed.removeFirst();
       entries.remove(oldest.name.key());

@@ -2,17 +2,21 @@ package dev.baton.kafka.shedding;
 
 import static dev.baton.kafka.clients.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.clients.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
+import static dev.baton.kafka.clients.ClientLibrary.Trait.OBEYS_REBOOTSTRAP;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.kafka.clients.ClientProfile;
+import dev.baton.kafka.clients.KnownClient;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.roster.ClientLists;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.SilentNodes;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
 import dev.baton.kafka.wire.Exchange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -32,9 +36,9 @@ import org.slf4j.LoggerFactory;
  * needs a {@link Rebootstrap} too. Producers that a retry harms are left alone, and those that need
  * the node's answers are freed only once it is no longer expected back.
  *
- * <p>A client may use such a topic at the silent node alone, and no other can tell. It waits, since
- * to refuse all clients is a retry storm in the whole realm, which chokes further nodes. See
- * journal/overload.md.
+ * <p>A client may use such a topic at the silent node alone, so those on that node's {@link
+ * ClientLists list} are refused too. To refuse all clients would be a retry storm in the whole
+ * realm, which chokes further nodes. See journal/overload.md.
  */
 public final class ForcedRefresh {
   /** By then Java has given up on the silent node by itself. */
@@ -49,6 +53,10 @@ public final class ForcedRefresh {
   private final Scheduler scheduler;
   private final Clients clients;
   private final Rebootstrap rebootstrap;
+
+  /** Only the protocol loop uses it. */
+  private final ClientLists lists;
+
   private final Set<Integer> silentNodes = new HashSet<>();
 
   /** The connections that are yet to be refused, and when that began. Empty but in an outage. */
@@ -61,7 +69,9 @@ public final class ForcedRefresh {
       Clients clients,
       MetadataCache metadataCache,
       Leaders leaders,
-      SharedByLoops shared) {
+      SharedByLoops shared,
+      ClientLists lists) {
+    this.lists = lists;
     this.mirror = mirror;
     this.scheduler = mirror.scheduler();
     this.clients = clients;
@@ -122,23 +132,41 @@ public final class ForcedRefresh {
     rebootstrap.add(node, failedOver);
     var topics = new IntHashSet();
     failedOver.forEach(partition -> topics.add(partition.topic()));
+    var others = new ArrayList<Client>();
     for (Client client : clients.all()) {
-      ClientProfile profile = client.profile();
-      Client.Resident fetcher = client.resident();
-      boolean needsRebootstrap = rebootstrap.enrol(client);
-      if (!profile.usage().mayUseAny(topics)) {
-        continue;
-      }
-      if (fetcher != null && profile.has(FETCHES_PAST_SILENT_BROKER)) {
-        refusingSinceMs.put(client, ClientProfile.NEVER);
-        fetcher.hurry();
-      } else if (needsRebootstrap
-          || (profile.isIdempotentProducer() && profile.has(DROPS_UNLISTED_BROKERS))) {
-        refusingSinceMs.put(client, ClientProfile.NEVER);
+      rebootstrap.enrol(client);
+      if (client.profile().usage().mayUseAny(topics)) {
+        refuseOnce(client);
+      } else {
+        others.add(client);
       }
     }
     end.cancel();
     end = scheduler.after(OUTAGE_MS, this::end);
+    mirror.<Set<Long>>ask(
+        (broker, answer) -> lists.find(broker, node, answer),
+        listed -> {
+          if (silentNodes.contains(node)) {
+            others.stream().filter(it -> isAmong(it, listed)).forEach(this::refuseOnce);
+          }
+        });
+  }
+
+  private static boolean isAmong(Client client, Set<Long> keys) {
+    KnownClient name = client.name();
+    return name != null && keys.contains(name.key());
+  }
+
+  private void refuseOnce(Client client) {
+    ClientProfile profile = client.profile();
+    Client.Resident fetcher = client.resident();
+    if (fetcher != null && profile.has(FETCHES_PAST_SILENT_BROKER)) {
+      refusingSinceMs.put(client, ClientProfile.NEVER);
+      fetcher.hurry();
+    } else if (profile.isIdempotentProducer()
+        && (profile.has(OBEYS_REBOOTSTRAP) || profile.has(DROPS_UNLISTED_BROKERS))) {
+      refusingSinceMs.put(client, ClientProfile.NEVER);
+    }
   }
 
   private boolean isAnyExpectedBack() {

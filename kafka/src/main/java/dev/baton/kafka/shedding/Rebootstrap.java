@@ -122,20 +122,17 @@ final class Rebootstrap {
     partitions.forEach(partition -> failedOverTopics.add(partition.topic()));
   }
 
-  /** For each connection, when a node has fallen silent. True if it is a producer to be freed. */
-  boolean enrol(Client client) {
+  /** For each connection, when a node has fallen silent. */
+  void enrol(Client client) {
     ClientProfile profile = client.profile();
     if (!profile.has(Trait.OBEYS_REBOOTSTRAP)) {
-      return false;
+      return;
     }
     if (profile.isIdempotentProducer()) {
       producers.add(client);
-      return true;
-    }
-    if (!profile.hasDoneWork()) {
+    } else if (!profile.hasDoneWork()) {
       unused.add(client);
     }
-    return false;
   }
 
   /**

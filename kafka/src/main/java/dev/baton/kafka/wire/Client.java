@@ -417,6 +417,9 @@ public final class Client {
       profile.sent(key, exchange.version(), exchange.header().clientId());
       noteSighting();
     }
+    if ((key == ApiKeys.PRODUCE || key == ApiKeys.FETCH) && registration != null) {
+      registration.served();
+    }
     if (key == ApiKeys.PRODUCE && !isWatched) {
       sightWhileWaiting();
     }

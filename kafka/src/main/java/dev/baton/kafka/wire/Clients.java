@@ -28,6 +28,9 @@ public final class Clients {
 
     void heard(long nowMs);
 
+    /** For each Produce and Fetch. */
+    void served();
+
     void lookedUp(Lookup lookup, long nowMs);
 
     void closed(Client client, long nowMs);
