@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +30,14 @@ class OverloadStoriesTest extends Stories {
     SHARED_CPU,
     DISK,
     PACKETS
+  }
+
+  enum Fault {
+    FREEZE,
+    DEAD_DISK,
+    MUTE,
+    DEAF,
+    PARTIAL_CUT
   }
 
   private static final int NODES = 6;
@@ -107,6 +117,30 @@ class OverloadStoriesTest extends Stories {
     frozen.pause();
 
     assertThat(realm.timeline().runUntil(() -> witness.isSilent(frozen.id()), 2_500)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FREEZE, 2500", "DEAD_DISK, 2500", "MUTE, 2500", "DEAF, 2500", "PARTIAL_CUT, 6000"})
+  void aLeaderFailsOverInTimeWhileAllLoopsAreFull(Fault fault, long limitMs) {
+    start(Layout.roomy(NODES, 0), 1);
+    scenario.runFor(5_000);
+    keepWriting(new Producer(scenario.clients(), partition));
+    realm.machines().forEach(this::keepFull);
+    scenario.runFor(4_000);
+    Machine victim = leader();
+    List<Machine> others = realm.allBut(List.of(victim));
+    Broker witness = follower(0).process().broker();
+
+    switch (fault) {
+      case FREEZE -> victim.pause();
+      case DEAD_DISK -> victim.drive().slowDownEvenly(100_000);
+      case MUTE -> wires.cutOneWay(List.of(victim), others);
+      case DEAF -> wires.cutOneWay(others, List.of(victim));
+      case PARTIAL_CUT -> wires.cut(List.of(victim), scenario.followers(partition));
+    }
+
+    BooleanSupplier replaced = () -> witness.route(partition).getLeader() != victim.id();
+    assertThat(realm.timeline().runUntil(replaced, limitMs)).isTrue();
   }
 
   @Test
