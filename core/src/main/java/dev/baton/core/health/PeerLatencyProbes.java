@@ -98,14 +98,11 @@ public final class PeerLatencyProbes {
       followNeighbours();
       probed.values().forEach(peer -> sample(peer, nowMs));
       reportLatest(nowMs);
-      // If it opened its port while its link is full, clients would wait for routes that are stale.
-      if (directory.isSlow(directory.self().getNode()) && isBehindAll(nowMs)) {
-        directory.starvation().begin();
-      }
       probed.values().forEach(peer -> probe(peer, nowMs));
     } else {
       probed.values().forEach(peer -> peer.trips.forget());
     }
+    directory.starvation().onProbes(isBehindAll(nowMs));
     publishOwnWaits();
     judge.reconsider();
     repeatVerdicts();

@@ -78,7 +78,7 @@ public final class NodeDirectory {
     this.observer = observer;
     this.startedAtMs = scheduler.nowMs();
     this.duties = new Duties(scheduler);
-    this.starvation = new Starvation(this, scheduler);
+    this.starvation = new Starvation(this, scheduler, observer);
     this.slowNodes = new SlowNodes(this, scheduler, observer);
   }
 

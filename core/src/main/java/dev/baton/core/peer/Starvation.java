@@ -1,6 +1,7 @@
 package dev.baton.core.peer;
 
 import dev.baton.core.model.Room;
+import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Suspect;
@@ -29,17 +30,20 @@ public final class Starvation {
 
   private final NodeDirectory directory;
   private final Scheduler scheduler;
+  private final Observer observer;
   private Runnable listener = () -> {};
-  private boolean dire;
+  private boolean hasHungUpAhead;
+  private boolean awaitsVerdict;
   private long untilMs;
 
-  Starvation(NodeDirectory directory, Scheduler scheduler) {
+  Starvation(NodeDirectory directory, Scheduler scheduler, Observer observer) {
+    this.observer = observer;
     this.directory = directory;
     this.scheduler = scheduler;
   }
 
   public boolean isOn() {
-    return scheduler.nowMs() < untilMs;
+    return awaitsVerdict || scheduler.nowMs() < untilMs;
   }
 
   /** The one listener is called inside the core's own work, and must not call back into it. */
@@ -72,18 +76,31 @@ public final class Starvation {
 
   /**
    * With almost no CPU it would read its verdict seconds late, behind all that came before. So it
-   * hangs up ahead of one that is certain by all that it knows.
+   * hangs up ahead of one that is certain by all that it knows, once in each spell.
    */
   void onOwnLoad(boolean stuckInATurn) {
     NodeState own = directory.nodeState();
-    boolean wasDire = dire;
-    dire =
+    boolean dire =
         isShortOfCpu(own)
             && own.getBusyPercent() < CPU_PERCENT / 2
             && (stuckInATurn || isLastinglyShortOfCpu(own));
-    if (dire && !wasDire && isAboutToBeNamed(own)) {
+    hasHungUpAhead &= dire;
+    if (dire && !hasHungUpAhead && isAboutToBeNamed(own)) {
+      hasHungUpAhead = true;
       begin();
     }
+  }
+
+  /**
+   * With its port open, a node that is behind all its peers would keep clients waiting for routes
+   * that are stale. Its verdict is among what it has yet to read, which can take it 20 s.
+   */
+  public void onProbes(boolean isBehindAllPeers) {
+    NodeState own = directory.nodeState();
+    if (isBehindAllPeers && directory.isSlow(directory.self().getNode())) {
+      begin();
+    }
+    awaitsVerdict = isBehindAllPeers && isOn() && isShortOfCpu(own) && isAboutToBeNamed(own);
   }
 
   private boolean isAboutToBeNamed(NodeState own) {
@@ -96,11 +113,12 @@ public final class Starvation {
             .allMatch(heir -> isBetterOff(heir, Room.usualOf(heir), own));
   }
 
-  public void begin() {
+  void begin() {
     boolean wasOn = isOn();
     untilMs = scheduler.nowMs() + CLOSED_MS;
     if (!wasOn) {
       listener.run();
+      observer.log("this node gets almost no CPU or network, so it closes its Kafka port");
     }
   }
 }

@@ -63,6 +63,17 @@ class StarvationTest {
     assertThat(starved.host.directory().starvation().isOn()).isTrue();
   }
 
+  @Test
+  void aPeerThatWasLateForAMomentDelaysThatOnlyForThatMoment() {
+    for (int pause = 0; pause < 5; pause++) {
+      readAfterAPause(peer -> peer.setLagMs(20));
+    }
+
+    readAfterAPause(peer -> peer.setLagMs(0));
+
+    assertThat(starved.host.directory().starvation().isOn()).isTrue();
+  }
+
   private void readAfterAPause() {
     readAfterAPause(UnaryOperator.identity());
   }

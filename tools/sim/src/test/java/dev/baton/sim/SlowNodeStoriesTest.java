@@ -364,6 +364,21 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void butNotWhileItsVerdictLiesBehindAllThatItHasYetToRead() {
+    startBusy(3, 0, PARTITIONS);
+    Machine starved = leader();
+
+    afflict(starved, Ailment.CPU);
+    wires.narrow(starved, 1_000);
+    scenario.runUntil("it hangs up", () -> hangsUp(starved));
+
+    assertThat(realm.timeline().runUntil(() -> !hangsUp(starved), 5_000)).isFalse();
+    assertThat(isSlow(starved)).as("it has yet to hear").isFalse();
+    realm.heal();
+    assertThat(realm.timeline().runUntil(() -> !hangsUp(starved), 15_000)).isTrue();
+  }
+
+  @Test
   void aStarvedNodeIsDeposedWithinASecondAlsoAmongBusyPeers() {
     startBusy(3, 0, PARTITIONS);
     Machine starved = leader();
