@@ -129,7 +129,13 @@ public final class KafkaService implements AutoCloseable {
 
   /** See {@link Publisher#onStarved}. */
   public void onStarved(Runnable listener) {
-    protocolLoop.execute(() -> publisher.onStarved(listener));
+    protocolLoop.execute(
+        () ->
+            publisher.onStarved(
+                () -> {
+                  listener.run();
+                  acceptor.hangUpInMidTurn();
+                }));
   }
 
   /** Visits each client loop, one after another, and ends on the protocol loop. */

@@ -43,18 +43,6 @@ final class Port {
         }
       };
 
-  /**
-   * A close would reset the handshakes that are under way, and kafkajs drops a batch that it has
-   * sent behind one. A port that is bound to no interface completes those, and gets no new ones.
-   */
-  private static final ChannelFutureListener HIDE_IF_BOUND =
-      attempt -> {
-        if (attempt.isSuccess() && attempt.channel().isOpen()) {
-          var listener = (Socket) ((UnixChannel) attempt.channel()).fd();
-          listener.setIntOpt(SOL_SOCKET, SO_BINDTOIFINDEX, NO_SUCH_INTERFACE);
-        }
-      };
-
   private final Broker broker;
   private final ServerBootstrap server;
   private final InetSocketAddress address;
@@ -89,8 +77,11 @@ final class Port {
 
   /** For the protocol loop. The port listens again once the node is no longer starved. */
   synchronized void pause() {
-    if (active) {
-      var _ = listening.addListener(HIDE_IF_BOUND);
+    if (active && listening.isDone()) {
+      // The accepting loop is starved too, and clients whom this node drops are back in 50 ms.
+      hideIfBound(listening);
+    } else if (active) {
+      var _ = listening.addListener((ChannelFutureListener) this::hideIfBound);
     }
     active = false;
     if (!paused) {
@@ -108,6 +99,21 @@ final class Port {
     }
     if (last.awaitUninterruptibly().isSuccess()) {
       last.channel().close().awaitUninterruptibly();
+    }
+  }
+
+  /**
+   * A close would reset the handshakes that are under way, and kafkajs drops a batch that it has
+   * sent behind one. A port that is bound to no interface completes those, and gets no new ones.
+   */
+  private synchronized void hideIfBound(ChannelFuture attempt) {
+    if (!closed && attempt.isSuccess() && attempt.channel().isOpen()) {
+      var listener = (Socket) ((UnixChannel) attempt.channel()).fd();
+      try {
+        listener.setIntOpt(SOL_SOCKET, SO_BINDTOIFINDEX, NO_SUCH_INTERFACE);
+      } catch (IOException e) {
+        LOG.warn("Cannot hide the Kafka port {}: {}", address, e.getMessage());
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.baton.kafka;
 
+import static dev.baton.kafka.Samples.hello;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,7 +24,10 @@ import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.junit.jupiter.api.Test;
 
 class PortTest extends OnFakeRealm {
@@ -52,6 +56,55 @@ class PortTest extends OnFakeRealm {
       port.close();
     } finally {
       loops.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
+    }
+  }
+
+  @Test
+  void aPauseDoesNotWaitForTheAcceptingLoop() throws Exception {
+    var loops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+    var server =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EpollServerSocketChannel.class)
+            .childHandler(new ChannelInboundHandlerAdapter());
+    var port =
+        new Port(realm.old, server, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    var stall = new CompletableFuture<Void>();
+    try {
+      loops.execute(stall::join);
+      realm.run(() -> realm.old.starved = true);
+
+      realm.run(port::pause);
+
+      assertThat(isListening(port)).isFalse();
+    } finally {
+      stall.complete(null);
+      port.close();
+      loops.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
+    }
+  }
+
+  @Test
+  void aStarvedProtocolLoopDropsItsOwnClientsBeforeItsTurnEnds() throws Exception {
+    try (var shared = new FakeRealm(/* protocolLoopServesClients= */ true);
+        var first = new RawClient(shared.old);
+        var second = new RawClient(shared.old)) {
+      // Each of the two loops has one.
+      for (RawClient each : List.of(first, second)) {
+        each.call(hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+      }
+      shared.run(() -> {});
+
+      boolean dropped =
+          shared.get(
+              () -> {
+                shared.old.starved = true;
+                shared.old.cutOff = true;
+                shared.old.changeListener.run();
+                return first.isEndedByBroker() && second.isEndedByBroker();
+              });
+
+      assertThat(dropped).isTrue();
     }
   }
 

@@ -216,6 +216,7 @@ public final class Publisher implements AutoCloseable {
 
   private void onUrgentChange() {
     if (broker.isStarved()) {
+      starved = true;
       starvationListener.run();
     }
     look();

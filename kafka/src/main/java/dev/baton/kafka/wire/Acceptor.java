@@ -15,10 +15,15 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each new connection to the next client loop. */
 public final class Acceptor {
@@ -42,6 +47,14 @@ public final class Acceptor {
   private final RefusalLog log = new RefusalLog(Acceptor.class);
   private int turn;
 
+  /** The clients of the protocol loop, if it serves any. */
+  private final @Nullable Clients ofProtocolLoop;
+
+  /** What that loop has yet to open, within the limit on connections. */
+  private final Queue<Supplier<Connection>> unopened = new ConcurrentLinkedQueue<>();
+
+  private final ScheduledExecutorService protocolLoop;
+
   public Acceptor(
       Map<ScheduledExecutorService, Handlers> handlers,
       ScheduledExecutorService protocolLoop,
@@ -50,6 +63,9 @@ public final class Acceptor {
       Stalls stalls) {
 
     this.stalls = stalls;
+    this.protocolLoop = protocolLoop;
+    Handlers shared = handlers.get(protocolLoop);
+    this.ofProtocolLoop = shared == null ? null : shared.clients();
     this.acceptTime = new AcceptTime(nowMs);
     int shares = Math.min(handlers.size(), Limits.WORK_SHARES);
     handlers.forEach(
@@ -101,8 +117,40 @@ public final class Acceptor {
     var arrivals = new Arrivals(stalls, waitedMs);
     turn = (turn + 1) % loops.size();
     ClientLoop loop = loops.get(turn);
-    loop.events()
-        .execute(() -> new Connection(streams, address, listener, loop, arrivals).open(accepted));
+    Supplier<Connection> open =
+        () -> {
+          var connection = new Connection(streams, address, listener, loop, arrivals);
+          connection.open(accepted);
+          return connection;
+        };
+    if (loop.events().equals(protocolLoop)) {
+      unopened.add(open);
+      loop.events().execute(() -> openWaiting(_ -> {}));
+    } else {
+      loop.events()
+          .execute(
+              () -> {
+                var _ = open.get();
+              });
+    }
     return true;
+  }
+
+  /**
+   * For the protocol loop of a starved node. If it serves clients too, they would else wait for the
+   * end of its turn, which can take 20 s. Requests reach the core only as tasks, so this cannot
+   * call it.
+   */
+  public void hangUpInMidTurn() {
+    if (ofProtocolLoop != null) {
+      ofProtocolLoop.all().forEach(client -> client.connection.hangUpIfStarved());
+      openWaiting(Connection::hangUpIfStarved);
+    }
+  }
+
+  private void openWaiting(Consumer<Connection> then) {
+    for (var next = unopened.poll(); next != null; next = unopened.poll()) {
+      then.accept(next.get());
+    }
   }
 }

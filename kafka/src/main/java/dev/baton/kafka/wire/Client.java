@@ -50,7 +50,7 @@ public final class Client {
   private static final Logger LOG = LoggerFactory.getLogger(Client.class);
 
   private final Clients clients;
-  private final Connection connection;
+  final Connection connection;
   private final TaskQueue toSocket;
 
   private final Runnable writeAnswers;

@@ -201,9 +201,7 @@ final class Connection implements ClientStream.Owner {
 
   /** False if the bytes are not wanted. */
   private boolean noteArrival() {
-    if (clients.isTooStarvedFor(client)) {
-      hangUp();
-    }
+    hangUpIfStarved();
     if (state == State.GONE) {
       return false;
     }
@@ -362,6 +360,12 @@ final class Connection implements ClientStream.Owner {
       client.itsCloseIsAwaited = false;
       shutOutput();
       forget();
+    }
+  }
+
+  void hangUpIfStarved() {
+    if (clients.isTooStarvedFor(client)) {
+      hangUp();
     }
   }
 
