@@ -139,7 +139,10 @@ public final class HandoffQueue {
     Route route = item.route();
     Lane lane = lane(priority);
     int leaders = host.directory().nodesOf(route.getLeg().getCluster()).size();
-    return (lane.proposed < limit()
+    // The group shards and the catalog come last in a survey, but must not be repaired last.
+    boolean isVital = priority == Priority.REPAIR && !item.id().isData();
+    return (isVital
+            || lane.proposed < limit()
             || lane.proposedByLeader.get(route.getLeader()) * leaders < limit())
         && canRecordPlan(route);
   }

@@ -61,8 +61,7 @@ public final class Repairer {
     List<Integer> members = Routes.nodes(route.getLeg());
     int count = Math.max(placer.replicas(item.id(), item.topic().getReplicas()), members.size());
     List<Integer> kept = members.stream().filter(node -> !isGivenUp(host, node)).toList();
-    if ((kept.size() == count && !route.hasPlanned())
-        || (!queue.takes(Priority.REPAIR, item) && item.id().isData())) {
+    if ((kept.size() == count && !route.hasPlanned()) || !queue.takes(Priority.REPAIR, item)) {
       return;
     }
     List<Integer> chosen =

@@ -136,6 +136,19 @@ class CreditStoriesTest extends OperatorStories {
   }
 
   @Test
+  void aMoveGoesBackToNodesWhoseOwnLinksAreTooSmallForItsWrites() {
+    goOutHeld();
+    realm.cluster(OLD).forEach(standby -> wires.narrow(standby, HALF));
+    write(10);
+    scenario.runFor(12_000);
+
+    back();
+
+    assertThat(realm.timeline().runUntil(() -> isOn(OLD), 8_000)).isTrue();
+    assertThat(worstWaitMs).isLessThan(3_000);
+  }
+
+  @Test
   void theStatusShowsStandbysThatAreBehind() {
     goOutHeldAndNarrowTheWayBack();
     assertThat(loadNotes()).isEmpty();

@@ -8,6 +8,7 @@ import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.sim.client.Producer;
@@ -123,8 +124,8 @@ class HandoffQueueStoriesTest extends MaintenanceStories {
   }
 
   @Test
-  void partitionsWithoutAQuorumHoldUpNoRepairOfTheOthers() {
-    start(Layout.wide(9, 0), 2_400);
+  void partitionsWithoutAQuorumTakeNoPlacesFromTheRepairsOfOthers() {
+    start(Layout.wide(9, 0), 1_200);
     scenario.runFor(6_000);
     Machine controller = scenario.leader(PartitionId.control(OLD));
     List<Integer> lost =
@@ -137,6 +138,9 @@ class HandoffQueueStoriesTest extends MaintenanceStories {
 
     assertThat(count(it -> dead.applyAsLong(it) == 2)).isGreaterThan(100);
     assertThat(count(it -> dead.applyAsLong(it) == 1)).isZero();
+    long begun = count(Event.MEMBER_REPLACED);
+    scenario.runFor(3_000);
+    assertThat(count(Event.MEMBER_REPLACED)).isEqualTo(begun);
   }
 
   @Test
