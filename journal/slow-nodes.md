@@ -140,6 +140,16 @@ The old patience needed most of a neighbourhood to be full, so a lone weak node 
 
 A node that loses most of its CPU or network at one instant, while all had room, still falls silent before it can say so. So does one whose every thread stalls for 0.6 s.
 
+In the simulator, with one seed, a leader among six nodes was replaced after these seconds. In the last three rows the realm has more load than it can carry.
+
+| Realm | Kill | Freeze | Dead disk | Sends nothing | Hears nothing | Cut from its followers alone |
+|---|--:|--:|--:|--:|--:|--:|
+| Calm | 0.0 | 0.6 | 1.2 | 0.6 | 0.5 | 0.6 |
+| Full loops | | 2.0 | 1.7 | 2.0 | 2.0 | 5.6 |
+| Short of CPU | 2.2 | 3.4 | 5.5 | 3.6 | 3.5 | 6.2 |
+| Short of disk | 1.8 | 3.5 | 5.8 | 3.5 | 2.4 | 4.5 |
+| Short of packets | 0.5 | 2.3 | 2.2 | 2.3 | 2.4 | 5.6 |
+
 ### In the model of load
 
 One seed each. Other changes to flow control came in between, so only the second row shows this rule alone.
@@ -165,8 +175,25 @@ Runs were cut short 25 s into the move, before their final checks. Cells are wor
 | Disk | 1.6, 1.4, 1.5 | 1.5, 1.4, 1.1 |
 | Packets | 4.9, 5.3, 5.4 | 4.8, 5.2, 5.1 |
 
-**The CPU's row is worse, and is not traced.** In three of the four runs above 15 s, the slowest write waited to connect to the starved node, from the moment of the fault.
-The suspects are the port, which opens again after 3 s while the node is still starved, and the narrower refresh of clients, which no longer frees one that uses the node's topics only there.
+The CPU's row had four causes. With so few cores, `baton local` gives nodes no client loops, so their nice value was none.
+
+| Cause | Now |
+|---|---|
+| The node read its verdict up to 22 s late, and until then nothing kept its port closed for more than 3 s | It stays closed while the node is behind all its peers and expects the verdict. Adding 3 s at each such look kept nodes that all starve closed for too long |
+| It had one chance to hang up ahead of its verdict, which a moment's lag of any peer used up | It tries until it has done so |
+| One turn of the loop, which read each peer's backlog, took 18 s. The closes waited for its end, as in 0.9.0 | Clients of the protocol loop are dropped in mid-turn |
+| The accepting loop hid the port, and was starved too. A dropped client got in again 125 ms later, and waited 18 s | The protocol loop hides it |
+
+These runs had `--scale 0.01 --rate 1500`, and four cores of a machine whose load was 40 to 100 from other work. The quiet machine's runs were not repeated.
+
+| Build | Worst waits, s |
+|---|---|
+| 0.9.0 | 13.6, 22.3 |
+| Before these changes | 8.4 |
+| With a first form of the first two | 19.0 |
+| With all four | 11.2, 3.4, 4.6, 6.3 |
+
+In the run of 11.2 s, connecting to healthy nodes took 1.5 s too. The long turn is still there, and the port can open for a while if the node's peers seem late as well.
 
 ### What stayed
 
