@@ -215,7 +215,7 @@ A producer retries one batch at a time, and was refused again before it had caug
 | Each node leaves the list of its clients with two others, where all ask for it once it is silent (`ClientLists`) | Added. Under 32 KB a second for each copy, and a repeat every 30 s while no client comes or goes. With 20 stock Java producers that each used two topics, 5 waited for the frozen node's return 12 s later, and with the lists none over 1.5 s. Only clients that write or read are listed: with idle connections, 6 of 10 others retried too. A name with over 16 connections is left out, as it stands for many clients |
 | Refuse all other clients too, but slowly | Not built. Each fault would still reach every client |
 | For one that is really silent, refuse all, and then rest from that for 250 ms for each broker | Dropped. One fault still made the whole realm retry, where a node of 60 concerns about a tenth of the producers |
-| After two verdicts on links in a minute, anywhere in the realm, the next needs 10 s of lateness | Kept. It is the only bound where all clients share one topic |
+| After two verdicts on links in a minute, anywhere in the realm, the next needs 10 s of lateness | Replaced by [one slow node at most](slow-nodes.md#one-rule) |
 | A longer probation | Not built. Most verdicts were a node's first, and its heirs would be overloaded for longer |
 | Forward a producer that has just been refused | Not built. In the traces, repeated refusals mostly came from one node, and not from leaders that moved |
 
