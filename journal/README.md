@@ -100,6 +100,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Where the time goes](where-the-time-goes.md): a move of Northwind on 225 machines, beside its limit.
 - [The new flow control on real machines](the-new-flow-control-on-real-machines.md): `tenth` with credit, spare room and one queue.
 - [Replicating by the link](replicating-by-the-link.md): the protocol loop's profile, and what a new layout gained.
+- [Allocating less](allocating-less.md): what a message still makes on the heap.
 - [The protocol loop goes first](thread-priorities.md): nice values for a node's other threads.
 - [What the bug fixes cost](cost-of-correctness.md).
 - [The baseline](baseline.md): the first commit that did the whole job.

@@ -131,7 +131,8 @@ class LoginTest extends OnSecuredRealm {
     var login =
         new SaslAuthenticateRequestData().setAuthBytes(("\0root\0" + PASSWORD).getBytes(UTF_8));
     var queued = new ArrayList<RawClient>();
-    try (var loggedIn = logIn("root")) {
+    try (var onOneLoop = logIn("root");
+        var onTheOther = logIn("root")) {
       // Each password takes milliseconds to hash, so these outlast the next sweep.
       for (int i = 0; i < 200; i++) {
         queued.add(new RawClient(realm.old));
@@ -141,8 +142,10 @@ class LoginTest extends OnSecuredRealm {
       for (RawClient client : queued) {
         client.send(login, 1);
       }
+      // Once a loop has answered these, it has read the logins that came before them.
       for (int i = 0; i < 5; i++) {
-        loggedIn.call(metadata(), 9, MetadataResponseData.class);
+        onOneLoop.call(metadata(), 9, MetadataResponseData.class);
+        onTheOther.call(metadata(), 9, MetadataResponseData.class);
       }
 
       realm.skipMs(Limits.LOGIN_MS);
