@@ -11,7 +11,7 @@
 | `LinkCredits` | The word is the last envelope that is done, so a loss leaks nothing. It travels with the Acks. A build that lacks it is taken at what it has confirmed |
 | `Window` | Each feeder has one for each rank. It becomes what the node returns in the rank's time, plus a floor, as in FAST TCP |
 | `Rank` | Live copies bear a queue of 300 ms, spare copies 125 and background 50, beyond the link's round trip. So a lower rank shrinks to its floor first, whether the link, loop, journal or store is short |
-| `FeedCredit` | A member gets spare copies. It gets live credit if the quorum needs it, if it has consumers, or if all members are short |
+| `FeedCredit` | A member gets spare copies. It gets live credit if the quorum needs it, if it has consumers, if another member is drained, or if all members are short |
 | `StorePace` | With a backlog, credit returns at the node's recent rate, times two at its start and zero at its limit |
 | `UrgentHandoff` | For a way back or a drain, the next members get live credit, and a partition takes one write for each two that its next members store. After 3 s the shadows skip ahead |
 

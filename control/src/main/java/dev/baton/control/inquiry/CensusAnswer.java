@@ -45,6 +45,7 @@ public record CensusAnswer(Host host, Replicas replicas) {
             .setIndex(replica.state().index())
             .setLeading(replica.leadership() != null);
     if (concerned) {
+      copy.addAllLagging(replica.laggingMembers());
       boolean stays = !about.contains(host.node());
       replica.state().content().histories().forEach(it -> copy.addSpans(span(it, stays)));
     }

@@ -124,6 +124,19 @@ final class Hazards {
             "would take no writes without nodes %s, as nodes %s do not all reach each other"
                 .formatted(nodes, staying.stream().sorted().toList()));
       }
+      // The survey speaks of slow nodes, for which an upgrade waits only so long.
+      List<Integer> lagging =
+          staying.stream()
+              .filter(node -> leader.getLaggingList().contains(node))
+              .filter(node -> !host.directory().isSlow(node))
+              .sorted()
+              .toList();
+      if (!Quorum.isReached(
+          route.getLeg(), node -> lagging.contains(node) ? null : linked(route).apply(node))) {
+        return Optional.of(
+            "would take no writes without nodes %s until nodes %s have caught up"
+                .formatted(nodes, lagging));
+      }
     }
     return Optional.of("have records that only nodes %s hold".formatted(nodes))
         .filter(_ -> needsRecords(account, leader));

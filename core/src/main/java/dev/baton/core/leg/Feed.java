@@ -17,6 +17,12 @@ final class Feed {
   /** It lets small entries gather, to send them together. */
   boolean gathers;
 
+  /** Unless it is zero, the feed has lacked credit to send this entry since that time. */
+  long lapIndex;
+
+  long lapStartMs;
+  boolean lastLapWasLong;
+
   boolean reviewDue;
   boolean lagIsWatched;
 

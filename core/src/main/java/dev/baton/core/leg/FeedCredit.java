@@ -4,6 +4,7 @@ import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.flow.Credit;
 import dev.baton.core.flow.Rank;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Member;
@@ -28,6 +29,9 @@ final class FeedCredit {
 
   /** A receiver that has been behind for so long is told, and then counts as out of sync. */
   private static final long MAX_LAG_MS = 5_000;
+
+  /** A member that is sent entries later than this would hold up writes if the quorum needed it. */
+  private static final long LONG_LAP_MS = 1_000;
 
   private FeedCredit() {}
 
@@ -110,11 +114,23 @@ final class FeedCredit {
               ? append.snapshot.getSerializedSize()
               : replica.persistent().log().bytes(append.previousIndex, append.lastIndex());
       feed.credit.spend(rank, MESSAGE_BYTES + bytes);
+      if (feed.lapIndex != 0 && feed.sentIndex >= feed.lapIndex) {
+        feed.lastLapWasLong = isLapLong(replica, feed);
+        feed.lapIndex = 0;
+        if (feed.sentIndex < replica.persistent().commitIndex()) {
+          startLap(replica, feed);
+        } else {
+          feed.lastLapWasLong = false;
+        }
+      }
     }
   }
 
   /** Flushes the replica in the feed's turn. */
   static void await(Replica replica, Feed feed, Rank rank) {
+    if (feed.lapIndex == 0) {
+      startLap(replica, feed);
+    }
     int bit = 1 << rank.index;
     if ((feed.waitsIn & bit) == 0) {
       feed.waitsIn |= bit;
@@ -129,10 +145,35 @@ final class FeedCredit {
     }
   }
 
+  /** Whether the receiver is far behind what has committed, for want of credit. */
+  static boolean lags(Replica replica, Feed feed) {
+    return feed.sentIndex < replica.persistent().commitIndex()
+        && (feed.isLeftBehind
+            || (feed.lapIndex != 0 && (feed.lastLapWasLong || isLapLong(replica, feed))));
+  }
+
+  private static void startLap(Replica replica, Feed feed) {
+    feed.lapIndex = replica.persistent().log().lastIndex();
+    feed.lapStartMs = replica.host().scheduler().taskMs();
+  }
+
+  private static boolean isLapLong(Replica replica, Feed feed) {
+    return replica.host().scheduler().taskMs() - feed.lapStartMs > LONG_LAP_MS;
+  }
+
   /** Whether a member that is behind should have live credit. */
   static boolean isLive(Replica replica, Feed member) {
     return member.hasReaders
+        || outlastsAnother(replica, member)
         || isNeeded(replica, member, replica.persistent().log().lastIndex(), Rank.SPARE_COPY);
+  }
+
+  /** The quorum will need it once a drained member stops, so it catches up before that. */
+  private static boolean outlastsAnother(Replica replica, Feed feed) {
+    NodeDirectory directory = replica.host().directory();
+    return !directory.isDraining(feed.node)
+        && replica.leg().getMembersList().stream()
+            .anyMatch(member -> directory.isDraining(member.getNode()));
   }
 
   /**

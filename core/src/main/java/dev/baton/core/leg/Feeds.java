@@ -317,6 +317,13 @@ final class Feeds {
         .sum();
   }
 
+  List<Integer> laggingMembers() {
+    return feeds.stream()
+        .filter(feed -> feed.toMember && FeedCredit.lags(replica, feed))
+        .map(feed -> feed.node)
+        .toList();
+  }
+
   /** Has a shadow take a snapshot in place of the entries that it lacks. */
   void skipAhead(int node) {
     Feed feed = to(node);

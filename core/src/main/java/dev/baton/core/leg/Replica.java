@@ -152,6 +152,11 @@ public final class Replica {
     return feeds.withheldEntries();
   }
 
+  /** If it leads, the members that writes would have to wait for if the quorum needed them. */
+  public List<Integer> laggingMembers() {
+    return feeds.laggingMembers();
+  }
+
   /** Whether the store may yet get some of the history from what is set aside on this disk. */
   public boolean isReclaiming() {
     return reclaiming;

@@ -15,6 +15,7 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.kafka.routing.ShownReplicas;
 import dev.baton.sim.world.Incarnation;
@@ -50,6 +51,42 @@ class CreditStoriesTest extends OperatorStories {
 
     narrow.mend();
     assertThat(realm.timeline().runUntil(() -> isInSync(weak), 2_000)).isTrue();
+  }
+
+  @Test
+  void aMemberIsNotSafeToStopUntilTheOthersCanCommitAtOnce() {
+    begin(0);
+    Machine going = follower(1);
+    List<Machine> weak = List.of(follower(0));
+    Wires.Mend narrow = wires.narrow(List.of(leader()), weak, HALF);
+    write(10);
+    scenario.runFor(8_000);
+    narrow.mend();
+    wires.narrow(List.of(leader()), weak, 3 * HALF);
+
+    drain(going);
+    awaitSafeToStop(going);
+    going.kill();
+    scenario.runFor(6_000);
+
+    assertThat(unanswered).isLessThan(mostUnanswered);
+    assertThat(worstWaitMs).isLessThan(1_000);
+  }
+
+  @Test
+  void aMemberThatIsTooLateForSpareCopiesCatchesUpWhenAnotherIsDrained() {
+    begin(0);
+    Machine weak = follower(0);
+    weak.drive().slowDownEvenly(280);
+    mostUnanswered = 100;
+    write(5);
+    scenario.runFor(4_000);
+    assertThat(entriesLacking(weak)).isGreaterThan(300);
+
+    drain(follower(1));
+    scenario.runFor(4_000);
+
+    assertThat(entriesLacking(weak)).isLessThan(100);
   }
 
   @Test
@@ -177,6 +214,27 @@ class CreditStoriesTest extends OperatorStories {
     assertThat(appends.get()).isBetween(10, 40);
     assertThat(realm.cluster(OLD))
         .allMatch(it -> it.process().broker().endOffset(partition) > acknowledged - 20);
+  }
+
+  private long entriesLacking(Machine member) {
+    return acknowledged - member.process().broker().endOffset(partition);
+  }
+
+  private void drain(Machine machine) {
+    var maintenance = realm.machine(1).process().maintenance();
+    this.<Reply>ask((_, done) -> maintenance.drain(List.of(machine.id()), done));
+  }
+
+  private void awaitSafeToStop(Machine machine) {
+    List<Integer> nodes = List.of(machine.id());
+    var maintenance = realm.machine(1).process().maintenance();
+    long deadlineMs = realm.timeline().nowMs() + 20_000;
+    while (!this.<Boolean>ask(
+        (_, done) ->
+            maintenance.checkStop(nodes, it -> done.accept(it.safe()), _ -> done.accept(false)))) {
+      assertThat(realm.timeline().nowMs()).as("the time of a no").isLessThan(deadlineMs);
+      scenario.runFor(100);
+    }
   }
 
   private void goOutHeld() {
