@@ -32,7 +32,7 @@ The machines differ from run to run more than the builds do, so the columns cann
 2. **A full source was again not relieved because it was full.** Copies yielded to a busy protocol loop, which they hardly use, and handoffs waited for the copies: 9 a second, and 46 MB/s for the realm. Both were changed before run 2, which copied at 122 MB/s.
 3. **The end of a move waited for good.** With nearly all of the load, a target's loop computes or waits for a core 85 to 97% of the time, though its writes wait 60 ms. So the last 37 partitions, and in run 3 the last 69, waited for room. Now they go if they fit in what is spare (`Windows.fits`).
 4. **Nothing can relieve a node when its neighbours are full too.** In run 3's control two sources had lost 40 and 48% of their cores. One of them answered 5,000 requests a second of the 23,000 that the others did. The move ended that within 30 s.
-5. **An upgrade by zones leaves six nodes of 4 cores with the whole load.** Two zones cost 5 to 6 s. The third cost 28 s, while one of the six had lost half of its cores: legs opened up to 21 s after their seals.
+5. **An upgrade by zones leaves six nodes of 4 cores with the whole load.** Two zones cost 5 to 6 s. The third cost 28 s, while one of the six had lost half of its cores: legs opened up to 21 s after their seals. Most likely [the stop left quorums that needed that lagging node](bugs/stop-leaves-a-lagging-quorum.md). That is fixed, but only the simulator has shown it.
 6. **The protocol loop still waits for a core** for 20 to 26% of its time, where it was 27%. The tunnel's threads are not ours to nice.
 
 ## The launcher's flags on few cores

@@ -177,6 +177,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A planned move in mid-rebalance cost cooperative members their partitions](move-loses-cooperative-partitions.md)
 - [A planned move made a group forget its members' other assignors](move-forgets-assignors.md)
 - [A planned move stalls librdkafka without idempotence that has few requests in flight](few-in-flight-stall-in-move.md)
+- [A planned stop left a quorum that was far behind](stop-leaves-a-lagging-quorum.md)
 - [A planned stop stored plain batches twice](stop-drops-answers.md)
 - [A producer that committed only offsets in transactions passed the release](offsets-only-transactions-pass-release.md)
 - [A producer whose batches compress well escaped its quota by closing](compressing-producer-escapes-quota.md)
