@@ -72,6 +72,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Heirs and drains](heirs-and-drains.md): placement, and the waits of restarts and moves on real machines.
 - [Admission on an overloaded node](admission.md): bounding the work that clients hand to the protocol loop.
 - [What the new flow control replaced](what-the-redesign-replaced.md): four rules, and the count of classes and constants.
+- [Short of room, measured](short-of-room-measured.md): every run on rationed nodes, beside what is required.
 - [Credit](credit.md): a short node slows all who feed it, and live writes come first.
 - [An outage among many partitions](an-outage-among-many-partitions.md): elections, renewals and timers at 100,000.
 - [Overload](overload.md): one model of each node's room, and one budget for all reactions to slowness.

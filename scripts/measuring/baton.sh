@@ -28,7 +28,8 @@ server_pids() {
 peer_packets() {
   local ports
   ports=$(sed -n 's/^peer.listen=.*:\(.*\)/sport = :\1 or dport = :\1/p' "$work"/realm/*/*/node.properties)
-  ss -Htin "${ports//$'\n'/ or }" | grep -o ' segs_out:[0-9]*' | awk -F: '{all += $2} END {printf "peer_packets all %.0f\n", all}'
+  ss -Htin "${ports//$'\n'/ or }" |
+    awk 'match($0, / segs_out:[0-9]+/) {all += substr($0, RSTART + 10, RLENGTH - 10)} END {printf "peer_packets all %.0f\n", all}'
 }
 
 pid_of() { cut -d" " -f1 "$work/realm/$1/process"; }
