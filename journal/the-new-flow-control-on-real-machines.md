@@ -37,7 +37,7 @@ The machines differ from run to run more than the builds do, so the columns cann
 5. **An upgrade by zones leaves six nodes of 4 cores with the whole load.** Two zones cost 5 to 6 s. The third cost 28 s, while one of the six had lost half of its cores: legs opened up to 21 s after their seals. Most likely [the stop left quorums that needed that lagging node](bugs/stop-leaves-a-lagging-quorum.md). That is fixed, but only the simulator has shown it.
 6. **The protocol loop still waits for a core** for 20 to 26% of its time, where it was 27%. The tunnel's threads are not ours to nice.
 7. **A source that is short is relieved too gently.** In run 4, node 1001 had lost half of its cores. The move's first 24 s took 61 of its 405 leads, about as many as of the others', and its producers waited 14.8 s.
-   That run's end did not wait for room. Its elections, and a verdict that target 2001 was slow, were not traced.
+   That run's end did not wait for room. Its elections replaced target 2001, which had lost 60% of its cores just then and was named slow.
 8. **The way back fills a weak node again.** It does not wait for room, so 1001 was given its leads back, and waits stayed at 5 to 8 s. Its members then lagged, and the copies did not end.
 
 ## The launcher's flags on few cores
