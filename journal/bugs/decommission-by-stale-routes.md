@@ -20,3 +20,5 @@ course after any change, so the story stands for it.
 
 **What failed.** The first story passed on the old code: a surviving member led one of the partitions and retold its
 route.
+
+**The present story does not guard it either.** It passes with the census taken out, as its stale node has the new routes by then. Two attempts to mend it failed.
