@@ -18,7 +18,7 @@ of three nodes in one process, with 1,200 partitions and no Kafka port, on four 
 
 ## Figures
 
-[Six alternating runs](../docs/performance.md#a-message) of `share` on a 32-core AMD EPYC virtual machine, in µs for a message. The host's speed drifted by a quarter.
+[Six alternating runs](figures-of-earlier-releases.md#a-message-before-the-new-flow-control) of `share` on a 32-core AMD EPYC virtual machine, in µs for a message. The host's speed drifted by a quarter.
 The load is the same build in all, so its cost measures that drift.
 
 | Run, in order | Load | Protocol loops | Client loops, user | All | Protocol loops / load | All / load |

@@ -144,3 +144,84 @@ The busiest thread is the one that replicates. Waits include the producers' ling
 | `depot` moved from 3 nodes to 5 | Worst wait 116 ms. Cut over after 12 s, released after 17 s | 169 ms. Met |
 | `depot` adopted from Kafka, given back and adopted again | Worst waits 4.8, 1.6 and 1.2 s, with no error or rebalance | 3 s. [Missed](adopting-clients.md) |
 | A lone message: acknowledgement p50 and p99, ms | 2.7 and 9.1. On 1e013a32, 2.6 and 6.5 | Within a tenth. Met only by the p50 |
+
+## A message before the new flow control
+
+Commit 3256b35a took turns with 1e013a32 under the same load. The runs at 50,000 and the move are of the earlier b2ac008a. Heaps were 2 GB, and every run passed the bench's checks.
+
+| `share` | Baton | 1e013a32 | Baton | Kafka | Required |
+|---|---|---|---|---|---|
+| Messages a second | 75,000 | 75,000 | 50,000 | 50,000 | |
+| Cores that the host took | 0, 0, 0 | 2.8, 0, 0 | | | |
+| Server CPU for a message, µs | 83, 89, 63 | 107, 90, 87 | 88 | 344 | Two thirds of 1e013a32's |
+| The load's own CPU, µs | 56, 59, 43 | 62, 59, 55 | | | |
+| Heap allocated for a message, KB | 5.5, 5.5, 5.2 | 6.3, 6.3, 6.2 | 5.4 | 50 | 3 |
+| Acknowledgement p99, ms | 35, 35, 21 | 108, 32, 36 | 23 | 265 | 20 |
+| Delivery p99, ms | 40, 38, 24 | 125, 38, 40 | 26 | 265 | 30 |
+| The load's own send delay, p99, ms | 6, 9, 3 | 18, 5, 8 | 2 | 4 | |
+| The busiest thread, % of a core | 65, 68, 46 | 85, 78, 76 | 49 | 45 | 40 |
+
+**At 75,000 every required figure is missed**, but for delivery in one run. The host was faster in that run, as the load's own CPU shows.
+Relative to that, [a message is about 4% cheaper](fewer-cold-objects.md#figures) than on 1e013a32, and the thread that replicates, which is the busiest, about 15%. Waits include the producers' linger of 5 ms.
+
+| One run each | Result | Required |
+|---|---|---|
+| One-record requests a second, and acknowledgement p99 | 160,000: 3.9 s. On b2ac008a and another machine, 980 ms | 240,000 at 100 ms. Missed |
+| `depot` moved from 3 nodes to 5 | Worst wait 116 ms. Cut over after 12 s, released after 17 s | 169 ms. Met |
+| `depot` adopted from Kafka, given back and adopted again | Worst waits 4.8, 1.6 and 1.2 s, with no error or rebalance | 3 s. [Missed](adopting-clients.md) |
+| A lone message: acknowledgement p50 and p99, ms | 3.0 and 11. On 1e013a32 and another machine, 2.6 and 6.5 | Within a tenth. Missed |
+| Batches of 1 MB: MB a second for a core | 44. On another machine, [an earlier build 72 to 74 and Kafka 83 to 87](big-batches.md#a-second-attempt) | 1.5 times Kafka. Missed |
+
+```sh
+export SERVER_CORES=0-19 CLIENT_CORES=20-31 SECONDS_TIMED=12   # And BATON, for another build's servers.
+scripts/measure share --warm-up 20s
+scripts/measure share --rate 50000                             # For Kafka: --on kafka share
+SECONDS_TIMED=10 RATES=160000 scripts/measure rate --warm-up 20s
+scripts/measure move --load depot --warm-up 20s
+scripts/measure adopt --load depot --warm-up 45s               # With no cores set.
+SECONDS_TIMED=10 scripts/measure lone                          # Or batches.
+```
+
+The build of these runs, and of the next section, let a checkpoint wait for the store. That saved about 3 µs a message, and has been taken back.
+
+## Storms before the new flow control
+
+Six nodes move to nine, with commit 2393f0c2, but 83e1ce62 in the last row. Nodes and load share all cores.
+
+| Options | Worst wait, s | Required | Released after, s | Client errors | Stolen CPU, s |
+|---|---|---|---|---|---|
+| `--scale 0.4`: 9,600 partitions, 40,000 messages a second | 2.8, 2.5, 2.7 | 3 | 53, 57, 47 | 231, 234, 233 | 6, 1, 0 |
+| `--scale 0.1 --rate 60000` | 2.0 | 0.99, as 1e013a32 | 42 | 64 | 0 |
+| The same as `stress-kill` | 19.6 | 3 | 47 | 92 | 1 |
+| `--scale 0.1 --rate 150000` | At least 114 | 3 | Not in 130 | 199 | 3 |
+
+**Only the first is met**, and a storm there uses all cores. At 150,000 [the one disk cannot keep up](overload.md#what-one-machine-is-short-of), and the run was not checked to its end.
+With kills, commit e295d360 waited 34.6, 6.4 and 18.1 s, and with no move (`stress-kill-control`) 2.5, 2.0 and 2.3 s. [The cause is not known](bugs/kills-in-a-move-stall-writes.md). No run had a violation or a rebalance, and all errors of the first three rows were failed commits.
+1e013a32 was not run beside these. At 60,000 [it has also waited 38 s](overload.md#no-regression-at-60000-a-second).
+
+```sh
+export WARM_SECONDS=100 LIMIT_SECONDS=130 DRAIN_SECONDS=30 OLD_NODES=6 NEW_NODES=9 BACKLOG_MB=250
+HEAP=1g scripts/measure stress --scale 0.4
+HEAP=2g scripts/measure stress --scale 0.1 --rate 60000   # Or 150000.
+```
+
+TLS, commits, big batches, overload and idle memory were [measured on earlier releases](figures-of-earlier-releases.md#one-machine),
+and upgrades, failures and Kafka's move [on the first](figures-of-the-first-release.md).
+
+## On too few cores
+
+Four nodes move to five, and share 10 cores of a busy Intel Xeon virtual machine with the load. Their speed varied from run to run. With no move they carry 60,000 messages a second within 3 s.
+**Moves with kills miss the 3 s, and others can.** No run had a violation, a rebalance or a failed send.
+
+| `scripts/measure` | Worst wait, s | With no move |
+|---|---|---|
+| `stress --scale 0.03 --rate 36000`, and 54000, while the host was faster | 1.9, and 1.6 | 2.6 at 60,000 |
+| At 90,000 for 30 s, and then 24,000. The move waited, and ended by itself | 12.2, and 3.2 afterwards | |
+| `stress-kill --scale 0.03 --rate 24000` | 5.0, 5.0 | 2.3 |
+| `stress-fan-in`, three nodes to five with heaps of 2 GB | 1.4 | |
+| `stress-counts --scale 0.03 --producers 40000 --producer-partitions 1 --rate 5000`, four nodes to four | 8.6 | 7.4 |
+| `adopt --load depot --scale 0.2`, three brokers to five nodes | 1.5. Earlier builds: 3.5, 3.0, 1.6 | |
+| `upgrade --load depot --scale 0.2`, of three nodes | 0.1 | |
+
+Set `SERVER_CORES` and `CLIENT_CORES` to the same ten, and `OLD_NODES=4 HEAP=1g BACKLOG_MB=250`. [The journal](stalls-on-ten-cores.md) has every run with its build, and the causes.
+[On seven cores](stalls-on-seven-cores.md), earlier builds missed the 3 s in every move.
