@@ -293,4 +293,4 @@ Commit 2393f0c2, on one 32-core AMD EPYC virtual machine with next to no steal, 
 
 ## Worst waits with too few resources
 
-The worst wait was [2.0 to 2.8 s under retry storms](figures-of-earlier-releases.md#storms-before-the-new-flow-control) (`stress`), 19.6 s with kills too, and at least 114 s at 150,000 messages a second on one machine. In [single runs](overload.md#on-real-processes) of an earlier build it was 4.7 s with one slow CPU and 6.9 s with one slow disk. On real machines [a tenth of the reference load](../docs/performance.md#tenth) waited 3.5 s in a move and 5.0 s in an upgrade.
+The worst wait was [2.0 to 2.8 s under retry storms](figures-of-earlier-releases.md#storms-before-the-new-flow-control) (`stress`), 19.6 s with kills too, and at least 114 s at 150,000 messages a second on one machine. In [single runs](overload.md#on-real-processes) of an earlier build it was 4.7 s with one slow CPU and 6.9 s with one slow disk. On real machines [a tenth of the reference load](tenth-on-real-machines.md) waited 3.5 s in a move and 5.0 s in an upgrade.
