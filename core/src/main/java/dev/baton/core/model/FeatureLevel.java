@@ -99,7 +99,7 @@ public final class FeatureLevel {
   /** A build that has it keeps other nodes' lists of clients, at any level of the realm. */
   public static final int CLIENT_LISTS = 12;
 
-  public static final int LATEST = 12;
+  public static final int LATEST = 13;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */
   public static final int OLDEST = CLUSTER_LEASES;
