@@ -142,7 +142,8 @@ public final class ClusterBootstrap {
     } else if (beats > 0) {
       host.scheduler()
           .after(Peers.HEARTBEAT_MS, () -> foundRealmAfterSilence(beats - 1, terms, done));
-    } else if (terms.hasAdoptedKafka() && commonLevel() < FeatureLevel.ADOPTION) {
+    } else if (terms.hasAdoptedKafka()
+        && commonLevel() < Adoptions.level(terms.getAdoptedKafka())) {
       done.accept(Replies.refused("some nodes run a build that cannot adopt Kafka"));
     } else {
       foundRealm(terms, done);

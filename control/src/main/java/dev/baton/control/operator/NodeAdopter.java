@@ -13,6 +13,7 @@ import dev.baton.core.api.KafkaOracle;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.AdoptedProperties;
 import dev.baton.core.model.Adoptions;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -82,6 +83,11 @@ final class NodeAdopter implements Adopter {
           Replies.refused(
               "cluster %s has been started, and not to adopt this Kafka; that takes a new cluster"
                   .formatted(host.cluster())));
+    } else if (known.getAsClient() != kafka.getAsClient()) {
+      done.accept(
+          Replies.refused(
+              "%s must stay %s; the other way takes a new cluster"
+                  .formatted(AdoptedProperties.AS, known.getAsClient() ? "client" : "brokers")));
     } else if (!known.getListener().equals(kafka.getListener())) {
       done.accept(
           Replies.refused(

@@ -21,10 +21,22 @@ public final class AdoptedProperties {
   /** Likewise. */
   public static final String ALLOW_EVERYONE = "allow.everyone.if.no.acl.found";
 
+  /** How Baton comes to Kafka: as its {@code brokers}, or as a {@code client}. */
+  public static final String AS = "adopt.as";
+
   private static final Set<String> PUBLIC =
-      Set.of(FILE, "bootstrap.servers", "bootstrap.controllers", SUPER_USERS, ALLOW_EVERYONE);
+      Set.of(FILE, AS, "bootstrap.servers", "bootstrap.controllers", SUPER_USERS, ALLOW_EVERYONE);
 
   private AdoptedProperties() {}
+
+  /** Throws an {@link IllegalArgumentException} if they name neither way. */
+  public static boolean isAsClient(Map<String, String> properties) {
+    return switch (properties.getOrDefault(AS, "brokers").strip().toLowerCase(Locale.ROOT)) {
+      case "client" -> true;
+      case "brokers" -> false;
+      default -> throw new IllegalArgumentException(AS + " must be client or brokers");
+    };
+  }
 
   /** {@code all} are the properties in the file. */
   public static Map<String, String> publicPart(Map<String, String> all, String file) {

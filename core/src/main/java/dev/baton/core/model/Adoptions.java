@@ -35,7 +35,17 @@ public final class Adoptions {
     return exists(kafka) && !kafka.getRetired();
   }
 
-  /** The same, and the catalog has the addresses at which nodes must ask it. */
+  /** Whether Baton is only a client of Kafka, so that applications are pointed at Baton. */
+  public static boolean isAsClient(AdoptedKafka kafka) {
+    return kafka.getAsClient();
+  }
+
+  /** Whether Baton's nodes are still brokers of Kafka, and clients take the two for one cluster. */
+  public static boolean isJoined(AdoptedKafka kafka) {
+    return isUnderWay(kafka) && !isAsClient(kafka);
+  }
+
+  /** Whether it is under way, and the catalog has the addresses at which nodes must ask it. */
   public static boolean mustBeAsked(AdoptedKafka kafka) {
     return isUnderWay(kafka) && kafka.getPropertiesCount() > 0;
   }
@@ -48,7 +58,7 @@ public final class Adoptions {
 
   /** Whether its brokers may still be running, and telling clients where their coordinators are. */
   public static boolean mayNameCoordinators(AdoptedKafka kafka) {
-    return exists(kafka) && kafka.getPropertiesCount() > 0;
+    return exists(kafka) && !isAsClient(kafka) && kafka.getPropertiesCount() > 0;
   }
 
   /** In a realm that adopts nothing, a cluster of Baton may have that name. */
@@ -80,6 +90,11 @@ public final class Adoptions {
    */
   public static int firstClusterNumber(AdoptedKafka kafka) {
     return exists(kafka) ? 1 : 0;
+  }
+
+  /** The feature level that all nodes need for it. */
+  public static int level(AdoptedKafka kafka) {
+    return isAsClient(kafka) ? FeatureLevel.CLIENT_ADOPTION : FeatureLevel.ADOPTION;
   }
 
   public static int cutsPerSecond(Move move) {

@@ -99,6 +99,9 @@ public final class FeatureLevel {
   /** A build that has it keeps other nodes' lists of clients, at any level of the realm. */
   public static final int CLIENT_LISTS = 12;
 
+  /** Kafka can be adopted with a client's credentials alone. */
+  public static final int CLIENT_ADOPTION = 13;
+
   public static final int LATEST = 13;
 
   /** Only builds that support this level run beside this one. A realm below it raises itself. */

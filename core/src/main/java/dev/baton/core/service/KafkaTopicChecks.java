@@ -75,7 +75,9 @@ final class KafkaTopicChecks {
   }
 
   boolean areNeeded() {
-    return Adoptions.mustBeAsked(catalog.adoptedKafka());
+    // Where Baton is only a client, Kafka's word deletes no topic whose writes Baton has taken.
+    return Adoptions.mustBeAsked(catalog.adoptedKafka())
+        && !Adoptions.isAsClient(catalog.adoptedKafka());
   }
 
   /** Whether its last check has failed. Checks then go on by themselves. */
