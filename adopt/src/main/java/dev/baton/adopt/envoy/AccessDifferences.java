@@ -106,6 +106,9 @@ record AccessDifferences(
   }
 
   private List<AccessChange.UserChange> ofUsers() {
+    if (view.polled().isPresent()) {
+      return List.of(); // Kafka gives a client no credentials, so the users are Baton's own.
+    }
     List<BrokerListener> listeners = BrokerListener.allOf(view, configs);
     Set<String> supers = KafkaSettings.superUsers(catalog.adoptedKafka().getPropertiesMap());
     var wanted = new TreeMap<String, List<Credential>>();

@@ -19,7 +19,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.image.TopicImage;
 
 /**
@@ -30,14 +30,6 @@ import org.apache.kafka.image.TopicImage;
  */
 record CatalogDifferences(
     KafkaView view, ServerConfigs configs, Catalog catalog, int nodes, boolean haveLogins) {
-  private static final List<String> DELETING_CONFIGS =
-      List.of(
-          TopicConfig.CLEANUP_POLICY_CONFIG,
-          TopicConfig.RETENTION_MS_CONFIG,
-          TopicConfig.RETENTION_BYTES_CONFIG,
-          TopicConfig.DELETE_RETENTION_MS_CONFIG,
-          TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG);
-
   sealed interface Change {
     record Defaults(Map<String, String> set, List<String> unset) implements Change {}
 
@@ -62,8 +54,22 @@ record CatalogDifferences(
     if (!configs.isKnown()) {
       return Optional.of("Kafka's brokers or controllers have not given their configs");
     }
+    for (Topic topic : catalog.topics()) {
+      Uuid id = TopicIds.of(catalog, topic);
+      if (!topic.getKafkaId().isEmpty()
+          && view.image().topics().getTopic(id) == null
+          && !view.hasDeleted(id)) {
+        return Optional.of(
+            "Kafka does not describe topic %s: %s"
+                .formatted(
+                    topic.getName(),
+                    view.polled()
+                        .map(it -> it.unreadable().get(topic.getName()))
+                        .orElse("its brokers do not all say that it is deleted")));
+      }
+    }
     return configs.topicDefaults().entrySet().stream()
-        .filter(it -> DELETING_CONFIGS.contains(it.getKey()) && it.getValue().size() > 1)
+        .filter(it -> KafkaView.DELETING_CONFIGS.contains(it.getKey()) && it.getValue().size() > 1)
         .map(it -> "Kafka's brokers differ in their defaults for " + it.getKey())
         .findFirst();
   }
@@ -94,10 +100,7 @@ record CatalogDifferences(
   private Stream<Change> ofTopics() {
     Stream<Change> deletions =
         catalog.topics().stream()
-            .filter(
-                it ->
-                    !it.getKafkaId().isEmpty()
-                        && view.image().topics().getTopic(TopicIds.of(catalog, it)) == null)
+            .filter(it -> !it.getKafkaId().isEmpty() && view.hasDeleted(TopicIds.of(catalog, it)))
             .map(Change.Delete::new);
     Stream<Change> others =
         view.image().topics().topicsById().values().stream()
@@ -138,6 +141,9 @@ record CatalogDifferences(
 
   /** A config that is left out here blocks the plan: see {@link Objections#toCluster}. */
   private Optional<Change> ofGroups() {
+    if (view.polled().isPresent()) {
+      return Optional.empty(); // Few releases list them.
+    }
     var wanted = new TreeMap<String, String>();
     view.groupConfigs()
         .forEach(

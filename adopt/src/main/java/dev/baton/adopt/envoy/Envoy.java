@@ -194,7 +194,7 @@ public final class Envoy {
       isUpToDate = changes.isEmpty();
       isCopied = isCopied || lag.hasAllOf(view);
       if (!changes.isEmpty()) {
-        copier.make(changes, view.offset());
+        copier.make(changes, view.offsetOnceCopied());
       }
     }
   }

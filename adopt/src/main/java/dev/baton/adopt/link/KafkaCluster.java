@@ -21,7 +21,7 @@ public final class KafkaCluster implements AutoCloseable {
 
   private final KafkaSettings settings;
   private final String clusterId;
-  private final MetadataFeed feed;
+  private final Feed feed;
   private final KafkaLink toController;
   private final List<KafkaLink> links = new CopyOnWriteArrayList<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -29,6 +29,7 @@ public final class KafkaCluster implements AutoCloseable {
   private final Map<Lane, Node> aliases = new ConcurrentHashMap<>();
   private final AtomicInteger lastAlias = new AtomicInteger();
   private volatile KafkaView view;
+  private volatile Polled.Copied copied = Polled.Copied.NOTHING;
 
   /** {@code listener} names the one at which Kafka's brokers are dialled. */
   public KafkaCluster(KafkaSettings settings, String clusterId, String listener) {
@@ -37,7 +38,11 @@ public final class KafkaCluster implements AutoCloseable {
     view = new KafkaView(MetadataImage.EMPTY, listener);
     toController = new KafkaLink("controller", settings.forControllers(), CONTROLLER_TIMEOUT_MS);
     links.add(toController);
-    feed = new MetadataFeed(settings, clusterId, this::publish);
+    feed =
+        settings.isAsClient()
+            ? new PolledFeed(settings, clusterId, () -> copied, this::publish)
+            : new MetadataFeed(
+                settings, clusterId, image -> publish(new KafkaView(image, listener)));
     feed.start();
   }
 
@@ -54,9 +59,24 @@ public final class KafkaCluster implements AutoCloseable {
     return view;
   }
 
-  /** A view with all that had committed at the time of the call. It fails within 2 s. */
+  /** A view with all that had committed at the time of the call. It fails within 3 s. */
   public CompletableFuture<KafkaView> freshView() {
     return feed.catchUp().thenApply(_ -> view);
+  }
+
+  /** The same, but its configs may be some seconds old, which spares Kafka most of a poll. */
+  public CompletableFuture<KafkaView> freshButForConfigs() {
+    return feed.catchUpButForConfigs().thenApply(_ -> view);
+  }
+
+  /** Polls must know this, as answers alone show neither their order nor a deletion. */
+  public void noteCopied(Polled.Copied latest) {
+    copied = latest;
+  }
+
+  /** Where changes of topics and configs are taken: only the controller, if Kafka has ZooKeeper. */
+  public Node controller() {
+    return feed.controller();
   }
 
   /** Why the view has ceased to follow Kafka, if it has. */
@@ -123,8 +143,8 @@ public final class KafkaCluster implements AutoCloseable {
     links.forEach(KafkaLink::close);
   }
 
-  private void publish(MetadataImage image) {
-    view = new KafkaView(image, view().listener());
+  private void publish(KafkaView next) {
+    view = next;
     listeners.forEach(Runnable::run);
   }
 }

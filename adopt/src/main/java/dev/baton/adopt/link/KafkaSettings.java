@@ -22,8 +22,9 @@ import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.utils.Utils;
 
 /**
- * How to reach Kafka: an admin client's properties, with both {@code bootstrap.servers} and {@code
- * bootstrap.controllers}. One that starts with {@code controller.} applies to the controllers only.
+ * How to reach Kafka: an admin client's properties, with {@code bootstrap.servers} and, unless
+ * Baton is only a client, {@code bootstrap.controllers}. One that starts with {@code controller.}
+ * applies to the controllers only.
  */
 public record KafkaSettings(Map<String, String> properties) {
   private static final String CONTROLLER_PREFIX = "controller.";
@@ -100,7 +101,17 @@ public record KafkaSettings(Map<String, String> properties) {
     return config;
   }
 
+  /** Throws an {@link IllegalArgumentException} if the properties name neither way. */
+  public boolean isAsClient() {
+    return AdoptedProperties.isAsClient(properties);
+  }
+
   /** Their ids are negative, as the true ones are not known yet. */
+  public List<Node> bootstrapServers() {
+    return nodes(properties, BOOTSTRAP_SERVERS_CONFIG);
+  }
+
+  /** Likewise. */
   public List<Node> controllers() {
     return nodes(properties, BOOTSTRAP_CONTROLLERS_CONFIG);
   }

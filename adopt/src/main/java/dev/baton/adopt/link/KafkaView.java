@@ -30,8 +30,21 @@ import org.jspecify.annotations.Nullable;
  * Kafka's committed metadata as of one offset of its log. It never changes, and may be old.
  *
  * @param listener the name of the listener at which Baton dials Kafka's brokers
+ * @param polled present if a broker's answers stand in for the log
  */
-public record KafkaView(MetadataImage image, String listener) {
+public record KafkaView(MetadataImage image, String listener, Optional<Polled> polled) {
+  /** The configs of a topic by which records are deleted. */
+  public static final List<String> DELETING_CONFIGS =
+      List.of(
+          TopicConfig.CLEANUP_POLICY_CONFIG,
+          TopicConfig.RETENTION_MS_CONFIG,
+          TopicConfig.RETENTION_BYTES_CONFIG,
+          TopicConfig.DELETE_RETENTION_MS_CONFIG,
+          TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG);
+
+  /** Stands for the class of an authorizer that a broker does not name. */
+  public static final String HIDDEN = "(hidden)";
+
   /** "BatonNod", the upper half of the incarnation id under which every Baton node registers. */
   private static final long BATON_INCARNATION = 0x4261746f6e4e6f64L;
 
@@ -41,9 +54,27 @@ public record KafkaView(MetadataImage image, String listener) {
   /** A registered broker, which may be a node of Baton. */
   public record Broker(Node node, long epoch, boolean fenced, boolean isBaton) {}
 
+  public KafkaView(MetadataImage image, String listener) {
+    this(image, listener, Optional.empty());
+  }
+
   /** Of the last record that it includes, or -1. */
   public long offset() {
     return image.offset();
+  }
+
+  /**
+   * What the catalog must note before it takes any of this view, so that no older one is copied.
+   */
+  public long offsetOnceCopied() {
+    return polled.isPresent() ? Polled.offsetOnceCopied(offset()) : offset();
+  }
+
+  /** Whether Kafka is known to have deleted a topic that the catalog has. */
+  public boolean hasDeleted(Uuid topicId) {
+    return polled
+        .map(it -> it.gone().contains(topicId))
+        .orElse(image.topics().getTopic(topicId) == null);
   }
 
   public @Nullable KafkaPartition partition(Uuid topicId, int index) {
@@ -137,6 +168,9 @@ public record KafkaView(MetadataImage image, String listener) {
 
   /** For each release that Kafka's brokers run, whether it takes an ACL's host for a CIDR range. */
   public Set<Boolean> matchesRanges() {
+    if (polled.isPresent()) {
+      return Set.of(true, false); // Brokers do not tell a client their release.
+    }
     MetadataVersion least = image.features().metadataVersionOrThrow();
     Set<Boolean> found =
         image.cluster().brokers().values().stream()

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * Follows Kafka's metadata log at its active controller. It fetches under no replica id, so Kafka
  * can never count it as a voter, whatever this node's id is.
  */
-final class MetadataFeed implements AutoCloseable {
+final class MetadataFeed implements Feed {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataFeed.class);
   private static final int MAX_WAIT_MS = 500;
   private static final int TIMEOUT_MS = 2_000;
@@ -71,27 +71,28 @@ final class MetadataFeed implements AutoCloseable {
     controller = controllers.next();
   }
 
-  void start() {
+  @Override
+  public void start() {
     Thread.ofPlatform().name("kafka-feed").daemon().start(this::run);
   }
 
-  /** The active one, as far as is known. */
-  Node controller() {
+  @Override
+  public Node controller() {
     return controller;
   }
 
-  /** Why the latest image may be old, or nothing. */
-  String problem() {
+  @Override
+  public String problem() {
     return problem;
   }
 
-  /** The latest image has all that had committed so long ago. */
-  long ageMs() {
+  @Override
+  public long ageMs() {
     return NANOSECONDS.toMillis(System.nanoTime() - currentAtNanos);
   }
 
-  /** Completes once the listener has heard of all that had committed at the time of the call. */
-  CompletableFuture<Void> catchUp() {
+  @Override
+  public CompletableFuture<Void> catchUp() {
     if (!problem.isEmpty()) {
       return CompletableFuture.failedFuture(new KafkaException(problem));
     }
