@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,9 +32,10 @@ final class PolledFeed implements Feed {
   private final Semaphore wanted = new Semaphore(0);
 
   /** Each completes with the next poll to begin that asks for configs, or with any. */
-  private final AtomicReference<CompletableFuture<Void>> nextWhole = new AtomicReference<>();
+  private final AtomicReference<@Nullable CompletableFuture<Void>> nextWhole =
+      new AtomicReference<>();
 
-  private final AtomicReference<CompletableFuture<Void>> next = new AtomicReference<>();
+  private final AtomicReference<@Nullable CompletableFuture<Void>> next = new AtomicReference<>();
   private long polls;
   private long lastCopied = -1;
   private long configsAtNanos = System.nanoTime();
@@ -83,9 +85,10 @@ final class PolledFeed implements Feed {
     return await(next);
   }
 
-  private CompletableFuture<Void> await(AtomicReference<CompletableFuture<Void>> such) {
+  private CompletableFuture<Void> await(AtomicReference<@Nullable CompletableFuture<Void>> such) {
+    var own = new CompletableFuture<Void>();
     CompletableFuture<Void> end =
-        such.updateAndGet(it -> it == null ? new CompletableFuture<>() : it);
+        Objects.requireNonNullElse(such.compareAndExchange(null, own), own);
     wanted.release();
     return end.copy().orTimeout(TIMEOUT_MS, MILLISECONDS);
   }
