@@ -1,0 +1,95 @@
+# Fencing a Kafka as its client
+
+## The problem
+
+When Baton is [only a client of Kafka](adopting-as-a-client.md), applications are pointed at Baton one by one, and some will be forgotten.
+A forgotten producer would write records that Baton never shows. A forgotten consumer would share a group with one on Baton, and each would undo the other's commits.
+No election can stop them. A client has two tools: ACLs, and the coordinator's own checks.
+
+## Writers
+
+Kafka's ACLs, as the operator meant them, are the **original**. The catalog lists the closed topics, and each ACL that Baton has added or set aside.
+All else is a pure function of that record and Kafka's ACLs (`AclChanges`), so a new envoy needs no memory.
+
+| A right to write the topic | What Baton does |
+|---|---|
+| A grant to a named user: literal, prefixed or `*`; `WRITE` or `ALL` | It adds a denial of `WRITE` for that user and topic. The grant stays, with all its other topics and operations |
+| A grant to `User:*` | A denial would hit Baton too. So it adds the grant's other operations, the same grant for Baton, and `WRITE` on each other topic that it covers. Then it deletes the grant |
+| No ACL, and `allow.everyone.if.no.acl.found` | It grants Baton `WRITE`, and everyone the other operations |
+| No authorizer, no right to alter ACLs, or a principal that is no user | Nothing. The topic counts as closed on the operator's word |
+
+| Rule | Otherwise |
+|---|---|
+| W1. A change is in the catalog before it is sent to Kafka | After a crash, Baton takes its own denial for the operator's, or cannot restore a grant |
+| W2. Baton's copy is of the original | The fence shuts out the applications that have come to Baton |
+| W3. Nothing is deleted until every broker shows all additions | For a moment a reader, another topic's writer or Baton is refused, and a refused send fails for good |
+| W4. A topic is closed once every running broker shows it so | A broker that lags takes a direct write after the cut |
+| W5. Each round that changes Kafka first raises the record's version, if that is still the one it read | A deposed envoy closes what its successor has opened |
+| W6. An entry outlives its ACL by a minute | A late request or an old listing shows a denial that the record no longer explains |
+| W7. A grant that was set aside counts only while its `DESCRIBE` stand-in exists | The operator cannot revoke it, and it comes back on leaving |
+
+Crash stories, for a grant to `User:*`:
+
+1. The envoy dies after the record, and before Kafka has heard. Kafka's ACLs are the original, less nothing. The next envoy finds the additions missing, and makes them.
+2. It dies between the additions and the deletion. Everyone still has every right, and the topic does not count as closed.
+3. It dies while opening, with the grant back and the stand-ins still there. The record still explains them, so they are deleted.
+4. It is paused with a request in hand, which arrives after its successor has opened the topic. The record still has the entry, so Baton's copy ignores the ACL, and the next round deletes it.
+
+## Groups
+
+A group's shard decides, and keeps the group's side in its own log (`SourceGate`). To **hold** a group on Kafka is to be its only member, with the protocol type `baton` and a static id.
+The join is also the test: Kafka refuses it, and disturbs nobody, while the group has members.
+
+```text
+on Kafka ──a join or commit──► TAKING ──held, offsets stored──► TAKEN ──Baton is left──► RETURNING
+   ▲                              │ nobody asks any more                                     │
+   └──────────────────────────────┴──────────────── leaves Kafka's group ◄── commits there ──┘
+```
+
+| Rule | Otherwise |
+|---|---|
+| G1. A shard takes no member or commit until the group is `TAKEN` | Members on both sides read the same partitions |
+| G2. Offsets are read only once the group is held, and with no transaction pending | A commit that Kafka acknowledges afterwards is lost, so the offset falls |
+| G3. `TAKING` is logged before the join, and a record is removed only after the leave | After a crash nobody knows of the membership, and Kafka's group is shut for half an hour |
+| G4. `TAKEN` is logged once all offsets are stored, and nothing is imported afterwards | A client starts from no offset, or a second import lowers its commit |
+| G5. Reading offsets takes no group. They are copied afresh for that answer | A lag monitor takes a group from applications that still run on Kafka |
+| G6. `RETURNING` is logged, and commits under way are answered, before offsets are read for Kafka | Baton acknowledges a commit that Kafka never gets |
+| G7. If Kafka's offsets have changed under Baton's hold, the status says so, and going back keeps the higher of each | The hold lapses unseen, and the way back lowers a commit |
+| G8. A client's commit on Baton shows that the group is Baton's, whatever the shard's log says | After the loss of a shard's disks, Kafka's old offsets replace newer ones |
+
+Crash stories:
+
+1. The coordinator dies after its join. Its successor finds `TAKING`. If a client asks, it joins under the same static id, which replaces the member with no empty moment. If none does, it leaves.
+2. It dies with half of the offsets stored. Nothing was served, and the successor stores all again, under later tokens.
+3. A deposed coordinator wakes and stores what it had read. Its tokens are of an earlier term, so no partition lets them replace a newer commit.
+4. It dies after committing on Kafka, and before or after leaving. The successor finds `RETURNING`, which says whether Kafka has the offsets. If so it only leaves, since Kafka's consumers may have gone on.
+5. Baton is cut off for longer than its session, and a forgotten consumer joins on Kafka. Baton goes on serving its own members, whose commits do not fall. The status names the group,
+   and neither the release nor the way back completes until Baton holds it again.
+
+A group that only assigns partitions has no members, so Kafka cannot tell Baton when the last has gone. It moves at its first commit on Baton, and Kafka then refuses the others' commits.
+
+## Options
+
+Only the first of each was built.
+
+| Question | Choice | Rival, and why not |
+|---|---|---|
+| Named users' grants | Add a denial | Delete and split the grant. A new topic under its prefix would lack it for a moment, and an operator could not revoke a grant that is not there |
+| The rest of a prefix for `User:*` | A grant for each topic, kept up to date | Prefixes can say "all but this name" exactly, but take 64 ACLs for each of its letters |
+| The fence of a group | Membership | A denial of `READ` spreads slowly, needs an authorizer, and cannot tell whether the group is empty |
+| Commits without members | The group moves | Forward them to Kafka until the release. One that lay at a paused node would lower the offset, and Kafka has no fence against that |
+| The protocol type | `baton` | `consumer` with an assignor of its own. Kafka 4 would convert that group for a KIP-848 member, and let its offsets expire |
+
+## What is assumed of Kafka
+
+Read in the source of 2.8.2, 3.6.2 and 4.4.0.
+
+| Assumption | Where |
+|---|---|
+| A group with members refuses another protocol type before it changes anything, and an empty one takes any | `supportsProtocols`; in 4.4 also `throwIfClassicProtocolIsNotSupported` |
+| A KIP-848 member cannot convert a group of another type | `validateOnlineUpgrade` |
+| A group with members refuses a commit without one. **A transaction's passes**, hence G7 | `doCommitOffsets`, `validateOffsetCommit` |
+| A static member's successor replaces it in place | `updateStaticMemberAndRebalance` |
+| Offsets do not expire while a group of another type has a member | `removeExpiredOffsets`, `offsetExpirationCondition` |
+| A denial outranks a grant, and one of `WRITE` leaves `DESCRIBE` | `AclAuthorizer`, `StandardAuthorizerData` |
+| Any ACL on a matching pattern ends `allow.everyone.if.no.acl.found` for that topic, whoever it names | The same |
