@@ -2,6 +2,7 @@ package dev.baton.control.lifecycle;
 
 import static dev.baton.core.model.Invariants.check;
 
+import dev.baton.core.model.Adoptions;
 import dev.baton.core.proto.ProducerRange;
 import java.util.OptionalLong;
 
@@ -36,7 +37,7 @@ public final class ProducerIds {
    * cluster for as long as it needs these.
    */
   OptionalLong nextOfKafka() {
-    return next().stream().map(id -> PER_CLUSTER / 2 + id % PER_CLUSTER).findAny();
+    return next().stream().map(id -> Adoptions.FIRST_PRODUCER_ID + id % PER_CLUSTER).findAny();
   }
 
   /** A restored cluster may give a block out again, so the counter starts by the clock. */

@@ -11,6 +11,7 @@ import dev.baton.core.api.Adopter;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.KafkaOracle;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.api.SourceKafka;
 import dev.baton.core.catalog.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.AdoptedProperties;
@@ -126,6 +127,11 @@ final class NodeAdopter implements Adopter {
   public void attach(KafkaSide attached) {
     side = Optional.of(attached);
     inquiries.setKafka(attached);
+  }
+
+  @Override
+  public void attach(SourceKafka source) {
+    catalog.setSource(source);
   }
 
   @Override

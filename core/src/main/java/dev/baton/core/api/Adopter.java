@@ -36,6 +36,9 @@ public interface Adopter {
 
   void attach(KafkaSide side);
 
+  /** The fronted partitions that this node leads reach Kafka through it from now on. */
+  void attach(SourceKafka source);
+
   /** Whether a running move has yet to take the partition from the side that it is on. */
   boolean isToTake(PartitionId partition);
 

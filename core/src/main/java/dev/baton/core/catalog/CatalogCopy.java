@@ -5,6 +5,7 @@ import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.KafkaOracle;
 import dev.baton.core.api.Sender;
+import dev.baton.core.api.SourceKafka;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.Adoptions;
@@ -161,6 +162,15 @@ public final class CatalogCopy implements Catalog {
 
   public void setKafka(KafkaOracle kafka) {
     shared.kafka = kafka;
+  }
+
+  /** Null until this node has connected to a Kafka that is adopted as a client. */
+  public @Nullable SourceKafka source() {
+    return shared.source;
+  }
+
+  public void setSource(SourceKafka source) {
+    shared.source = source;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.api.KafkaOracle;
 import dev.baton.core.api.Sender;
+import dev.baton.core.api.SourceKafka;
 import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
@@ -18,6 +19,7 @@ import dev.baton.core.proto.Status;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls control or the catalog, which every node shadows, and answers once this node's own copy has
@@ -32,6 +34,7 @@ public final class SharedState {
   private final Map<Waiter, Scheduler.Timer> waiters = new LinkedHashMap<>();
   private long lastTicket;
   KafkaOracle kafka = KafkaOracle.NONE;
+  @Nullable SourceKafka source;
 
   public SharedState(Host host, Replicas replicas, Calls calls) {
     this.host = host;

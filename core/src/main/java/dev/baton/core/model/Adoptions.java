@@ -22,6 +22,9 @@ public final class Adoptions {
   /** The generation of a commit that was taken over from Kafka. */
   public static final int IMPORTED_GENERATION = Integer.MAX_VALUE;
 
+  /** The upper half of the producer ids of cluster number 0 begins here. */
+  public static final long FIRST_PRODUCER_ID = 1L << 51;
+
   private static final int DEFAULT_CUTS_PER_SECOND = 50;
 
   private Adoptions() {}
@@ -95,6 +98,9 @@ public final class Adoptions {
   /** The feature level that all nodes need for it. */
   public static int level(AdoptedKafka kafka) {
     return isAsClient(kafka) ? FeatureLevel.CLIENT_ADOPTION : FeatureLevel.ADOPTION;
+  /** Whether Baton gave the id out while Kafka was being adopted. Kafka's own rise from zero. */
+  public static boolean isBatonsProducer(long id) {
+    return id >= FIRST_PRODUCER_ID;
   }
 
   public static int cutsPerSecond(Move move) {
@@ -148,7 +154,7 @@ public final class Adoptions {
   /** Clients believe Kafka's metadata, so until it names the leader they cannot be sent there. */
   public static boolean isLeaderUnknownToKafka(Route route) {
     Upstream upstream = route.getUpstream();
-    return route.hasUpstream()
+    return Routes.hasKafkasEpochs(route)
         && (upstream.getPhase() != Upstream.Phase.ADOPTED
             || upstream.getBatonLeader() != route.getLeader());
   }

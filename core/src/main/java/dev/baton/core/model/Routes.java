@@ -23,7 +23,15 @@ public final class Routes {
             .setLeg(leg)
             .setWave(leg.getWave())
             .setLeader(leg.getMembers(0).getNode());
-    return (leg.getUpstream() ? route.setUpstream(Upstream.getDefaultInstance()) : route).build();
+    if (leg.getUpstream()) {
+      route.setUpstream(Upstream.newBuilder().setFronted(leg.getFronted()));
+    }
+    return route.build();
+  }
+
+  /** Whether clients get the partition's leader and epoch from an adopted Kafka's metadata. */
+  public static boolean hasKafkasEpochs(Route route) {
+    return route.hasUpstream() && !route.getUpstream().getFronted();
   }
 
   /** Whether the partition is Apache Kafka's, or between the two, so that Baton takes no write. */

@@ -73,7 +73,7 @@ final class UpstreamFold {
       case DISCARD -> discard(change.getDiscard());
       case LOST_ON_KAFKA -> noteLoss(change.getLostOnKafka());
       case ABANDON -> abandon(change.getAbandon());
-      case LEASE, STEP_NOT_SET -> Replies.refused("the entry has no step");
+      case FRONT, LEASE, STEP_NOT_SET -> Replies.refused("the entry has no step");
     };
   }
 
