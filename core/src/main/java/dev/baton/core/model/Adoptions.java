@@ -98,6 +98,8 @@ public final class Adoptions {
   /** The feature level that all nodes need for it. */
   public static int level(AdoptedKafka kafka) {
     return isAsClient(kafka) ? FeatureLevel.CLIENT_ADOPTION : FeatureLevel.ADOPTION;
+  }
+
   /** Whether Baton gave the id out while Kafka was being adopted. Kafka's own rise from zero. */
   public static boolean isBatonsProducer(long id) {
     return id >= FIRST_PRODUCER_ID;
