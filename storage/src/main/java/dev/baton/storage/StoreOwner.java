@@ -18,6 +18,7 @@ record StoreOwner(long diskId, long realmId) {
   static final int FIRST_VERSION = 1;
   static final int WITH_TAIL_FILES = 2;
   static final int WITH_REFERENCES = 3;
+  static final int WITH_HISTORY_APART = 4;
 
   /** Gives nothing for a new store, and for one that only earlier releases have opened. */
   static Optional<StoreOwner> load(Disk store) throws IOException {

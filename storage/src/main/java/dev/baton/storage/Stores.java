@@ -10,7 +10,7 @@ import dev.baton.storage.host.JournalCopies;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import dev.baton.storage.journal.CheckpointFile;
-import dev.baton.storage.packs.PackFiles;
+import dev.baton.storage.merge.PackFiles;
 import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.segments.SegmentFiles;
 import dev.baton.storage.store.BufferedStore;
@@ -83,7 +83,9 @@ final class Stores implements DataFolder {
     }
     current = open(folder, false);
     // Or this run's first tail file would lower the version.
-    if (current.hasReferences()) {
+    if (current.hasHistoryApart()) {
+      raiseOwner(StoreOwner.WITH_HISTORY_APART);
+    } else if (current.hasReferences()) {
       raiseOwner(StoreOwner.WITH_REFERENCES);
     }
     all.add(current);
@@ -168,6 +170,9 @@ final class Stores implements DataFolder {
     }
     if (level >= FeatureLevel.REFERENCED_BATCHES && journal != null) {
       current.referTo(journal, () -> raiseOwner(StoreOwner.WITH_REFERENCES));
+    }
+    if (level >= FeatureLevel.HISTORY_IN_SEGMENTS) {
+      current.keepHistoryApart(() -> raiseOwner(StoreOwner.WITH_HISTORY_APART));
     }
   }
 

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.codec.BatchCursor;
+import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.DiskSpace;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.StorageSettings.TailLimits;
 import java.io.IOException;
@@ -14,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,12 +57,25 @@ class AgeingTest {
     }
 
     void add(int atMinute) {
+      node.store().add(id, next(atMinute));
+    }
+
+    /** Takes so many batches of the time that it retains, as from another store. */
+    void copy(int count) {
+      end = 1_000;
+      List<Batch> batches =
+          IntStream.range(0, count)
+              .mapToObj(i -> next(-retentionMinutes * (count - i) / count))
+              .toList();
+      node.store().addCopied(id, PackedBatches.of(batches), 0, end);
+    }
+
+    private Batch next(int atMinute) {
       var payload = new byte[PAYLOAD_BYTES];
       node.random.nextBytes(payload);
-      node.store()
-          .add(id, Samples.batch(end++, 1, atMinute * MINUTE_MS, ByteString.copyFrom(payload)));
       minutes.add(atMinute);
       addedBytes += BATCH_BYTES;
+      return Samples.batch(end++, 1, atMinute * MINUTE_MS, ByteString.copyFrom(payload));
     }
 
     void expire() {
@@ -96,6 +113,20 @@ class AgeingTest {
 
     assertThat(worstSpace).isLessThan(1.15);
     assertThat(writes).isLessThan(5);
+  }
+
+  @Test
+  void aHistoryThatIsCopiedToSegmentsIsNotWrittenAgain() throws IOException {
+    start("2 24");
+    node.storage.folder().enterFeatureLevel(FeatureLevel.HISTORY_IN_SEGMENTS);
+    for (Partition partition : partitions) {
+      partition.copy(partition.retentionMinutes * BATCHES_A_MINUTE / PARTITIONS);
+      node.settle();
+    }
+    assertThat((double) node.disk.writtenBytes() / addedBytes).isLessThan(1.1);
+    age(DAY_MINUTES);
+    assertThat(worstSpace).isLessThan(1.15);
+    assertThat(writes).isLessThan(2.5);
   }
 
   @Test

@@ -46,9 +46,8 @@ class StoreModelTest {
     for (int life = 0; life < 8; life++) {
       for (int step = node.random.nextInt(300); step > 0; step--) {
         if (life >= seed % 8 && node.random.nextInt(20) == 0) {
-          node.storage
-              .folder()
-              .enterFeatureLevel(refers ? FeatureLevel.REFERENCED_BATCHES : FeatureLevel.PROOFS);
+          int earlier = refers ? FeatureLevel.REFERENCED_BATCHES : FeatureLevel.PROOFS;
+          node.storage.folder().enterFeatureLevel(seed % 4 == 0 ? earlier : FeatureLevel.LATEST);
         }
         if (refers && node.random.nextInt(20) == 0) {
           node.journal().discardBefore(node.journal().position(), () -> {});

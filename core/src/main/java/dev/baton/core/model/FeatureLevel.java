@@ -90,6 +90,9 @@ public final class FeatureLevel {
   /** No node shows its zone to a librdkafka consumer. */
   public static final int STEADY_RACKS_IN_LIBRDKAFKA = 11;
 
+  /** A {@code packs} store keeps copied history in segments. */
+  public static final int HISTORY_IN_SEGMENTS = 13;
+
   /** A store may refer to the journal's copy of a large batch, in place of writing its own. */
   public static final int REFERENCED_BATCHES = 12;
 

@@ -27,7 +27,7 @@ public enum FileKind {
   FULL_SEGMENTS("BTFS", 1),
   PACK("BTPK", 1),
   ERASURES("BTER", 1),
-  STORE_OWNER("BTOW", 3),
+  STORE_OWNER("BTOW", 4),
   LINKS("BTLK", 1),
   SCRUB_MARK("BTSC", 1),
   CLOCK_MARK("BTCL", 1),

@@ -4,7 +4,7 @@ import dev.baton.storage.run.Rest;
 import java.io.IOException;
 
 /** Holds one merge below a rate, which it asks for afresh now and then, and within its room. */
-final class MergePace {
+public final class MergePace {
   private static final long STEP_BYTES = 1 << 20;
   private static final int STEPS_AT_ONE_RATE = 16;
 
@@ -21,11 +21,11 @@ final class MergePace {
   private static final long LEAST_BYTES_PER_SECOND = 2 << 20;
 
   /** The rate that merges need to keep up. */
-  interface Rate {
+  public interface Rate {
     long bytesPerSecond() throws IOException;
   }
 
-  interface Room {
+  public interface Room {
     boolean isLeft() throws IOException;
   }
 
@@ -36,14 +36,14 @@ final class MergePace {
   private long bytesInStep;
   private long steps;
 
-  MergePace(Rest rest, Rate rate, Room room) {
+  public MergePace(Rest rest, Rate rate, Room room) {
     this.room = room;
     this.rest = rest;
     this.rate = rate;
   }
 
   /** Rests if it is time to, and returns whether to go on. */
-  boolean after(int bytes) throws IOException {
+  public boolean after(int bytes) throws IOException {
     rest.spend(bytes);
     bytesInStep += (long) bytes * rest.scale().traffic();
     if (bytesInStep < STEP_BYTES) {

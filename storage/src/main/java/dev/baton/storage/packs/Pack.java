@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class Pack {
   private static final Logger LOG = LoggerFactory.getLogger(Pack.class);
 
-  static final String SUFFIX = ".pack";
+  public static final String SUFFIX = ".pack";
   static final String DAMAGED = ".damaged";
   static final int HEADER_BYTES = FileKind.headerBytes(2);
   private static final int DIRECTORY_ENTRY_BYTES = 52;
@@ -46,7 +46,7 @@ public final class Pack {
 
   private Pack() {}
 
-  static RunFile file(long number) {
+  public static RunFile file(long number) {
     String name = number + SUFFIX;
     return new RunFile(number, name, name);
   }

@@ -83,7 +83,7 @@ public final class PackWriter implements Closeable {
   /**
    * Adds the part of a block that is in a range. A good-sized whole block is not compressed again.
    */
-  void add(PartitionId partition, Block block, long from, long to) throws IOException {
+  public void add(PartitionId partition, Block block, long from, long to) throws IOException {
     Block.Header header = block.header();
     if (header.firstOffset() >= from
         && header.endOffset() <= to
@@ -100,7 +100,7 @@ public final class PackWriter implements Closeable {
     }
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return openRun == null && runs.isEmpty();
   }
 

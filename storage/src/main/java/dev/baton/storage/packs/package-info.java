@@ -1,4 +1,4 @@
-/** The store format with a few large, immutable, compressed files. */
+/** Files that many partitions share: packs, and files of references to the journal. */
 @NullMarked
 package dev.baton.storage.packs;
 

@@ -97,6 +97,17 @@ public abstract class RecordFiles {
    */
   public void ruleOutEarlierBuilds(Workers.Task shutOut) {}
 
+  /**
+   * Lets copied history have files of its own, in a format that otherwise shares them.
+   *
+   * @param shutOut is run before each write to one, and makes earlier builds refuse the store
+   */
+  public void keepHistoryApart(Workers.Task shutOut) {}
+
+  public boolean hasHistoryApart() {
+    return false;
+  }
+
   /** Reads back what only a start needs, and repairs it or leaves it for {@link #tidy}. */
   public void checkLayout() throws IOException {
     erasures.mend();

@@ -96,6 +96,18 @@ public final class RunWriter {
     write(header);
   }
 
+  /** Writes whole blocks from where they lie. */
+  public void add(BlockStage.Blocks blocks) throws IOException {
+    closeBlock();
+    Invariants.check(blocks.from() == endOffset, "a run has no gaps", start);
+    file.write(end.position(), blocks.bytes());
+    for (int at = 0; at < blocks.bytes().limit(); ) {
+      Block.Header header = BlockPart.blockAt(blocks.bytes(), at, start.partition()).header();
+      advanceOver(header);
+      at += header.blockBytes();
+    }
+  }
+
   /** Takes in the whole blocks that already follow the run in its file, up to the first bad one. */
   public void adoptWrittenBlocks() throws IOException {
     var blocks = new BlockCursor(file, start.partition(), end, file.size());

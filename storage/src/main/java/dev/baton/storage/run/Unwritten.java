@@ -30,6 +30,22 @@ public record Unwritten(
     this(batches, bytes, List.of(), false, List.of());
   }
 
+  /** The first offset that is left to write. */
+  public long from() {
+    return batches.offset();
+  }
+
+  public long to() {
+    return blocks.isEmpty() ? batches.limitOffset() : blocks.getLast().to();
+  }
+
+  /** Whether both are history or both are not, and this one starts where the other ends. */
+  public boolean continues(Unwritten other) {
+    return partition().equals(other.partition())
+        && from() == other.to()
+        && isHistory == other.isHistory;
+  }
+
   public PartitionId partition() {
     return batches.partition();
   }

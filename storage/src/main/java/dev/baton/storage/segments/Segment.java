@@ -1,6 +1,5 @@
 package dev.baton.storage.segments;
 
-import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
@@ -17,7 +16,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 
 /**
@@ -178,12 +176,13 @@ final class Segment {
     }
   }
 
-  /**
-   * Appends batches for as long as there is room, up to about this many bytes.
-   *
-   * @return false, with nothing done, if the file has been deleted or cut short from outside
-   */
-  boolean append(BatchCursor batch, long maxBytes, IntConsumer progress) throws IOException {
+  /** Adds records to a segment's run. */
+  interface Filler {
+    void fill(RunWriter writer) throws IOException;
+  }
+
+  /** Returns false, with nothing done, if the file has been deleted or cut short from outside. */
+  boolean append(Filler filler) throws IOException {
     try (DiskFile file = folder.openOrCreate(run.file().name())) {
       if (run.bytes() == 0) {
         file.write(0, FileKind.SEGMENT.header());
@@ -191,11 +190,7 @@ final class Segment {
         return false;
       }
       var writer = new RunWriter(file, run, settings.blockBytes(), CompressionPolicy.never());
-      long limit = Math.min(settings.runBytes(), run.bytes() + maxBytes);
-      for (; batch.hasBatch() && writer.runBytes() < limit; batch.next()) {
-        writer.add(batch);
-        progress.accept(batch.bytes());
-      }
+      filler.fill(writer);
       finish(writer);
       return true;
     }

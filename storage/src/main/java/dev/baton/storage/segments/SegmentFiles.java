@@ -16,12 +16,9 @@ import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
-import dev.baton.storage.run.RunReader;
 import dev.baton.storage.run.Unwritten;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +26,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +35,6 @@ import org.slf4j.LoggerFactory;
 /**
  * The {@code segments} format, in which small writes wait in shared files ({@link Tails}) before
  * they go to their {@link Segments}.
- *
- * <p>At a start, a segment hides a tail file or a file of references, whatever their numbers. That
- * is right, because offsets that any segment's file has, even removed ones, never go to those.
  */
 public final class SegmentFiles extends Segments {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
@@ -150,7 +143,6 @@ public final class SegmentFiles extends Segments {
   @Override
   public void checkLayout() throws IOException {
     super.checkLayout();
-    measureListedSegments();
     for (RunFile file : tailFiles().keySet()) {
       Optional<String> damage = Pack.findDamage(folder, file);
       if (damage.isPresent() && extents.liveBytes(file) > 0 && damaged.add(file)) {
@@ -162,7 +154,7 @@ public final class SegmentFiles extends Segments {
   @Override
   public boolean hasDamagedLayout() {
     damaged.retainAll(tailFiles().keySet());
-    return !damaged.isEmpty() || hasUnreportedLosses() || super.hasDamagedLayout();
+    return !damaged.isEmpty() || super.hasDamagedLayout();
   }
 
   @Override
@@ -173,55 +165,7 @@ public final class SegmentFiles extends Segments {
 
   @Override
   protected void takeOver(List<Run> runs, Pace pace) throws IOException {
-    try (Writeback writeback = writebacks.start()) {
-      for (Run run : runs) {
-        for (var left = extents.of(run); !left.isEmpty(); left = extents.of(run)) {
-          List<Appended> appended = moveSome(left.getFirst());
-          send(appended, writeback);
-          if (!pace.after((int) appended.stream().mapToLong(it -> it.to() - it.from()).sum())) {
-            return;
-          }
-        }
-      }
-    }
-  }
-
-  /** Reads an extent's start with no lock, and appends it unless some has been removed by then. */
-  private List<Appended> moveSome(Range<Run> extent) throws IOException {
-    PartitionId partition = extent.value().partition();
-    var bytes = new ByteArrayOutputStream();
-    var out = Channels.newChannel(bytes);
-    var end = new AtomicLong();
-    try {
-      new RunReader(folder, extent)
-          .scan(
-              extent.from(),
-              block -> {
-                BatchCursor batch = block.batches(partition, extent.from(), extent.to());
-                for (; batch.hasBatch(); batch.next()) {
-                  out.write(batch.slice());
-                }
-                end.set(batch.offset());
-                return bytes.size() < Writeback.STEP_BYTES;
-              });
-    } catch (DamagedRecordsException damage) {
-      loseIfUsed(extent.value(), damage);
-      return List.of();
-    }
-    var batch =
-        BatchCursor.over(
-            partition, extent.from(), end.get(), ByteBuffer.wrap(bytes.toByteArray()), 0);
-    var appended = new ArrayList<Appended>();
-    synchronized (this) {
-      while (batch.hasBatch() && usesAll(extent.value(), batch.offset(), end.get())) {
-        appended.addAll(appendSome(batch, Kind.MERGES, _ -> {}));
-      }
-    }
-    return appended;
-  }
-
-  private boolean usesAll(Run run, long from, long to) {
-    return extents.of(run).stream().anyMatch(it -> it.from() <= from && to <= it.to());
+    moveToSegments(runs, CompressionPolicy.never(), pace);
   }
 
   private boolean suitsATail(List<Unwritten> batches, long quietBytes) {
@@ -233,13 +177,6 @@ public final class SegmentFiles extends Segments {
 
   private static long bytesOf(List<Unwritten> batches) {
     return batches.stream().mapToLong(Unwritten::bytes).sum();
-  }
-
-  private boolean isNewToSegments(List<Unwritten> batches) {
-    PartitionId partition = batches.getFirst().partition();
-    long from = batches.getFirst().batches().offset();
-    long to = batches.getLast().batches().limitOffset();
-    return !anySegmentOverlaps(partition, 0, from, to);
   }
 
   private void writeTails(List<Unwritten> batches, IntConsumer progress) throws IOException {
@@ -315,13 +252,6 @@ public final class SegmentFiles extends Segments {
   private static boolean put(BatchCursor batch, ByteBuffer bytes) {
     bytes.put(batch.slice());
     return true;
-  }
-
-  /** This waits for the device, so it is never called under the lock. */
-  private static void send(List<Appended> ranges, Writeback writeback) throws IOException {
-    for (Appended range : ranges) {
-      writeback.add(range.name(), range.from(), range.to());
-    }
   }
 
   private void deleteUnusedTails(Rest rest) throws IOException {

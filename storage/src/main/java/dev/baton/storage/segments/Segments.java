@@ -8,10 +8,17 @@ import dev.baton.storage.disk.Writeback;
 import dev.baton.storage.disk.WrittenBytes.Kind;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.packs.ReferringFiles;
+import dev.baton.storage.run.BlockPart;
+import dev.baton.storage.run.BlockStage;
+import dev.baton.storage.run.BlockStage.Blocks;
+import dev.baton.storage.run.CompressionPolicy;
+import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
+import dev.baton.storage.run.RunReader;
+import dev.baton.storage.run.Unwritten;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
@@ -31,8 +38,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A store's segments. A batch goes to the segment that ends at its offset, so the live end and each
  * hole being filled have a segment of their own. No file stays open between calls.
+ *
+ * <p>At a start, a segment hides every other kind of file, whatever their numbers. That is right,
+ * because offsets that any segment's file has, even removed ones, never go to those.
  */
-abstract class Segments extends ReferringFiles {
+public abstract class Segments extends ReferringFiles {
   /** The list of full segments is written again once a 64th of it has changed, or 8 entries. */
   private static final int LISTED_FOR_A_CHANGE = 64;
 
@@ -63,7 +73,7 @@ abstract class Segments extends ReferringFiles {
 
   private boolean lastSyncEnded = true;
 
-  Segments(Disk folder, StorageSettings settings) throws IOException {
+  protected Segments(Disk folder, StorageSettings settings) throws IOException {
     this(folder, settings, new ConcurrentLinkedQueue<>());
   }
 
@@ -75,7 +85,20 @@ abstract class Segments extends ReferringFiles {
     writebacks = new Writebacks(folder);
   }
 
-  final void deleteUnusedSegments(Rest rest) throws IOException {
+  public static boolean isSegment(RunFile file) {
+    return Segment.isSegment(file);
+  }
+
+  /** One for each segment, with all that its file has. */
+  protected final synchronized List<Run> segmentRuns() {
+    return byNumber.values().stream().map(Segment::run).toList();
+  }
+
+  protected final boolean hasUnusedSegments() {
+    return unused.stream().anyMatch(Segment::isSegment);
+  }
+
+  protected final void deleteUnusedSegments(Rest rest) throws IOException {
     while (!unused.isEmpty() && rest.take(0)) {
       RunFile file = unused.remove();
       if (Segment.isSegment(file)) {
@@ -88,7 +111,7 @@ abstract class Segments extends ReferringFiles {
     }
   }
 
-  final void listFullSegmentsIfDue() throws IOException {
+  protected final void listFullSegmentsIfDue() throws IOException {
     List<Run> full;
     synchronized (this) {
       boolean listsOnlyDeleted = listedSegments > 0 && byNumber.isEmpty();
@@ -103,13 +126,20 @@ abstract class Segments extends ReferringFiles {
     FullSegments.save(folder, full);
   }
 
-  /** Finds what listed segments have lost by being cut short while the node was down. */
-  final void measureListedSegments() throws IOException {
+  /** Also finds what listed segments have lost by being cut short while the node was down. */
+  @Override
+  public void checkLayout() throws IOException {
+    super.checkLayout();
     for (Run run = unmeasured.poll(); run != null; run = unmeasured.poll()) {
       if (isCutShort(run)) {
         loseDamageOf(run);
       }
     }
+  }
+
+  @Override
+  public boolean hasDamagedLayout() {
+    return hasUnreportedLosses() || super.hasDamagedLayout();
   }
 
   private boolean isCutShort(Run run) throws IOException {
@@ -120,7 +150,7 @@ abstract class Segments extends ReferringFiles {
     }
   }
 
-  final void syncSegments(Predicate<PartitionId> partitions) throws IOException {
+  protected final void syncSegments(Predicate<PartitionId> partitions) throws IOException {
     synchronized (syncing) {
       if (!lastSyncEnded) {
         throw new IOException("an earlier sync in " + folder + " has failed");
@@ -162,28 +192,144 @@ abstract class Segments extends ReferringFiles {
     }
   }
 
-  final synchronized List<Appended> appendSome(BatchCursor batch, Kind kind, IntConsumer progress)
+  /** Appends about a step of a write. It may take nothing, and is then to be called again. */
+  final List<Appended> appendSome(BatchCursor batch, Kind kind, IntConsumer progress)
       throws IOException {
-    Segment segment = extensible(batch.partition(), batch.offset(), batch.limitOffset());
+    return append(
+        batch.partition(),
+        batch.offset(),
+        batch.limitOffset(),
+        kind,
+        writer -> {
+          long limit = Math.min(settings.runBytes(), writer.runBytes() + Writeback.STEP_BYTES);
+          for (; batch.hasBatch() && writer.runBytes() < limit; batch.next()) {
+            writer.add(batch);
+            progress.accept(batch.bytes());
+          }
+        });
+  }
+
+  /** Appends stretches of records, each without a gap. Several threads may compress at once. */
+  protected final void appendAll(
+      List<List<Unwritten>> stretches, CompressionPolicy compression, IntConsumer progress)
+      throws IOException {
+    try (Writeback writeback = writebacks.start()) {
+      for (List<Unwritten> stretch : stretches) {
+        Unwritten first = stretch.getFirst();
+        Kind kind = first.isHistory() ? Kind.HISTORY : Kind.STORE;
+        var stage = new BlockStage(first.partition(), first.from(), settings, compression);
+        for (Unwritten unwritten : stretch) {
+          for (BatchCursor batch = unwritten.batches(); batch.hasBatch(); batch.next()) {
+            stage.add(batch);
+            progress.accept(batch.bytes());
+            appendIfFull(stage, kind, writeback);
+          }
+          for (BlockPart part : unwritten.blocks()) {
+            stage.add(part);
+            progress.accept(part.blockBytes());
+            appendIfFull(stage, kind, writeback);
+          }
+        }
+        if (!stage.isEmpty()) {
+          send(append(stage.take(), kind), writeback);
+        }
+      }
+    }
+  }
+
+  private void appendIfFull(BlockStage stage, Kind kind, Writeback writeback) throws IOException {
+    if (stage.isFull()) {
+      send(append(stage.take(), kind), writeback);
+    }
+  }
+
+  /** Appends what is still used of some runs, and drops damage. The copies are not yet synced. */
+  protected final void moveToSegments(List<Run> runs, CompressionPolicy compression, Pace pace)
+      throws IOException {
+    try (Writeback writeback = writebacks.start()) {
+      for (Run run : runs) {
+        for (var left = extents.of(run); !left.isEmpty(); left = extents.of(run)) {
+          List<Appended> appended = moveSome(left.getFirst(), compression);
+          send(appended, writeback);
+          if (!pace.after((int) appended.stream().mapToLong(it -> it.to() - it.from()).sum())) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** Reads an extent's start with no lock, and appends it unless some has been removed by then. */
+  private List<Appended> moveSome(Range<Run> extent, CompressionPolicy compression)
+      throws IOException {
+    Run run = extent.value();
+    var stage = new BlockStage(run.partition(), extent.from(), settings, compression);
+    try {
+      new RunReader(folder, extent)
+          .scan(
+              extent.from(),
+              block -> {
+                long from = Math.max(extent.from(), block.header().firstOffset());
+                long to = Math.min(extent.to(), block.header().endOffset());
+                stage.add(new BlockPart(run.partition(), block, from, to));
+                return !stage.isFull();
+              });
+    } catch (DamagedRecordsException damage) {
+      loseIfUsed(run, damage);
+      return List.of();
+    }
+    Blocks blocks = stage.take();
+    synchronized (this) {
+      boolean isUsed =
+          extents.of(run).stream()
+              .anyMatch(it -> it.from() <= blocks.from() && blocks.to() <= it.to());
+      return isUsed ? append(blocks, Kind.MERGES) : List.of();
+    }
+  }
+
+  private List<Appended> append(Blocks blocks, Kind kind) throws IOException {
+    List<Appended> appended = List.of();
+    while (appended.isEmpty()) {
+      appended = append(blocks.partition(), blocks.from(), blocks.to(), kind, it -> it.add(blocks));
+    }
+    return appended;
+  }
+
+  /** Gives nothing if it has found the segment lost that these offsets were to continue. */
+  private synchronized List<Appended> append(
+      PartitionId partition, long from, long to, Kind kind, Segment.Filler filler)
+      throws IOException {
+    Segment segment = extensible(partition, from, to);
     if (segment == null) {
-      segment =
-          new Segment(
-              folder, settings, batch.partition(), batch.offset(), nextNumber.getAndIncrement());
+      segment = new Segment(folder, settings, partition, from, nextNumber.getAndIncrement());
       namesUnsynced = true;
     }
-    long from = segment.run().end().position();
-    if (segment.append(batch, Writeback.STEP_BYTES, progress)) {
+    long start = segment.run().end().position();
+    if (segment.append(filler)) {
       use(segment);
-      folder.written().add(kind, segment.run().end().position() - from);
-      return List.of(
-          new Appended(segment.run().file().name(), from, segment.run().end().position()));
+      long end = segment.run().end().position();
+      folder.written().add(kind, end - start);
+      return List.of(new Appended(segment.run().file().name(), start, end));
     }
     lose(segment.run());
     return List.of();
   }
 
+  /** This waits for the device, so it is never called under the lock. */
+  static void send(List<Appended> ranges, Writeback writeback) throws IOException {
+    for (Appended range : ranges) {
+      writeback.add(range.name(), range.from(), range.to());
+    }
+  }
+
+  /** Whether a partition's batches, which are in order, may go to another kind of file. */
+  protected final synchronized boolean isNewToSegments(List<Unwritten> batches) {
+    Unwritten first = batches.getFirst();
+    return !anySegmentOverlaps(first.partition(), 0, first.from(), batches.getLast().to());
+  }
+
   /** Takes the folder's names. Segments hide whatever is held already. */
-  final synchronized void recoverSegments(List<String> names) throws IOException {
+  protected final synchronized void recoverSegments(List<String> names) throws IOException {
     Map<Long, FullSegments.Entry> listed = FullSegments.load(folder);
     listed.keySet().forEach(number -> nextNumber.accumulateAndGet(number + 1, Math::max));
     listedSegments = listed.size();
@@ -246,7 +392,7 @@ abstract class Segments extends ReferringFiles {
   }
 
   /** What a segment's file has counts, even if it has been removed. */
-  final boolean anySegmentOverlaps(PartitionId partition, long fromNumber, long from, long to) {
+  private boolean anySegmentOverlaps(PartitionId partition, long fromNumber, long from, long to) {
     SortedMap<Long, Segment> segments = byPartitionAndNumber.get(partition);
     return segments != null
         && from < highestEnd(partition)

@@ -141,13 +141,18 @@ final class Buffer {
         .toList();
   }
 
-  /** Cuts a list into at most so many parts, which have about the same number of bytes. */
+  /**
+   * Cuts a list into at most so many parts, which have about the same number of bytes. A stretch of
+   * history stays in one, as it is appended to one file.
+   */
   static List<List<Unwritten>> divided(List<Unwritten> batches, int parts) {
     long total = batches.stream().mapToLong(Unwritten::bytes).sum();
     var divided = new ArrayList<List<Unwritten>>();
     long before = 0;
     for (Unwritten next : batches) {
-      if (divided.size() < parts && before >= total * divided.size() / parts) {
+      boolean staysWithLast =
+          next.isHistory() && !divided.isEmpty() && next.continues(divided.getLast().getLast());
+      if (!staysWithLast && divided.size() < parts && before >= total * divided.size() / parts) {
         divided.add(new ArrayList<>());
       }
       divided.getLast().add(next);

@@ -142,6 +142,15 @@ public final class BufferedStore implements RecordStore, StoreState {
     writeBehind.referTo(copies, shutOut);
   }
 
+  /** See {@link RecordFiles#keepHistoryApart}. */
+  public void keepHistoryApart(Workers.Task shutOut) {
+    files.keepHistoryApart(shutOut);
+  }
+
+  public boolean hasHistoryApart() {
+    return files.hasHistoryApart();
+  }
+
   public boolean hasReferences() {
     return files.hasReferences();
   }

@@ -1,4 +1,4 @@
-package dev.baton.storage.packs;
+package dev.baton.storage.merge;
 
 import dev.baton.storage.run.Extents;
 import dev.baton.storage.run.RangeMap.Range;

@@ -1,12 +1,14 @@
-package dev.baton.storage.packs;
+package dev.baton.storage.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.StorageSettings.TailLimits;
-import dev.baton.storage.packs.MergePolicy.Merge;
-import dev.baton.storage.packs.MergePolicy.Usage;
+import dev.baton.storage.merge.MergePolicy.Merge;
+import dev.baton.storage.merge.MergePolicy.Usage;
+import dev.baton.storage.packs.MergePace;
+import dev.baton.storage.packs.Pack;
 import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.RunFile;
 import java.io.IOException;

@@ -1,10 +1,14 @@
-package dev.baton.storage.packs;
+package dev.baton.storage.merge;
 
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.WrittenBytes.Kind;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.Workers;
+import dev.baton.storage.packs.MergePace;
+import dev.baton.storage.packs.Pack;
+import dev.baton.storage.packs.PackWriter;
 import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.RangeMap.Range;
@@ -13,6 +17,7 @@ import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
 import dev.baton.storage.run.RunReader;
 import dev.baton.storage.run.Unwritten;
+import dev.baton.storage.segments.Segments;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,14 +39,20 @@ import org.slf4j.LoggerFactory;
  *
  * <p>There is no manifest. If a crash leaves a merged pack beside its inputs, its higher number
  * hides them, and they are deleted as unused.
+ *
+ * <p>Copied history comes sorted already, so it is appended to compressed {@link Segments}. Those
+ * need no merge, and expire whole. See journal/history-written-once.md.
  */
-public final class PackFiles extends ReferringFiles {
+public final class PackFiles extends Segments {
   private static final Logger LOG = LoggerFactory.getLogger(PackFiles.class);
 
   /** The most packs that one merge makes. */
   private static final int MAX_OUTPUTS = 32;
 
   private static final int SAMPLE_BYTES = 64 << 10;
+
+  /** Less history than this is cheaper to merge than to give a file of its own. */
+  private static final int BLOCKS_WORTH_A_SEGMENT = 4;
 
   private static final Comparator<Range<Run>> BY_PLACE =
       Comparator.comparing((Range<Run> it) -> it.value().partition())
@@ -61,11 +72,14 @@ public final class PackFiles extends ReferringFiles {
   /** Packs that a start would set aside. Their runs are still known, so they can be rewritten. */
   private final Set<RunFile> damaged = ConcurrentHashMap.newKeySet();
 
+  /** While it is null, no history gets a segment. */
+  private volatile Workers.@Nullable Task shutOutEarlierBuilds;
+
   private volatile boolean lacksRoomToRepair;
   private boolean joinsNext;
 
   private PackFiles(Disk folder, StorageSettings settings, boolean isSetAside) throws IOException {
-    super(folder, settings, _ -> {});
+    super(folder, settings);
     this.isSetAside = isSetAside;
   }
 
@@ -78,10 +92,36 @@ public final class PackFiles extends ReferringFiles {
 
   @Override
   public void write(List<Unwritten> batches, IntConsumer progress) throws IOException {
-    try (var writer = writerOf(Pack.file(nextNumber.getAndIncrement()), Kind.STORE)) {
-      writer.addAll(batches, progress);
-      use(writer.commit());
+    Workers.Task shutOut = shutOutEarlierBuilds;
+    var packed = new ArrayList<Unwritten>();
+    var appended = new ArrayList<List<Unwritten>>();
+    for (List<Unwritten> stretch : stretches(batches)) {
+      if (!isNewToSegments(stretch) || (shutOut != null && suitsASegment(stretch))) {
+        appended.add(stretch);
+      } else {
+        packed.addAll(stretch);
+      }
     }
+    if (!packed.isEmpty()) {
+      try (var writer = writerOf(Pack.file(nextNumber.getAndIncrement()), Kind.STORE)) {
+        writer.addAll(packed, progress);
+        use(writer.commit());
+      }
+    }
+    if (shutOut != null && !appended.isEmpty()) {
+      shutOut.run();
+    }
+    appendAll(appended, compression(), progress);
+  }
+
+  @Override
+  public void keepHistoryApart(Workers.Task shutOut) {
+    shutOutEarlierBuilds = shutOut;
+  }
+
+  @Override
+  public boolean hasHistoryApart() {
+    return !segmentRuns().isEmpty();
   }
 
   /** Compression takes most of a write's time. */
@@ -97,12 +137,19 @@ public final class PackFiles extends ReferringFiles {
 
   /** A pack is durable as soon as it is written. */
   @Override
-  public void sync(Predicate<PartitionId> partitions) {}
+  public void sync(Predicate<PartitionId> partitions) throws IOException {
+    syncSegments(partitions);
+  }
 
   @Override
   public boolean tidy(Rest rest) throws IOException {
     boolean more = tidyReferences(rest);
-    for (MergePolicy.Usage usage : usage()) {
+    if (hasUnusedSegments()) {
+      syncSegments(_ -> true); // What was left of one may have moved to another.
+      deleteUnusedSegments(rest);
+    }
+    listFullSegmentsIfDue();
+    for (MergePolicy.Usage usage : usageOfPacks()) {
       if (usage.liveBytes() == 0 && rest.take(0)) {
         delete(usage, rest);
       }
@@ -123,7 +170,15 @@ public final class PackFiles extends ReferringFiles {
       joinsNext = due.get().inputs().size() == 1;
       // Live writes, or another node on the same disk, may take the room that it counted on.
       MergePace.Room room = () -> folder.space().freeBytes() >= space.freeBytes() / 4;
-      merge(due.get(), new MergePace(rest, this::mergeBytesPerSecond, room)::after);
+      Pace pace = new MergePace(rest, this::mergeBytesPerSecond, room)::after;
+      RunFile first = due.get().inputs().getFirst();
+      if (isSegment(first)) {
+        // At a start, an older segment would hide a pack.
+        List<Run> runs = segmentRuns().stream().filter(it -> it.file().equals(first)).toList();
+        moveToSegments(runs, compression(), pace);
+      } else {
+        merge(due.get(), pace);
+      }
     }
     return more || due.isPresent();
   }
@@ -154,10 +209,11 @@ public final class PackFiles extends ReferringFiles {
   /** The journal compresses nothing, so its copy is kept only of what would not shrink. */
   @Override
   protected boolean mayRefer(List<Unwritten> batches) {
-    return batches.stream()
-        .flatMap(it -> it.journaled().stream())
-        .limit(1)
-        .noneMatch(it -> CompressionPolicy.pays(it.payload(), SAMPLE_BYTES));
+    return isNewToSegments(batches)
+        && batches.stream()
+            .flatMap(it -> it.journaled().stream())
+            .limit(1)
+            .noneMatch(it -> CompressionPolicy.pays(it.payload(), SAMPLE_BYTES));
   }
 
   @Override
@@ -165,7 +221,39 @@ public final class PackFiles extends ReferringFiles {
     merge(new MergePolicy.Merge(List.of(runs.getFirst().file()), true), pace);
   }
 
+  private static List<List<Unwritten>> stretches(List<Unwritten> batches) {
+    var stretches = new ArrayList<List<Unwritten>>();
+    for (Unwritten next : batches) {
+      if (stretches.isEmpty() || !next.continues(stretches.getLast().getLast())) {
+        stretches.add(new ArrayList<>(1));
+      }
+      stretches.getLast().add(next);
+    }
+    return stretches;
+  }
+
+  private boolean suitsASegment(List<Unwritten> stretch) {
+    Unwritten first = stretch.getFirst();
+    if (!first.isHistory()) {
+      return false;
+    }
+    Range<Run> before = extents.at(first.partition(), first.from() - 1);
+    return (before != null && isSegment(before.value().file()))
+        || stretch.stream().mapToLong(Unwritten::bytes).sum()
+            >= (long) BLOCKS_WORTH_A_SEGMENT * settings.blockBytes();
+  }
+
   private List<MergePolicy.Usage> usage() {
+    List<MergePolicy.Usage> usage = usageOfPacks();
+    for (Run run : segmentRuns()) {
+      long liveBytes = extents.liveBytes(run.file());
+      long totalBytes = Math.max(liveBytes, run.bytes());
+      usage.add(new MergePolicy.Usage(run.file(), liveBytes, totalBytes, 1, OptionalLong.empty()));
+    }
+    return usage;
+  }
+
+  private List<MergePolicy.Usage> usageOfPacks() {
     var usage = new ArrayList<MergePolicy.Usage>();
     sizes.forEach(
         (pack, size) ->
@@ -201,13 +289,17 @@ public final class PackFiles extends ReferringFiles {
   }
 
   private PackWriter writerOf(RunFile pack, Kind kind) throws IOException {
-    return new PackWriter(
-        folder, pack, settings, CompressionPolicy.ofBlocksNear(settings.blockBytes()), kind);
+    return new PackWriter(folder, pack, settings, compression(), kind);
+  }
+
+  private CompressionPolicy compression() {
+    return CompressionPolicy.ofBlocksNear(settings.blockBytes());
   }
 
   private void recover() throws IOException {
-    recoverPacks(folder.list(), Pack.SUFFIX, this::use);
-    folder.syncNames();
+    List<String> names = folder.list();
+    recoverPacks(names, Pack.SUFFIX, this::use);
+    recoverSegments(names);
   }
 
   private void merge(MergePolicy.Merge merge, Pace pace) throws IOException {

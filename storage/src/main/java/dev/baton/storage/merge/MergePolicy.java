@@ -1,8 +1,9 @@
-package dev.baton.storage.packs;
+package dev.baton.storage.merge;
 
 import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.RunFile;
+import dev.baton.storage.segments.Segments;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,7 +22,8 @@ import java.util.stream.Stream;
  * it can make a full pack: the fewer the packs, the less index there is in memory. Merges divide
  * new records by {@link Expiry}, and a pack that came of that joins only others that go with it.
  *
- * <p>So most packs die whole. Where removed records still pile up, the emptiest are rewritten.
+ * <p>So most packs die whole. Where removed records still pile up, the emptiest are rewritten. That
+ * goes for the segments of copied history too, which are never joined.
  */
 final class MergePolicy {
   private static final int FAN_IN = 8;
@@ -151,7 +153,8 @@ final class MergePolicy {
 
   /** The parts of a divided pack are left alone sooner, or most would be written once more. */
   private boolean mayGrow(Usage usage) {
-    return usage.totalBytes() < fullBytes / (usage.leftMs().isEmpty() ? 2 : 4);
+    return usage.totalBytes() < fullBytes / (usage.leftMs().isEmpty() ? 2 : 4)
+        && !Segments.isSegment(usage.pack());
   }
 
   private List<Merge> dueJoins() {
