@@ -125,6 +125,8 @@ public final class NodeCounter {
                   ? attainableCopyRate()
                   : copied.steadyPerSecond(host.scheduler().nowMs()));
     }
+    Optional.ofNullable(host.peers().clusterLinks().between(move.getFrom(), move.getTo()))
+        .ifPresent(link -> count.setLink(link.figures()));
     Inquiries.nodesOf(host, move).stream()
         .filter(node -> !host.directory().isUp(node))
         .forEach(count::addUnreachable);

@@ -90,6 +90,7 @@ import dev.baton.core.port.Transfers;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.PeerMessage;
@@ -369,6 +370,7 @@ public final class Node {
           () -> {
             queues.sample();
             pace.onInterval();
+            host.peers().clusterLinks().onInterval();
             historyRepair.onInterval();
             historyReports.tick();
             restartWatch.tick();
@@ -518,6 +520,10 @@ public final class Node {
         folder.enterFeatureLevel(catalog.content().maintenance().featureLevel());
         drainer.reconsider();
         counter.onCatalogChanged();
+        Move move = catalog.content().move();
+        host.peers()
+            .clusterLinks()
+            .limit(move.getFrom(), move.getTo(), move.getLinkBytesPerSecond());
         upgradeWatch.look();
         onUrgentChange();
         controller.wake();

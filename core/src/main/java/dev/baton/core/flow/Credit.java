@@ -5,6 +5,7 @@ import dev.baton.core.stripe.Stripes;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What this node may still feed one node, which may be itself. What it has spent goes out in
@@ -42,6 +43,11 @@ public final class Credit {
   private boolean isBacklogged;
   private long backgroundDueMs;
   private boolean servingDue;
+  private final Runnable serve = this::serve;
+
+  // Shared with all credits for one other cluster. Null inside a cluster.
+  private @Nullable Allowance linkForAll;
+  private @Nullable Allowance linkForBackground;
 
   private long waitedAtMs = Integer.MIN_VALUE;
   private long waitingSinceMs;
@@ -62,6 +68,20 @@ public final class Credit {
 
   /** The bytes that may be sent now. */
   public long room(Rank rank) {
+    long room = roomAtNode(rank);
+    if (linkForBackground != null && rank == Rank.BACKGROUND) {
+      room = Math.min(room, linkForBackground.room());
+    }
+    return linkForAll == null ? room : Math.min(room, linkForAll.room());
+  }
+
+  /** From now on, entries also need room on the link to the node's cluster. */
+  public void crossLink(Allowance forAll, Allowance forBackground) {
+    linkForAll = forAll;
+    linkForBackground = forBackground;
+  }
+
+  private long roomAtNode(Rank rank) {
     Window window = windows[rank.index];
     if (rank == Rank.BACKGROUND && isBacklogged) {
       return scheduler.taskMs() < backgroundDueMs ? 0 : window.room(true, 0);
@@ -77,6 +97,12 @@ public final class Credit {
       unsent[rank.index] += bytes;
       unsentBytes += bytes;
       lastSpentBytes = bytes;
+      if (linkForAll != null) {
+        linkForAll.spend(bytes);
+      }
+      if (linkForBackground != null && rank == Rank.BACKGROUND) {
+        linkForBackground.spend(bytes);
+      }
       if (rank == Rank.BACKGROUND && isBacklogged) {
         backgroundDueMs = scheduler.taskMs() + bytes * divisor / BACKLOGGED_BYTES_PER_MS;
       }
@@ -91,7 +117,7 @@ public final class Credit {
     }
     windows[rank.index].await(action);
     waitedAtMs = rank == Rank.BACKGROUND ? waitedAtMs : scheduler.taskMs();
-    if (windows[rank.index].isUnused()) {
+    if (windows[rank.index].isUnused() || linkForAll != null) {
       serveSoon();
     }
   }
@@ -217,7 +243,7 @@ public final class Credit {
     for (Window window : windows) {
       if (window.hasWaiters() && !servingDue) {
         servingDue = true;
-        scheduler.soon(this::serve);
+        scheduler.soon(serve);
       }
     }
   }
@@ -226,6 +252,16 @@ public final class Credit {
     servingDue = false;
     for (Window window : windows) {
       window.serve(this);
+      if (window.hasWaiters()) {
+        awaitIfEmpty(linkForAll);
+        awaitIfEmpty(window.rank == Rank.BACKGROUND ? linkForBackground : null);
+      }
+    }
+  }
+
+  private void awaitIfEmpty(@Nullable Allowance link) {
+    if (link != null && link.room() == 0) {
+      link.whenRoom(serve);
     }
   }
 }

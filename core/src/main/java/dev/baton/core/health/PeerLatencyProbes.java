@@ -1,5 +1,6 @@
 package dev.baton.core.health;
 
+import dev.baton.core.flow.SpareRate;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.peer.Link;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * idle node sends no probes.
  */
 public final class PeerLatencyProbes {
-  public static final long INTERVAL_MS = 100;
+  public static final long INTERVAL_MS = SpareRate.INTERVAL_MS;
 
   private static final long ACTIVE_FOR_MS = 3_000;
   private static final long OVERDUE_WHEN_BEHIND_MS = 500;

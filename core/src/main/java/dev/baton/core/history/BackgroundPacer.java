@@ -1,6 +1,6 @@
 package dev.baton.core.history;
 
-import dev.baton.core.health.PeerLatencyProbes;
+import dev.baton.core.flow.SpareRate;
 import dev.baton.core.port.Scheduler;
 import java.util.function.LongSupplier;
 
@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  */
 public final class BackgroundPacer {
   /** How often {@link #onInterval} is to be called. */
-  public static final long INTERVAL_MS = PeerLatencyProbes.INTERVAL_MS;
+  public static final long INTERVAL_MS = SpareRate.INTERVAL_MS;
 
   /** How often a flow that is ahead looks again. */
   private static final long STEP_MS = 10;

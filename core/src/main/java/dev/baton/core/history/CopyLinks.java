@@ -2,34 +2,14 @@ package dev.baton.core.history;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.peer.Link;
-import dev.baton.core.peer.LinkDelay;
-import dev.baton.core.proto.NodeState;
+import dev.baton.core.peer.WayQueue;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/**
- * Paces this node's copies by the queue on the way from each cluster. A copy has TCP connections of
- * its own, and TCP shares a link by connections, so producers would get only what is left. Their
- * waits show at no node, but the queue shows in the round trips to the holders.
- */
+/** Paces this node's copies by the {@link WayQueue} from each cluster. */
 final class CopyLinks {
-  private static final double LEAST_BYTES_PER_SECOND = 20_000;
-
-  /** Like a new TCP connection, a copy starts with about this much in each round trip. */
-  private static final double FIRST_WINDOW_BYTES = 30_000;
-
-  /** A queue has to stand, and a heartbeat has to pass it. */
-  private static final long FEEDBACK_MS = 200;
-
-  /**
-   * From this round trip on, half the queue is the limit. A sender that shapes its own traffic
-   * keeps a full link's queue that short, and TCP is slow to regain its share of a long path.
-   */
-  private static final long DISTANT_MS = 10;
-
   private static final double MAX_ANSWER_MS = 2_000;
 
   /** A holder's round trips count for this long after it was last wanted. */
@@ -74,42 +54,17 @@ final class CopyLinks {
     for (Way way : ways.values()) {
       way.wantedAtMs.values().removeIf(atMs -> nowMs - atMs > WANTED_FOR_MS);
       // Asking whether a holder is silent keeps its heartbeats coming.
-      var links =
+      Stream<Link> links =
           way.wantedAtMs.keySet().stream()
               .filter(holder -> !host.peers().isSilent(holder))
-              .map(host.directory()::link)
-              .filter(link -> link != null && link.up && link.delay.isFresh(nowMs))
-              .toList();
-      long roundTripMs =
-          median(links.stream().mapToInt(it -> (int) it.delay.roundTripMs())).orElse(0);
-      // With no round trips to go by, a rate that is in use neither rises nor falls.
-      int queuePercent =
-          median(links.stream().mapToInt(this::queuePercent))
-              .orElse(way.wantedAtMs.isEmpty() ? 0 : 99);
+              .flatMap(holder -> Stream.ofNullable(host.directory().link(holder)));
+      var queue = WayQueue.of(host.directory(), links, true, !way.wantedAtMs.isEmpty(), nowMs);
       long answerMs = (long) Math.min(answerBytes / way.flow.bytesIn(1), MAX_ANSWER_MS);
-      way.pacer.onInterval(queuePercent, FEEDBACK_MS + 2 * roundTripMs + answerMs / 2, 0);
+      way.pacer.onInterval(queue.percent(), queue.feedbackMs() + answerMs / 2, 0);
     }
   }
 
-  /** Each end yields by itself to the queues of its own loop and network connection. */
-  private int queuePercent(Link link) {
-    int atTheEnds = percentAt(host.directory().nodeState()) + percentAt(link.nodeState);
-    int percent = Math.max(0, link.delay.percentFromPeer() - atTheEnds);
-    return link.delay.roundTripMs() < DISTANT_MS ? percent : 2 * percent;
-  }
-
-  private static int percentAt(NodeState end) {
-    return end.getQueues().getLinkPercent() + LinkDelay.percentOfLoop(end);
-  }
-
   private Way newWay(long roundTripMs) {
-    double first = FIRST_WINDOW_BYTES * 1000 / Math.max(roundTripMs, 1);
-    return new Way(
-        new BackgroundPacer(host.scheduler(), new SpareRate(LEAST_BYTES_PER_SECOND, first)), wake);
-  }
-
-  private static OptionalInt median(IntStream figures) {
-    int[] sorted = figures.sorted().toArray();
-    return sorted.length == 0 ? OptionalInt.empty() : OptionalInt.of(sorted[sorted.length / 2]);
+    return new Way(new BackgroundPacer(host.scheduler(), WayQueue.newRate(roundTripMs)), wake);
   }
 }

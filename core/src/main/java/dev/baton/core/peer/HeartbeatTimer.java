@@ -12,7 +12,7 @@ import dev.baton.core.proto.Envelope;
  * <p>Time is counted in this node's own beats, so that a pause here is not taken for silence there.
  */
 final class HeartbeatTimer {
-  private static final int SILENT_BEATS = 5;
+  static final int SILENT_BEATS = 5;
 
   /** A message may await an answer for about this long. */
   private static final int BEATS_IN_USE = 20;

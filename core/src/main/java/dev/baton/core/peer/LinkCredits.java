@@ -24,10 +24,17 @@ final class LinkCredits {
   private final NodeDirectory directory;
   private final Scheduler scheduler;
   private final Intake intake;
+  private final ClusterLinks clusterLinks;
   private final Consumer<Link> flush;
   private double weight = 1;
 
-  LinkCredits(NodeDirectory directory, Scheduler scheduler, Intake intake, Consumer<Link> flush) {
+  LinkCredits(
+      NodeDirectory directory,
+      Scheduler scheduler,
+      Intake intake,
+      ClusterLinks clusterLinks,
+      Consumer<Link> flush) {
+    this.clusterLinks = clusterLinks;
     this.directory = directory;
     this.scheduler = scheduler;
     this.intake = intake;
@@ -43,6 +50,10 @@ final class LinkCredits {
     if (link.credit == null) {
       link.credit = intake.newCredit();
       describePath(link, link.credit);
+      ClusterLink across = clusterLinks.with(link);
+      if (across != null) {
+        link.credit.crossLink(across.entries(), across.background());
+      }
     }
     return link.credit;
   }

@@ -51,6 +51,15 @@ public final class LinkDelay {
     return queue.baseMs();
   }
 
+  /** What the queues that stand now add to that. */
+  long queueMs() {
+    return queue.percent() * LIMIT_MS / 100;
+  }
+
+  boolean isTimed() {
+    return queue.hasWaits();
+  }
+
   /** Whether {@link #percent} is up to date. That of a link at rest is not. */
   public boolean isFresh(long nowMs) {
     return queue.silentForMs(nowMs) < 4 * Peers.HEARTBEAT_MS;

@@ -74,6 +74,7 @@ public final class Peers {
   private final LoopLoad loopLoad = new LoopLoad();
   private final Stripes stripes;
   private final Intake intake;
+  private final ClusterLinks clusterLinks;
   private final LinkCredits credits;
   private final MessageSorter sorter;
   private final PerStripe<StagedMessages> staged;
@@ -100,14 +101,15 @@ public final class Peers {
     this.self = directory.self();
     this.directory = directory;
     this.introductions = new Introductions(directory, seedAddresses);
-    this.patience = new Patience(directory);
+    this.clusterLinks = new ClusterLinks(directory, scheduler, this::announceNodeState);
+    this.patience = new Patience(directory, clusterLinks);
     this.network = network;
     this.scheduler = scheduler;
     this.busyLinks = new BusyLinks(scheduler);
     this.listener = listener;
     this.stripes = stripes;
     this.intake = intake;
-    this.credits = new LinkCredits(directory, scheduler, intake, this::flushAtPace);
+    this.credits = new LinkCredits(directory, scheduler, intake, clusterLinks, this::flushAtPace);
     this.staged =
         new PerStripe<>(stripes, StagedMessages::new, sent -> sent.drain(this::sendStaged));
     var reader = new MessageReader(listener);
@@ -145,6 +147,10 @@ public final class Peers {
     Outbox outbox = outboxInUse(node);
     if (outbox != null) {
       outbox.add(message);
+      ClusterLink across = message.hasHistoryReply() ? clusterLinks.with(node) : null;
+      if (across != null) {
+        across.onAnswered(message.getSerializedSize());
+      }
       // Probes look for slow nodes. Behind a gap they would count a queue twice.
       if (message.hasProbe() || message.hasProbeReply()) {
         flushSoon(requireNonNull(directory.link(node)));
@@ -197,6 +203,10 @@ public final class Peers {
   /** What this node may still feed that one. */
   public Credit credit(int node) {
     return credits.with(node);
+  }
+
+  public ClusterLinks clusterLinks() {
+    return clusterLinks;
   }
 
   public Intake intake() {
@@ -563,7 +573,15 @@ public final class Peers {
   }
 
   private void transmit(Link link) {
-    link.outbox.send(envelopeFor(link), network, link.info.getPeerAddress());
+    ClusterLink across = clusterLinks.with(link);
+    Network counted =
+        across == null
+            ? network
+            : (address, envelope) -> {
+              across.onSent(envelope);
+              network.send(address, envelope);
+            };
+    link.outbox.send(envelopeFor(link), counted, link.info.getPeerAddress());
   }
 
   private Envelope.Builder envelopeFor(Link link) {

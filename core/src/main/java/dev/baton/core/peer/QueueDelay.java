@@ -55,6 +55,10 @@ public final class QueueDelay {
     return recentMs == NONE ? 0 : Math.clamp(100 * (recentMs - baseMs) / limitMs, 0, 10_000);
   }
 
+  boolean hasWaits() {
+    return baseMs != NONE;
+  }
+
   /** Zero until there has been a wait. */
   public long baseMs() {
     return baseMs == NONE ? 0 : baseMs;

@@ -1,6 +1,4 @@
-package dev.baton.core.history;
-
-import static dev.baton.core.history.BackgroundPacer.INTERVAL_MS;
+package dev.baton.core.flow;
 
 /**
  * Finds how many bytes a second a resource has to spare, from the queue in front of it. The rate
@@ -9,7 +7,10 @@ import static dev.baton.core.history.BackgroundPacer.INTERVAL_MS;
  * <p>Each change is by a factor. So many users of one resource, who know nothing of each other,
  * together act as one does. See journal/background-pace.md.
  */
-final class SpareRate {
+public final class SpareRate {
+  /** How often {@link #onInterval} is to be called. */
+  public static final long INTERVAL_MS = 100;
+
   /**
    * Of the live work, or of the most background work that the resource has been seen to carry. So
    * moves and repairs always end.
@@ -48,27 +49,27 @@ final class SpareRate {
    * @param leastBytesPerSecond the floor of a resource that has carried next to nothing
    * @param firstBytesPerSecond where new work starts, if there is no queue at all
    */
-  SpareRate(double leastBytesPerSecond, double firstBytesPerSecond) {
+  public SpareRate(double leastBytesPerSecond, double firstBytesPerSecond) {
     this.leastBytesPerSecond = leastBytesPerSecond;
     this.firstBytesPerSecond = firstBytesPerSecond;
     bytesPerSecond = firstBytesPerSecond;
   }
 
-  double bytesPerSecond() {
+  public double bytesPerSecond() {
     return bytesPerSecond;
   }
 
-  double liveBytesPerSecond() {
+  public double liveBytesPerSecond() {
     return live;
   }
 
   /** For how long no queue has stood. */
-  double calmForMs() {
+  public double calmForMs() {
     return calmForMs;
   }
 
   /** Notes the rates of background and of live work in an interval. */
-  void onCarried(double backgroundBytesPerSecond, double liveBytesPerSecond) {
+  public void onCarried(double backgroundBytesPerSecond, double liveBytesPerSecond) {
     used += (backgroundBytesPerSecond - used) * INTERVAL_MS / USED_OVER_MS;
     live += (liveBytesPerSecond - live) * INTERVAL_MS / LIVE_OVER_MS;
     carried += (backgroundBytesPerSecond - carried) * INTERVAL_MS / CARRIED_OVER_MS;
@@ -83,7 +84,7 @@ final class SpareRate {
    * @param doublingMs the least time in which the rate may double
    * @param heldBack whether some work would have gone faster at a higher rate
    */
-  void onInterval(int queuePercent, long feedbackMs, long doublingMs, boolean heldBack) {
+  public void onInterval(int queuePercent, long feedbackMs, long doublingMs, boolean heldBack) {
     sinceFallMs += INTERVAL_MS;
     if (queuePercent >= 100) {
       calmForMs = 0;
